@@ -1,0 +1,98 @@
+//! What a driver hands to a [`Frontend`](super::Frontend), and what it gets back.
+
+use std::sync::Arc;
+
+use super::Ring;
+use crate::protocol::{ToFrontend, ToServer};
+use crate::{Code, Time};
+
+/// One connection to a server. A reconnection gets a new id, so stale events do no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// A query that has passed validation.
+///
+/// `T` is the right to answer it. It moves in here and out again in [`Action::Respond`], so the
+/// compiler rules out a second answer.
+pub struct Query<C: Code, T> {
+    pub client: T,
+    /// The version that must answer.
+    pub code: Arc<C>,
+    pub input: C::Input,
+    /// When the client needs the response in hand.
+    pub deadline: Time,
+    pub exact_only: bool,
+    pub min_confidence: f32,
+}
+
+pub enum Event<C: Code, T> {
+    Query(Query<C, T>),
+    Message {
+        link: LinkId,
+        message: ToFrontend<C::Output>,
+    },
+    /// The connection failed, closed, or carried something that is not our protocol.
+    LinkDown(LinkId),
+    /// The fleet's membership, at the start and whenever it changes.
+    Fleet(Arc<Ring>),
+    /// The time from [`Frontend::next_tick`](super::Frontend::next_tick) has come. Deliver any
+    /// waiting messages first, or a pause of our own will look like every server's silence.
+    Tick,
+}
+
+pub enum Action<C: Code, T> {
+    /// Try once, and report failure as [`Event::LinkDown`]. Retries and time-outs are the core's.
+    Connect {
+        link: LinkId,
+        address: Arc<str>,
+    },
+    Disconnect(LinkId),
+    Send {
+        link: LinkId,
+        message: ToServer<C::Input>,
+    },
+    Respond {
+        client: T,
+        outcome: Result<Answer<C>, Refusal>,
+    },
+}
+
+pub struct Answer<C: Code> {
+    pub output: C::Output,
+    /// `None` for an exact answer.
+    pub reconstruction: Option<Reconstruction<C::Input>>,
+}
+
+/// How a reconstruction was made: enough for anyone to compute it again.
+#[derive(Clone, Debug)]
+pub struct Reconstruction<I> {
+    /// Unique within one run of one frontend.
+    pub group: u64,
+    pub slot: usize,
+    pub confidence: f32,
+    /// The group's queries, in slot order.
+    pub members: Vec<I>,
+    /// For each member, whether the decoder had its output.
+    pub arrived: Vec<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the model servers are full; retry later, or add servers")]
+    Overloaded,
+    #[error("no model server with this version is reachable; retry later, or check the servers")]
+    Unavailable,
+    #[error("no answer was ready by the deadline; retry, or allow a longer `timeout`")]
+    Deadline,
+}
+
+impl Refusal {
+    /// The word that programs read.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Overloaded => "overloaded",
+            Self::Unavailable => "unavailable",
+            Self::Deadline => "deadline",
+        }
+    }
+}

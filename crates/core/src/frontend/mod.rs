@@ -1,0 +1,3 @@
+mod api;
+pub use api::*;
+pub struct Ring;

@@ -1,0 +1,15 @@
+//! Every decision on a query's path, as state machines that are handed events and the time.
+//!
+//! Nothing here owns a socket, a clock or a thread. The real processes and the simulator are two
+//! drivers of the same [`frontend::Frontend`] and [`server::Server`], which talk to each other in
+//! the messages of [`protocol`].
+
+mod code;
+pub mod frontend;
+pub mod protocol;
+pub mod server;
+mod time;
+
+pub use code::{Code, Rebuilt};
+pub use protocol::{Digest, Role};
+pub use time::Time;

@@ -1,0 +1,110 @@
+//! What frontends and model servers say to each other.
+//!
+//! A server opens each connection with [`News::Serving`], and ends every job it receives with
+//! exactly one [`News::Done`] or [`News::Dropped`].
+
+use std::fmt;
+use std::time::Duration;
+
+use crate::Time;
+
+/// The SHA-256 that names a bundle by its content.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest(pub [u8; 32]);
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Which of a bundle's two models a job runs. Any server takes either role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Model,
+    Parity,
+}
+
+/// Chosen by the frontend, and never used twice on one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JobId(pub u64);
+
+/// One inference for a server to run. Its times are on the frontend's clock.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Job<I> {
+    pub id: JobId,
+    pub bundle: Digest,
+    pub role: Role,
+    pub input: I,
+    pub sent_at: Time,
+    /// The job is dropped unless it can start by then.
+    pub start_by: Time,
+    /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
+    pub extra: bool,
+    /// While it holds this job, the server stays silent for no longer than this.
+    pub pulse: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ToServer<I> {
+    Run(Job<I>),
+    /// Drops the job if it is still queued. Started work cannot be cancelled.
+    Cancel(JobId),
+}
+
+/// Every message from a server carries its load, so that routing needs no traffic of its own.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ToFrontend<O> {
+    pub load: Load,
+    pub news: News<O>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// Jobs running or queued for other frontends. Each frontend knows its own better.
+    pub others: u16,
+    /// The recent share of lane time spent on any job, in percent.
+    pub busy_percent: u8,
+    /// The recent share of lane time spent on redundant jobs, in percent.
+    pub extra_percent: u8,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum News<O> {
+    /// What the server can run, sent again whenever that changes. A draining server lists no bundles.
+    Serving {
+        lanes: u16,
+        bundles: Vec<Digest>,
+    },
+    /// `bundle` is the one that really ran. `queued` and `ran` are the job's time at the server.
+    Done {
+        job: JobId,
+        bundle: Digest,
+        output: O,
+        queued: Duration,
+        ran: Duration,
+    },
+    Dropped {
+        job: JobId,
+        why: DropReason,
+    },
+    /// Nothing has finished, but the server is alive.
+    Pulse,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropReason {
+    /// No lane is free by the job's `start_by`, or the queue is full.
+    Busy,
+    Cancelled,
+    /// The server does not hold that bundle, or is draining.
+    NotServing,
+    /// The model failed on this input.
+    Failed,
+}

@@ -1,0 +1,40 @@
+//! What a driver hands to a [`Server`](super::Server), and what it gets back.
+
+use crate::protocol::{ToFrontend, ToServer};
+use crate::{Digest, Role};
+
+/// One connection from a frontend. The driver never reuses an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+pub enum Event<I, O> {
+    Connected(PeerId),
+    Disconnected(PeerId),
+    Message {
+        peer: PeerId,
+        message: ToServer<I>,
+    },
+    /// A lane's inference ended: with the bundle that really ran and its output, or in failure.
+    Finished {
+        lane: usize,
+        result: Option<(Digest, O)>,
+    },
+    /// The bundles that are warm and ready. An empty list drains the server.
+    Serving(Vec<Digest>),
+    /// The time from [`Server::next_tick`](super::Server::next_tick) has come.
+    Tick,
+}
+
+pub enum Action<I, O> {
+    /// Run this, and report it as [`Event::Finished`].
+    Start {
+        lane: usize,
+        bundle: Digest,
+        role: Role,
+        input: I,
+    },
+    Send {
+        peer: PeerId,
+        message: ToFrontend<O>,
+    },
+}
