@@ -1,0 +1,214 @@
+//! The workload file, key for key. `workloads/README.md` says what each one means.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::Deserialize;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("cannot read workload `{}`: {reason}", path.display())]
+    Unreadable { path: PathBuf, reason: std::io::Error },
+    #[error("workload `{}`: {problem}\nhint: workloads/README.md describes the format", path.display())]
+    InFile { path: PathBuf, problem: Box<WorkloadError> },
+    #[error("{0}")]
+    Syntax(String),
+    #[error("`{key}` {problem}")]
+    Impossible { key: String, problem: String },
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    #[serde(default = "default_seed")]
+    pub seed: u64,
+    pub duration_s: f64,
+    #[serde(default = "default_warmup_s")]
+    pub warmup_s: f64,
+    pub deadline_ms: f64,
+    pub fleet: Fleet,
+    pub service: Service,
+    pub traffic: Traffic,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub rollouts: Vec<Rollout>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub servers: usize,
+    pub spare: f64,
+    pub frontends: usize,
+    pub racks: usize,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Service {
+    pub lanes: u16,
+    pub median_ms: f64,
+    pub sigma: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    /// `(second, queries per second)` points, joined by straight lines.
+    pub qps: Vec<(f64, f64)>,
+    #[serde(default)]
+    pub frontend_zipf: f64,
+    #[serde(default = "one")]
+    pub image_zipf: f64,
+    #[serde(default = "one")]
+    pub burst: f64,
+}
+
+/// One `[[faults]]` table. Which keys must or may be present depends on `kind`; loading checks it.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub at_s: Option<f64>,
+    pub for_s: Option<f64>,
+    pub target: Option<Target>,
+    pub count: Option<Count>,
+    pub wipe: Option<bool>,
+    pub factor: Option<f64>,
+    pub share: Option<f64>,
+    pub median_ms: Option<f64>,
+    pub sigma: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FaultKind {
+    Stalls,
+    Kill,
+    Pause,
+    Slow,
+    Cut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Target {
+    Server,
+    Rack,
+    Frontend,
+    Control,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub enum Count {
+    Some(usize),
+    All,
+}
+
+impl TryFrom<toml::Value> for Count {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        match value {
+            toml::Value::Integer(count) if count > 0 => Ok(Self::Some(count as usize)),
+            toml::Value::String(word) if word == "all" => Ok(Self::All),
+            other => Err(format!("`count` must be at least 1, or \"all\", but is {other}")),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rollout {
+    pub at_s: f64,
+    pub to: String,
+}
+
+fn default_seed() -> u64 {
+    1
+}
+
+fn default_warmup_s() -> f64 {
+    5.0
+}
+
+fn one() -> f64 {
+    1.0
+}
+
+impl FromStr for Workload {
+    type Err = WorkloadError;
+
+    fn from_str(text: &str) -> Result<Self, WorkloadError> {
+        let workload: Self = toml::from_str(text)
+            .map_err(|error| WorkloadError::Syntax(error.to_string().trim_end().to_owned()))?;
+        workload.validate()?;
+        Ok(workload)
+    }
+}
+
+impl Workload {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, WorkloadError> {
+        Self::load_with_text(path).map(|(workload, _)| workload)
+    }
+
+    /// Also returns the file as written, for whoever keeps it with a run's record.
+    pub fn load_with_text(path: impl AsRef<Path>) -> Result<(Self, String), WorkloadError> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path)
+            .map_err(|reason| WorkloadError::Unreadable { path: path.into(), reason })?;
+        match text.parse() {
+            Ok(workload) => Ok((workload, text)),
+            Err(problem) => {
+                Err(WorkloadError::InFile { path: path.into(), problem: Box::new(problem) })
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Duration {
+        Duration::from_secs_f64(self.deadline_ms / 1e3)
+    }
+
+    /// When measuring starts.
+    pub fn warmup(&self) -> Duration {
+        self.moment(0.0)
+    }
+
+    /// When measuring and traffic end.
+    pub fn end(&self) -> Duration {
+        self.moment(self.duration_s)
+    }
+
+    /// The moment of the run that an `at_s` in the file names.
+    pub fn moment(&self, at_s: f64) -> Duration {
+        Duration::from_secs_f64(self.warmup_s + at_s)
+    }
+}
+
+impl Fleet {
+    /// Servers and spares together.
+    pub fn with_spares(&self) -> usize {
+        // Without the nudge, 10% of 50 would round up to 6.
+        self.servers + (self.servers as f64 * self.spare - 1e-9).ceil() as usize
+    }
+
+    /// Servers are dealt over the racks like cards, so any number of them is spread evenly.
+    pub fn rack_of(&self, server: usize) -> usize {
+        server % self.racks
+    }
+}
+
+impl Traffic {
+    /// The share of all queries that goes to one of `frontends`.
+    pub fn share_of(&self, frontend: usize, frontends: usize) -> f64 {
+        let weight = |index: usize| ((index + 1) as f64).powf(-self.frontend_zipf);
+        weight(frontend) / (0..frontends).map(weight).sum::<f64>()
+    }
+
+    pub fn peak_qps(&self) -> f64 {
+        self.qps.iter().map(|&(_, rate)| rate).fold(0.0, f64::max)
+    }
+}

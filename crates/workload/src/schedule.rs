@@ -1,0 +1,221 @@
+//! Expands a workload's faults into what happens to which node, and when.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_distr::{Exp1, LogNormal};
+use serde::{Deserialize, Serialize};
+
+use crate::{Count, Fault, FaultKind, Target, Workload};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Node {
+    Server(usize),
+    Frontend(usize),
+    Control(usize),
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(index) => write!(f, "server-{index}"),
+            Self::Frontend(index) => write!(f, "frontend-{index}"),
+            Self::Control(index) => write!(f, "control-{index}"),
+        }
+    }
+}
+
+/// A change in one node's state. Overlapping faults are already merged, so a player keeps no
+/// counts: each pair alternates, and a dead node is never paused, resumed or slowed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Also ends a pause and a slowdown. If they outlast the death they follow the `Restart` again.
+    Kill,
+    Restart {
+        wipe: bool,
+    },
+    Pause,
+    Resume,
+    /// The compute delay is from now on this many times the normal one. 1 ends a slowdown.
+    Slow {
+        factor: f64,
+    },
+    /// The network's doing, so it lasts through a death and a restart.
+    Cut,
+    Reconnect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultEvent {
+    pub at: Duration,
+    pub node: Node,
+    pub change: Change,
+}
+
+/// A lognormal has no longest draw, but a `Duration` does.
+const LONGEST_OVERRUN_S: f64 = 3600.0;
+
+/// One fault beginning or ending on one node.
+struct Edge<'a> {
+    at_s: f64,
+    begins: bool,
+    fault: &'a Fault,
+}
+
+impl Workload {
+    /// Every fault event in order of time, for a fleet of `servers` model servers (all that run)
+    /// and `control` members of the control plane. Faults may end after the run does.
+    pub fn fault_schedule(&self, servers: usize, control: usize) -> Vec<FaultEvent> {
+        let mut edges = BTreeMap::<Node, Vec<Edge>>::new();
+        for (index, fault) in self.faults.iter().enumerate() {
+            let mut add = |node, from_s, until_s: Option<f64>| {
+                let edges = edges.entry(node).or_default();
+                edges.push(Edge { at_s: from_s, begins: true, fault });
+                edges.extend(until_s.map(|at_s| Edge { at_s, begins: false, fault }));
+            };
+            let from_s = fault.at_s.unwrap_or(0.0);
+            let until_s = fault.for_s.map(|for_s| from_s + for_s);
+            if fault.kind == FaultKind::Stalls {
+                for server in 0..servers {
+                    for (from_s, until_s) in self.stalls(index, server, from_s, until_s) {
+                        add(Node::Server(server), from_s, Some(until_s));
+                    }
+                }
+            } else {
+                for node in self.victims(index, servers, control) {
+                    add(node, from_s, until_s);
+                }
+            }
+        }
+
+        let mut events = Vec::new();
+        for (node, edges) in edges {
+            merge(edges, |at_s, change| {
+                events.push(FaultEvent { at: self.moment(at_s), node, change })
+            });
+        }
+        events.sort_by_key(|event| event.at);
+        events
+    }
+
+    /// One server's stalls: lognormal lengths, with exponential gaps that make up the share.
+    fn stalls(
+        &self,
+        index: usize,
+        server: usize,
+        from_s: f64,
+        until_s: Option<f64>,
+    ) -> Vec<(f64, f64)> {
+        let Fault { share: Some(share), median_ms: Some(median_ms), sigma: Some(sigma), .. } =
+            self.faults[index]
+        else {
+            unreachable!("checked at load");
+        };
+        let median_s = median_ms / 1e3;
+        let length_s = LogNormal::new(median_s.ln(), sigma).expect("checked at load");
+        let mean_gap_s = median_s * (sigma * sigma / 2.0).exp() * (1.0 - share) / share;
+        let until_s = until_s.unwrap_or(self.duration_s + LONGEST_OVERRUN_S);
+
+        let mut rng = crate::stream(self.seed, [1, index, server]);
+        let mut stalls = Vec::new();
+        let mut awake_s = from_s;
+        loop {
+            let start_s = awake_s + mean_gap_s * rng.sample::<f64, _>(Exp1);
+            if start_s >= until_s.min(self.duration_s) {
+                return stalls;
+            }
+            awake_s = (start_s + rng.sample(length_s)).min(until_s);
+            stalls.push((start_s, awake_s));
+        }
+    }
+
+    fn victims(&self, index: usize, servers: usize, control: usize) -> Vec<Node> {
+        let fault = &self.faults[index];
+        let draw = |among: usize| {
+            let count = match fault.count.unwrap_or(Count::Some(1)) {
+                Count::Some(count) => count.min(among),
+                Count::All => among,
+            };
+            rand::seq::index::sample(&mut crate::stream(self.seed, [2, index, 0]), among, count)
+                .into_iter()
+        };
+        match fault.target.expect("checked at load") {
+            Target::Server => draw(servers).map(Node::Server).collect(),
+            Target::Frontend => draw(self.fleet.frontends).map(Node::Frontend).collect(),
+            Target::Control => draw(control).map(Node::Control).collect(),
+            Target::Rack => draw(self.fleet.racks)
+                .flat_map(|rack| {
+                    (0..servers).filter(move |&server| self.fleet.rack_of(server) == rack)
+                })
+                .map(Node::Server)
+                .collect(),
+        }
+    }
+}
+
+/// What all the faults that are on a node at one moment add up to.
+#[derive(Clone, Copy)]
+struct State {
+    dead: bool,
+    paused: bool,
+    cut: bool,
+    factor: f64,
+}
+
+impl State {
+    fn under(faults: &[&Fault]) -> Self {
+        let any = |kind| faults.iter().any(|fault| fault.kind == kind);
+        let dead = any(FaultKind::Kill);
+        Self {
+            dead,
+            paused: !dead && (any(FaultKind::Pause) || any(FaultKind::Stalls)),
+            cut: any(FaultKind::Cut),
+            factor: if dead {
+                1.0
+            } else {
+                faults.iter().filter_map(|fault| fault.factor).product()
+            },
+        }
+    }
+}
+
+/// Turns one node's overlapping faults into changes of its state.
+fn merge(mut edges: Vec<Edge>, mut emit: impl FnMut(f64, Change)) {
+    edges.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    let mut active: Vec<&Fault> = Vec::new();
+    let mut before = State::under(&active);
+    let mut wipe = false;
+    for edges in edges.chunk_by(|a, b| a.at_s == b.at_s) {
+        for edge in edges {
+            if edge.begins {
+                active.push(edge.fault);
+                wipe |= edge.fault.wipe == Some(true);
+            } else if let Some(at) =
+                active.iter().position(|&fault| std::ptr::eq(fault, edge.fault))
+            {
+                active.remove(at);
+            }
+        }
+        let now = State::under(&active);
+        let mut emit = |change| emit(edges[0].at_s, change);
+        if now.cut != before.cut {
+            emit(if now.cut { Change::Cut } else { Change::Reconnect });
+        }
+        if now.dead != before.dead {
+            emit(if now.dead {
+                Change::Kill
+            } else {
+                Change::Restart { wipe: std::mem::take(&mut wipe) }
+            });
+        }
+        if !now.dead && now.factor != before.factor {
+            emit(Change::Slow { factor: now.factor });
+        }
+        if !now.dead && now.paused != before.paused {
+            emit(if now.paused { Change::Pause } else { Change::Resume });
+        }
+        before = now;
+    }
+}

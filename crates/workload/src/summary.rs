@@ -1,0 +1,84 @@
+//! The result of a run, as JSON (through serde) and as a table.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::Counts;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub violations: u64,
+    pub missed: f64,
+    pub good: f64,
+    pub worst_second_missed: f64,
+    pub worst_frontend_missed: f64,
+    /// `None` is infinite: too many queries were missed.
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    /// How long refused clients waited to hear so. `None` if there were none.
+    pub refusal_p50_ms: Option<f64>,
+    pub refusal_p99_ms: Option<f64>,
+    pub work: f64,
+    pub servers: usize,
+    pub rollouts_finished: usize,
+    /// Queries by the measured second in which they were due.
+    pub seconds: Vec<Counts>,
+}
+
+/// A label and its value, as printed.
+pub type Row = (&'static str, String);
+
+impl Summary {
+    pub fn rows(&self) -> Vec<Row> {
+        let percent = |share: f64| format!("{:.4}%", share * 100.0);
+        let ms = |latency: Option<f64>, none: &str| {
+            latency.map_or(none.into(), |ms| format!("{ms:.1} ms"))
+        };
+        vec![
+            ("missed", percent(self.missed)),
+            ("good", percent(self.good)),
+            ("violations", self.violations.to_string()),
+            ("p50", ms(self.p50_ms, "missed")),
+            ("p99", ms(self.p99_ms, "missed")),
+            ("p99.9", ms(self.p999_ms, "missed")),
+            ("offered", self.counts.offered.to_string()),
+            ("  exact", self.counts.exact.to_string()),
+            ("  reconstructed", self.counts.reconstructed.to_string()),
+            ("  refused", self.counts.refused.to_string()),
+            ("  late", self.counts.late.to_string()),
+            ("  broken", self.counts.broken.to_string()),
+            ("missed, worst second", percent(self.worst_second_missed)),
+            ("missed, worst frontend", percent(self.worst_frontend_missed)),
+            ("time to refuse, p50", ms(self.refusal_p50_ms, "-")),
+            ("inferences per query", format!("{:.3}", self.work)),
+            ("servers", self.servers.to_string()),
+            ("rollouts finished", self.rollouts_finished.to_string()),
+        ]
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&table(&[("", self.rows())]))
+    }
+}
+
+/// Lays out runs with the same rows side by side, each under its title.
+pub fn table(columns: &[(&str, Vec<Row>)]) -> String {
+    let mut text = String::new();
+    let mut line = |label: &str, cells: Vec<&str>| {
+        let cells: String = cells.iter().map(|cell| format!("{cell:>16}")).collect();
+        text += &format!("{label:<26}{cells}\n");
+    };
+    if columns.iter().any(|(title, _)| !title.is_empty()) {
+        line("", columns.iter().map(|(title, _)| *title).collect());
+    }
+    for (index, (label, _)) in columns.first().into_iter().flat_map(|(_, rows)| rows).enumerate() {
+        line(label, columns.iter().map(|(_, rows)| rows[index].1.as_str()).collect());
+    }
+    text
+}

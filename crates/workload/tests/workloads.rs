@@ -1,0 +1,159 @@
+use std::time::Duration;
+
+use tailcut_workload::{Change, Ending, Node, Tally, Workload};
+
+const BASE: &str = "duration_s = 100\nwarmup_s = 10\ndeadline_ms = 60
+[fleet]\nservers = 8\nspare = 0.25\nfrontends = 2\nracks = 5
+[service]\nlanes = 10\nmedian_ms = 32\nsigma = 0.1
+[traffic]\nqps = [[0, 2000]]\n";
+
+fn workload(more: &str) -> Workload {
+    format!("{BASE}{more}").parse().unwrap()
+}
+
+fn fault(keys: &str) -> String {
+    format!("[[faults]]\n{}\n", keys.replace(", ", "\n"))
+}
+
+#[track_caller]
+fn assert_near(value: f64, expected: f64, share: f64) {
+    assert!((value - expected).abs() <= expected * share, "{value} is not near {expected}");
+}
+
+#[test]
+fn every_shipped_workload_loads() {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
+    for path in files.map(|file| file.unwrap().path()) {
+        if path.extension().is_some_and(|extension| extension == "toml") {
+            let workload = Workload::load(&path).unwrap();
+            let events = workload.fault_schedule(workload.fleet.with_spares(), 3);
+            assert!(events.is_sorted_by_key(|event| event.at));
+            assert!(events.iter().all(|event| event.at >= workload.warmup()));
+        }
+    }
+}
+
+#[test]
+fn errors_name_the_key() {
+    let with = |keys| format!("{BASE}{}", fault(keys));
+    for (text, key) in [
+        (BASE.replace("lanes", "lames"), "lames"),
+        (BASE.replace("racks = 5", ""), "racks"),
+        (BASE.replace("racks = 5", "racks = 11"), "fleet.racks"),
+        (BASE.replace("servers = 8", "servers = -8"), "servers"),
+        (BASE.replace("sigma = 0.1", "sigma = nan"), "service.sigma"),
+        (BASE.replace("[[0, 2000]]", "[[5, 1], [2, 1]]"), "traffic.qps"),
+        (with("kind = 'melt'"), "kind"),
+        (with("kind = 'kill', at_s = 1"), "faults[0].target"),
+        (with("kind = 'kill', target = 'rack', at_s = 1, count = 6"), "faults[0].count"),
+        (with("kind = 'kill', target = 'rack', at_s = 1, count = 'most'"), "count"),
+        (with("kind = 'cut', target = 'rack', at_s = 1, wipe = true"), "faults[0].wipe"),
+        (with("kind = 'slow', target = 'frontend', at_s = 1, factor = 2"), "faults[0].target"),
+        (format!("{BASE}[[rollouts]]\nat_s = 101\nto = '2'"), "rollouts[0].at_s"),
+    ] {
+        let error = text.parse::<Workload>().unwrap_err().to_string();
+        assert!(error.contains(key), "`{key}` is not in: {error}");
+    }
+}
+
+#[test]
+fn arrivals_follow_ramps_shares_and_bursts() {
+    let text = BASE.replace("[[0, 2000]]", "[[0, 3000], [20, 0], [40, 0], [50, 6000]]");
+    let workload: Workload = format!("{text}frontend_zipf = 1\nburst = 3").parse().unwrap();
+    let arrivals: Vec<_> = workload.arrivals(0, 100).collect();
+    let between =
+        |from, to| arrivals.iter().filter(|a| (from..to).contains(&a.due.as_secs())).count() as f64;
+    for (from, to, rate) in
+        [(0, 10, 2000), (10, 20, 1500), (30, 50, 0), (50, 60, 2000), (60, 110, 4000)]
+    {
+        assert_near(between(from, to), ((to - from) * rate) as f64, 0.06);
+    }
+    assert_eq!(between(110, 999), 0.0);
+    assert!(arrivals.is_sorted_by_key(|arrival| arrival.due));
+    assert_near(
+        arrivals.len() as f64 / arrivals.chunk_by(|a, b| a.due == b.due).count() as f64,
+        3.0,
+        0.02,
+    );
+
+    let of_rank = |rank| arrivals.iter().filter(|arrival| arrival.image == rank).count() as f64;
+    assert_near(of_rank(0) / of_rank(3), 4.0, 0.05);
+    assert!(of_rank(99) > 0.0 && of_rank(100) == 0.0);
+}
+
+#[test]
+fn the_seed_decides_everything() {
+    let first = workload(&fault("kind = 'stalls', share = 0.01, median_ms = 100, sigma = 0.8"));
+    let other = Workload { seed: 2, ..first.clone() };
+    assert!(first.arrivals(0, 10).eq(first.arrivals(0, 10)));
+    assert!(first.arrivals(0, 10).ne(first.arrivals(1, 10)));
+    assert!(first.arrivals(1, 10).ne(other.arrivals(0, 10)));
+    assert_eq!(first.fault_schedule(10, 0), first.fault_schedule(10, 0));
+    assert_ne!(first.fault_schedule(10, 0), other.fault_schedule(10, 0));
+}
+
+#[test]
+fn stalls_take_their_share_of_the_time() {
+    let events = workload(&fault("kind = 'stalls', share = 0.05, median_ms = 100, sigma = 0.8"))
+        .fault_schedule(500, 0);
+    let sign = |change| if change == Change::Resume { 1.0 } else { -1.0 };
+    let frozen_s: f64 =
+        events.iter().map(|event| sign(event.change) * event.at.as_secs_f64()).sum();
+    assert_near(frozen_s / 500.0 / 100.0, 0.05, 0.04);
+}
+
+#[test]
+fn overlapping_faults_nest() {
+    let faults = [
+        "kind = 'pause', at_s = 1, for_s = 3",
+        "kind = 'pause', at_s = 2, for_s = 8",
+        "kind = 'slow', at_s = 3, for_s = 9, factor = 2",
+        "kind = 'kill', at_s = 5, for_s = 2, wipe = true",
+        "kind = 'kill', at_s = 6, for_s = 2",
+        "kind = 'cut', at_s = 6",
+    ];
+    let workload = workload(
+        &faults.map(|keys| fault(&format!("{keys}, target = 'rack', count = 'all'"))).concat(),
+    );
+    let events =
+        workload.fault_schedule(10, 0).into_iter().filter(|event| event.node == Node::Server(7));
+    assert_eq!(
+        events.map(|event| (event.at.as_secs() - 10, event.change)).collect::<Vec<_>>(),
+        [
+            (1, Change::Pause),
+            (3, Change::Slow { factor: 2.0 }),
+            (5, Change::Kill),
+            (6, Change::Cut),
+            (8, Change::Restart { wipe: true }),
+            (8, Change::Slow { factor: 2.0 }),
+            (8, Change::Pause),
+            (10, Change::Resume),
+            (12, Change::Slow { factor: 1.0 }),
+        ]
+    );
+}
+
+#[test]
+fn a_missed_query_is_infinitely_slow() {
+    let workload = workload("");
+    let (ms, second) = (Duration::from_millis, Duration::from_secs);
+    let (mut tally, mut other) = (Tally::new(&workload), Tally::new(&workload));
+    tally.record(0, second(9), ms(1), Ending::Broken);
+    (0..995).for_each(|_| tally.record(0, second(10), ms(2), Ending::Exact { good: 1.0 }));
+    other.record(1, second(11), ms(60), Ending::Reconstructed { good: 0.0 });
+    other.record(1, second(11), ms(61), Ending::Exact { good: 1.0 });
+    other.record(1, second(11), ms(61), Ending::Refused);
+    other.record(1, second(11), ms(1), Ending::Refused);
+    other.record(1, second(12), ms(1), Ending::Broken);
+    tally.merge(&other);
+
+    let mut summary = serde_json::to_value(tally.summary(1250, 10)).unwrap();
+    assert_eq!(summary.as_object_mut().unwrap().remove("seconds").unwrap()[1]["offered"], 4);
+    let expected = serde_json::json!({
+        "offered": 1000, "exact": 995, "reconstructed": 1, "refused": 1, "late": 2, "broken": 1,
+        "violations": 0, "missed": 0.004, "good": 0.995, "worst_second_missed": 1.0,
+        "worst_frontend_missed": 0.8, "p50_ms": 2.0, "p99_ms": 2.0, "p999_ms": null,
+        "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "servers": 10, "rollouts_finished": 0,
+    });
+    assert_eq!(summary, expected);
+}
