@@ -1,0 +1,64 @@
+"""The stream of training groups: images, lightly altered, with the model's outputs for them."""
+
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import count
+
+import numpy as np
+import torch
+
+from .images import Images
+from .model import Model
+
+Batch = tuple[torch.Tensor, torch.Tensor, torch.Tensor]
+"""Members [G, k, C, H, W], their exact outputs [G, k, classes], and `present` [G, k]."""
+
+
+@dataclass
+class Groups:
+    model: Model
+    images: Images
+    indices: np.ndarray
+    k: int
+    seed: int
+
+    def batch(self, step: int) -> Batch:
+        """Depends only on the seed and the step, so a resumed run sees what it would have seen."""
+        random = np.random.default_rng([self.seed, step])
+        groups = (256 if self.model.height * self.model.width <= 64 * 64 else 64) // self.k
+        pixels, _ = self.images.read(random.choice(self.indices, groups * self.k))
+        pixels = augment(np.resize(pixels, (groups * self.k, *self.images.shape)), random)
+        exact = self.model.run(pixels)
+
+        # A parity model that never saw a partial group collapses on one.
+        sizes = np.where(random.random(groups) < 0.25, random.integers(1, self.k, groups), self.k)
+        present = np.arange(self.k) < sizes[:, None]
+        return (
+            torch.from_numpy(pixels).unflatten(0, (groups, self.k)),
+            torch.from_numpy(exact).unflatten(0, (groups, self.k)),
+            torch.from_numpy(present).float(),
+        )
+
+    def stream(self, first_step: int, workers: int) -> Iterator[Batch]:
+        """Batches in order, prepared by `workers` threads while the caller trains."""
+        with ThreadPoolExecutor(workers) as pool:
+            ahead = deque()
+            for step in count(first_step):
+                ahead.append(pool.submit(self.batch, step))
+                if len(ahead) > workers + 1:
+                    yield ahead.popleft().result()
+
+
+def augment(pixels: np.ndarray, random: np.random.Generator) -> np.ndarray:
+    """Shifts and mirrors. The model labels the result, so no change can make a label wrong."""
+    n, _, height, width = pixels.shape
+    shift = max(1, min(height, width) // 16)
+    padded = np.pad(pixels, ((0, 0), (0, 0), (shift, shift), (shift, shift)), "edge")
+    windows = np.lib.stride_tricks.sliding_window_view(padded, (height, width), (2, 3))
+    down, across = random.integers(2 * shift + 1, size=(2, n))
+    pixels = windows[np.arange(n), :, down, across]
+    mirrored = random.random(n) < 0.5
+    pixels[mirrored] = pixels[mirrored, :, :, ::-1]
+    return pixels

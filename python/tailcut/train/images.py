@@ -1,0 +1,117 @@
+"""Data sets: a folder of IDX files or of images, read a batch at a time."""
+
+import gzip
+import hashlib
+import os
+from pathlib import Path
+
+import numpy as np
+from PIL import Image, ImageOps
+
+from .errors import Unusable
+
+SUFFIXES = (".jpg", ".jpeg", ".png")
+CACHE_BYTES = 1 << 30
+"""Decoded images are kept up to this size. The rest are read from disk each time."""
+
+
+class Images:
+    """Images of one shape, as UINT8 [C, H, W], with their classes if the data set gives them."""
+
+    def __init__(self, folder: Path, shape: tuple[int, int, int]):
+        if not folder.is_dir():
+            raise Unusable(f"`{folder}` is not a folder", "pass a folder of images or IDX files")
+        self.folder, self.shape = folder, shape
+        self.labels: np.ndarray | None = None
+        self.class_names: list[str] | None = None
+        self.unreadable: set[Path] = set()
+        self._sources = self._open_idx() if any(folder.glob("*idx3-ubyte*")) else self._list_files()
+        cached = min(len(self), CACHE_BYTES // int(np.prod(shape)))
+        self._cache = np.empty((cached, *shape), np.uint8)
+        self._is_cached = np.zeros(len(self), bool)
+
+    def __len__(self) -> int:
+        return len(self._sources)
+
+    def _open_idx(self) -> np.ndarray:
+        images = next(self.folder.glob("train-images*idx3-ubyte*"), None)
+        if images is None:
+            raise Unusable(
+                f"`{self.folder}` holds IDX files but no training set",
+                "add `train-images-idx3-ubyte.gz`; the test set is kept for `tailcut eval`",
+            )
+        pixels = read_idx(images)
+        if labels := next(self.folder.glob("train-labels*idx1-ubyte*"), None):
+            self.labels = read_idx(labels).astype(np.int64)
+            if len(self.labels) != len(pixels):
+                raise Unusable(
+                    f"`{labels}` has {len(self.labels)} labels for {len(pixels)} images",
+                    "fetch the files again, or remove the labels: training does not need them",
+                )
+        return pixels
+
+    def _list_files(self) -> list[Path]:
+        # A data set that is already split keeps its test images for `tailcut eval`.
+        root = self.folder / "train" if (self.folder / "train").is_dir() else self.folder
+        if root != self.folder and not any((self.folder / s).is_dir() for s in ("test", "val")):
+            root = self.folder  # `train` is just a class, of the kind that runs on rails
+        files = sorted(
+            Path(parent, name)
+            for parent, _, names in os.walk(root, followlinks=True)
+            for name in names
+            if name.lower().endswith(SUFFIXES) and not name.startswith(".")
+        )
+        places = [file.relative_to(root).parts for file in files]
+        if files and all(len(place) > 1 for place in places):
+            names, self.labels = np.unique([place[0] for place in places], return_inverse=True)
+            self.class_names = names.tolist()
+        return files
+
+    def fingerprint(self) -> str:
+        """Changes when images are added, removed or renamed."""
+        if isinstance(self._sources, np.ndarray):
+            return hashlib.sha256(self._sources).hexdigest()
+        names = (os.fsencode(file.relative_to(self.folder)) for file in self._sources)
+        return hashlib.sha256(b"\0".join(names)).hexdigest()
+
+    def read(self, indices: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """The images that could be read, and their indices. Safe to call from many threads."""
+        pixels = np.empty((len(indices), *self.shape), np.uint8)
+        found = self._is_cached[indices]
+        pixels[found] = self._cache[indices[found]]
+        for row in np.flatnonzero(~found):
+            index = indices[row]
+            try:
+                pixels[row] = self._decode(self._sources[index])
+            except (OSError, SyntaxError, ValueError, Image.DecompressionBombError):
+                self.unreadable.add(self._sources[index])
+                continue
+            found[row] = True
+            if index < len(self._cache):
+                self._cache[index] = pixels[row]
+                self._is_cached[index] = True
+        return pixels[found], indices[found]
+
+    def _decode(self, source: Path | np.ndarray) -> np.ndarray:
+        """Does what the frontend does to a photo: turn it upright and stretch it to size."""
+        channels, height, width = self.shape
+        if isinstance(source, np.ndarray):
+            if (1, *source.shape) == self.shape:
+                return source[None]
+            image = Image.fromarray(source)
+        else:
+            with Image.open(source) as file:
+                image = ImageOps.exif_transpose(file)
+        image = image.convert("L" if channels == 1 else "RGB")
+        image = image.resize((width, height), Image.Resampling.BILINEAR)
+        return np.atleast_3d(image).transpose(2, 0, 1)
+
+
+def read_idx(path: Path) -> np.ndarray:
+    try:
+        raw = path.read_bytes()
+        raw = gzip.decompress(raw) if path.suffix == ".gz" else raw
+        shape = np.frombuffer(raw, ">u4", raw[3], offset=4)
+        return np.frombuffer(raw, np.uint8, offset=4 + 4 * raw[3]).reshape(shape)
+    except (OSError, EOFError, IndexError, ValueError) as error:
+        raise Unusable(f"`{path}` is not a whole IDX file: {error}", "fetch it again") from None

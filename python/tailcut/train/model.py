@@ -1,0 +1,195 @@
+"""The user's model: what it takes, what it gives and what it costs, read from the ONNX file."""
+
+import math
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import onnx
+import onnxruntime as ort
+
+from .errors import Unusable
+
+DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
+
+
+def open_session(model: bytes, gpu: bool = False) -> ort.InferenceSession:
+    """A single-threaded session, as a model server runs. Many threads may call it at once."""
+    options = ort.SessionOptions()
+    options.intra_op_num_threads = options.inter_op_num_threads = 1
+    options.log_severity_level = 4
+    wanted = ["CUDAExecutionProvider"] * gpu + ["CPUExecutionProvider"]
+    providers = [name for name in wanted if name in ort.get_available_providers()]
+    return ort.InferenceSession(model, options, providers=providers)
+
+
+class Model:
+    """An ONNX image classifier. Its callers deal only in UINT8 pixels, [N, C, H, W]."""
+
+    def __init__(
+        self,
+        path: Path,
+        mean: Sequence[float] | None = None,
+        std: Sequence[float] | None = None,
+        size: tuple[int, int] | None = None,
+        gpu: bool = False,
+    ):
+        self.path = path
+        try:
+            self.bytes = path.read_bytes()
+            self.session = open_session(self.bytes, gpu)
+        except Exception as error:
+            raise Unusable(
+                f"cannot load `{path}`: {error}",
+                "pass an ONNX model saved as one file, with its weights inside",
+            ) from None
+        self._read_input(size)
+        self._read_normalisation(mean, std)
+        self._read_output()
+
+    def _read_input(self, size: tuple[int, int] | None) -> None:
+        inputs = self.session.get_inputs()
+        if len(inputs) != 1:
+            raise Unusable(
+                f"`{self.path}` has {len(inputs)} inputs",
+                "export it with one input, a batch of images",
+            )
+        self.input_name, kind, shape = inputs[0].name, inputs[0].type, inputs[0].shape
+        if kind not in DATATYPES:
+            raise Unusable(f"`{self.path}` takes {kind}", "export it with float32 or uint8 input")
+        self.datatype = DATATYPES[kind]
+        if len(shape) != 4 or (shape[1] not in (1, 3) and shape[3] not in (1, 3)):
+            raise Unusable(
+                f"`{self.path}` takes shape {shape}, which is not a batch of images",
+                "export it with input [N, C, H, W] or [N, H, W, C], where C is 1 or 3",
+            )
+        self.batches = not isinstance(shape[0], int)
+        if not self.batches and shape[0] != 1:
+            raise Unusable(
+                f"`{self.path}` only takes batches of {shape[0]}",
+                "export it with a dynamic batch size, or a batch size of 1",
+            )
+        self.layout = "CHW" if shape[1] in (1, 3) else "HWC"
+        self.channels, *sides = shape[1:] if self.layout == "CHW" else (shape[3], *shape[1:3])
+        if not all(isinstance(side, int) for side in sides):
+            if size is None:
+                raise Unusable(
+                    f"`{self.path}` takes images of any size",
+                    "say which size it will be served at, such as `--size 224x224`",
+                )
+            sides = size
+        elif size is not None and tuple(size) != tuple(sides):
+            raise Unusable(
+                f"`{self.path}` takes {sides[0]}x{sides[1]} images, not {size[0]}x{size[1]}",
+                "leave out `--size`",
+            )
+        self.height, self.width = sides
+
+    def _read_normalisation(self, mean: Sequence[float] | None, std: Sequence[float] | None):
+        if self.datatype == "UINT8" and (mean is not None or std is not None):
+            raise Unusable(
+                f"`{self.path}` takes uint8 pixels, which are not normalised",
+                "leave out `--mean` and `--std`",
+            )
+        if self.datatype == "FP32" and (mean is None or std is None):
+            raise Unusable(
+                f"`{self.path}` takes floats, and its file does not say how pixels are scaled",
+                "pass `--mean` and `--std` on the 0-255 scale: `--mean 0 --std 255` for 0 to 1, "
+                "`--mean 123.7,116.3,103.5 --std 58.4,57.1,57.4` for ImageNet's",
+            )
+        self.mean = self._per_channel("--mean", 0 if mean is None else mean)
+        self.std = self._per_channel("--std", 1 if std is None else std)
+        if min(self.std) <= 0:
+            raise Unusable(f"`--std` is {self.std}", "pass values above 0")
+
+    def _per_channel(self, flag: str, values: float | Sequence[float]) -> list[float]:
+        values = np.atleast_1d(np.array(values, float))
+        if len(values) not in (1, self.channels) or not np.isfinite(values).all():
+            raise Unusable(
+                f"`{flag}` is {values.tolist()}, and the model takes {self.channels} channel(s)",
+                "pass one number, or one for each channel",
+            )
+        return np.broadcast_to(values, self.channels).tolist()
+
+    def _read_output(self) -> None:
+        outputs = self.session.get_outputs()
+        if len(outputs) != 1 or outputs[0].type != "tensor(float)":
+            raise Unusable(
+                f"`{self.path}` gives {[output.type for output in outputs]}",
+                "export it with one float32 output, the class scores",
+            )
+        self.output_name = outputs[0].name
+        noise = np.random.default_rng(0).integers(256, size=(4, *self.image_shape), dtype=np.uint8)
+        try:
+            scores = self.run(noise)
+        except Exception as error:
+            raise Unusable(
+                f"`{self.path}` fails on a batch of images: {error}",
+                "check that it runs in onnxruntime at the batch size that it declares",
+            ) from None
+        if scores.ndim != 2 or len(scores) != len(noise) or scores.shape[1] < 2:
+            raise Unusable(
+                f"`{self.path}` gives shape {list(scores.shape)} for {len(noise)} images",
+                "pass a classifier, with output [N, classes] and at least two classes",
+            )
+        self.classes = scores.shape[1]
+        sums_to_one = scores.min() >= 0 and np.allclose(scores.sum(1), 1, atol=1e-3)
+        self.form = "probabilities" if sums_to_one else "logits"
+
+    @property
+    def image_shape(self) -> tuple[int, int, int]:
+        return self.channels, self.height, self.width
+
+    def tensor(self, pixels: np.ndarray) -> np.ndarray:
+        """The pixels as the model takes them."""
+        if self.datatype == "FP32":
+            mean, std = (np.float32(values)[:, None, None] for values in (self.mean, self.std))
+            pixels = (pixels - mean) / std
+        return np.ascontiguousarray(np.moveaxis(pixels, 1, 3) if self.layout == "HWC" else pixels)
+
+    def run(self, pixels: np.ndarray) -> np.ndarray:
+        # A few images at a time stay in the cache, and bound the memory that a large model takes.
+        most = max(1, 2**15 // (self.height * self.width)) if self.batches else 1
+        parts = (self.tensor(pixels[at : at + most]) for at in range(0, len(pixels), most))
+        return np.concatenate([self.session.run(None, {self.input_name: x})[0] for x in parts])
+
+    def sample_feed(self) -> dict[str, np.ndarray]:
+        return {self.input_name: self.tensor(np.zeros((1, *self.image_shape), np.uint8))}
+
+
+def multiply_adds(model: bytes, feed: dict[str, np.ndarray]) -> int:
+    """Counts the convolutions' and matrix products' work on `feed`, by running the model."""
+    proto = onnx.load_from_string(model)
+    products = []
+    for node in proto.graph.node:
+        kind = node.op_type.removeprefix("QLinear").removesuffix("Integer")
+        if kind in ("Conv", "Gemm", "MatMul"):
+            weights = node.input[3 if node.op_type.startswith("QLinear") else 1]
+            products.append((kind, node.input[0], weights, node.output[0]))
+    names = list({name for _, *tensors in products for name in tensors})
+    if not names:
+        return 0
+    del proto.graph.output[:]
+    proto.graph.output.extend(onnx.ValueInfoProto(name=name) for name in names)
+    tensors = open_session(proto.SerializeToString()).run(names, feed)
+    shapes = {name: tensor.shape for name, tensor in zip(names, tensors, strict=True)}
+
+    total = 0
+    for kind, left, right, result in products:
+        terms = math.prod(shapes[right][1:]) if kind == "Conv" else shapes[left][-1]
+        total += math.prod(shapes[result]) * terms
+    return total
+
+
+def time_ratio(first: bytes, first_feed: dict, second: bytes, second_feed: dict) -> float:
+    """One model's time over another's. They take turns, so a busy machine slows both alike."""
+    runs = [(open_session(first), first_feed, []), (open_session(second), second_feed, [])]
+    end = time.perf_counter() + 0.2
+    while time.perf_counter() < end or len(runs[0][2]) < 15:
+        for session, feed, times in runs:
+            for _ in range(3):
+                start = time.perf_counter()
+                session.run(None, feed)
+                times.append(time.perf_counter() - start)
+    return float(np.median(runs[0][2]) / np.median(runs[1][2]))
