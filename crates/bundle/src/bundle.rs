@@ -1,0 +1,144 @@
+//! Opening a bundle, and refusing one that is not what its manifest says.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use bytes::Bytes;
+use prost::Message;
+use sha2::{Digest as _, Sha256};
+use tailcut_core::Digest;
+
+use crate::code::Scheme;
+use crate::{Manifest, PhotoError, photo, scores};
+
+pub const MANIFEST_FILE: &str = "manifest.json";
+pub const MODEL_FILE: &str = "model.onnx";
+pub const PARITY_FILE: &str = "parity.onnx";
+
+/// The ONNX metadata key under which a parity model names the model it learned from.
+const TRAINED_FOR: &str = "tailcut.trained_for";
+
+/// A verified bundle. It holds no model weights, and needs no ONNX Runtime.
+#[derive(Debug)]
+pub struct Bundle {
+    dir: PathBuf,
+    digest: Digest,
+    manifest: Manifest,
+    pub(crate) scheme: Scheme,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BundleError {
+    #[error(
+        "cannot read `{path}`: {error}\n\
+         hint: a bundle is a whole folder written by `tailcut train --out`"
+    )]
+    Unreadable { path: PathBuf, error: io::Error },
+    #[error("`{path}` is not valid: {problem}\nhint: write the bundle again with `tailcut train`")]
+    Invalid { path: PathBuf, problem: String },
+    #[error(
+        "`{path}` is damaged or was replaced: its SHA-256 is {found}, and the manifest says \
+         {expected}\nhint: copy the whole bundle again, or write a new one with `tailcut train`"
+    )]
+    Damaged { path: PathBuf, expected: String, found: Digest },
+    #[error(
+        "`{path}` was trained for another model ({trained_for}), not for this bundle's \
+         `{MODEL_FILE}` ({model})\nhint: each model needs its own parity model: run `tailcut train`"
+    )]
+    WrongParity { path: PathBuf, trained_for: String, model: String },
+}
+
+impl Bundle {
+    /// Checks the manifest, every file's content, and that the two models belong together.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self, BundleError> {
+        let dir = dir.as_ref().to_path_buf();
+        let path = dir.join(MANIFEST_FILE);
+        let json = read(&path)?;
+        let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
+        let manifest = Manifest::parse(&json).map_err(invalid)?;
+        let scheme = Scheme::new(&manifest).map_err(invalid)?;
+
+        let bundle = Self { dir, digest: sha256(&json), manifest, scheme };
+        for file in bundle.manifest.files.keys() {
+            let content = bundle.read_verified(file)?;
+            if file == PARITY_FILE {
+                bundle.check_trained_for(&content)?;
+            }
+        }
+        Ok(bundle)
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// The SHA-256 of the manifest, which in turn holds every other file's.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Turns a JPEG or PNG file into one row for the model. A large photo takes tens of
+    /// milliseconds, so keep this off any thread that has deadlines.
+    pub fn input_from_photo(&self, file: &[u8]) -> Result<Bytes, PhotoError> {
+        photo::to_row(file, &self.manifest.input)
+    }
+
+    /// An exact or rebuilt output as shares that add up to 1.
+    pub fn probabilities(&self, scores: &[f32]) -> Vec<f32> {
+        scores::probabilities(self.manifest.output.form, scores)
+    }
+
+    /// Reads a file that the manifest lists. It is checked on every read, because the disk can
+    /// change after the bundle is opened.
+    pub(crate) fn read_verified(&self, file: &str) -> Result<Vec<u8>, BundleError> {
+        let path = self.dir.join(file);
+        let content = read(&path)?;
+        let (expected, found) = (&self.manifest.files[file], sha256(&content));
+        if found.to_string() != *expected {
+            return Err(BundleError::Damaged { path, expected: expected.clone(), found });
+        }
+        Ok(content)
+    }
+
+    fn check_trained_for(&self, parity: &[u8]) -> Result<(), BundleError> {
+        let path = self.dir.join(PARITY_FILE);
+        let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
+        let onnx = OnnxMetadata::decode(parity)
+            .map_err(|error| invalid(format!("it is not an ONNX model ({error})")))?;
+        let Some(entry) = onnx.entries.into_iter().find(|entry| entry.key == TRAINED_FOR) else {
+            return Err(invalid(format!("its metadata has no `{TRAINED_FOR}`")));
+        };
+        let model = self.manifest.files[MODEL_FILE].clone();
+        if entry.value != model {
+            return Err(BundleError::WrongParity { path, trained_for: entry.value, model });
+        }
+        Ok(())
+    }
+}
+
+/// The one field of ONNX's `ModelProto` that we need. Protobuf skips the rest.
+#[derive(Message)]
+struct OnnxMetadata {
+    #[prost(message, repeated, tag = "14")]
+    entries: Vec<OnnxEntry>,
+}
+
+#[derive(Message)]
+struct OnnxEntry {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(string, tag = "2")]
+    value: String,
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, BundleError> {
+    fs::read(path).map_err(|error| BundleError::Unreadable { path: path.to_path_buf(), error })
+}
+
+fn sha256(content: &[u8]) -> Digest {
+    Digest(Sha256::digest(content).into())
+}

@@ -1,0 +1,158 @@
+//! The arithmetic of parity coding.
+//!
+//! A code is an [`Encoder`], which makes one image out of a group's, and a [`Decoder`], which gets a
+//! lost member's output back from the parity model's. [`Scheme::new`] pairs them by the code's name.
+//! Each encoder has a twin in `python/tailcut`, and the two must agree on every pixel.
+
+mod subtract;
+mod sum;
+mod tile;
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tailcut_core::{Code, Digest, Rebuilt, Role};
+
+use crate::manifest::require;
+use crate::{Bundle, CodeName, Form, Manifest, top_class};
+
+/// No model's score comes near this, and a group's worth of them still adds up to a finite number.
+const MAX_SCORE: f32 = 1e30;
+
+/// One query, or one parity query.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Input {
+    /// One row of the model's input, little-endian. In a parity query: CHW pixels, then k flags
+    /// that mark the filled slots.
+    pub data: Bytes,
+    /// The client's name for the request, which the audit log repeats.
+    pub id: Option<Arc<str>>,
+    /// Which row of that request this is.
+    pub row: u32,
+}
+
+impl From<Bytes> for Input {
+    fn from(data: Bytes) -> Self {
+        Self { data, id: None, row: 0 }
+    }
+}
+
+trait Encoder: Debug + Send + Sync {
+    /// Draws 1 to k members on `parity`, which starts black. All are CHW pixels of the same size.
+    fn encode(&self, members: &[&[u8]], parity: &mut [u8]);
+}
+
+pub(crate) trait Decoder: Debug + Send + Sync {
+    /// The name of the parity model's output, and the shape of one row of it.
+    fn parity_output(&self) -> (&'static str, &[usize]);
+
+    /// The most members that can be missing with each still rebuilt.
+    fn losses_covered(&self) -> usize;
+
+    /// The scores of the member in `slot`. The arguments are those of [`Code::decode`].
+    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Arc<[f32]>>]) -> Vec<f32>;
+}
+
+#[derive(Debug)]
+pub(crate) struct Scheme {
+    encoder: Box<dyn Encoder>,
+    pub decoder: Box<dyn Decoder>,
+}
+
+impl Scheme {
+    /// The code that `manifest` names, or why there can be none.
+    pub fn new(manifest: &Manifest) -> Result<Self, String> {
+        let code = &manifest.code;
+        let encoder: Box<dyn Encoder> = match code.name {
+            CodeName::Sum => Box::new(sum::Sum),
+            CodeName::Tile => Box::new(tile::Tile::new(manifest.input.size(), code.k)?),
+        };
+        let decoder = Box::new(subtract::Subtract::new(manifest.output.classes));
+
+        let (claimed, most) = (code.losses_covered, decoder.losses_covered());
+        require!(
+            (1..=most).contains(&claimed),
+            "`code.losses_covered` is {claimed}, and this code covers {most}"
+        );
+        Ok(Self { encoder, decoder })
+    }
+}
+
+impl Bundle {
+    /// Bytes in one input to the model in `role`.
+    pub fn input_bytes(&self, role: Role) -> usize {
+        let Manifest { input, code, .. } = self.manifest();
+        match role {
+            Role::Model => input.row_bytes(),
+            Role::Parity => input.size().values() + code.k,
+        }
+    }
+
+    /// Scores in one output of the model in `role`.
+    pub fn output_values(&self, role: Role) -> usize {
+        match role {
+            Role::Model => self.manifest().output.classes,
+            Role::Parity => self.scheme.decoder.parity_output().1.iter().product(),
+        }
+    }
+}
+
+impl Code for Bundle {
+    type Input = Input;
+    type Output = Arc<[f32]>;
+
+    fn digest(&self) -> Digest {
+        Bundle::digest(self)
+    }
+
+    fn group_size(&self) -> usize {
+        self.manifest().code.k
+    }
+
+    fn losses_covered(&self) -> usize {
+        self.manifest().code.losses_covered
+    }
+
+    fn is_plausible(&self, role: Role, output: &Self::Output) -> bool {
+        output.len() == self.output_values(role)
+            && output.iter().all(|score| score.abs() <= MAX_SCORE)
+    }
+
+    /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
+    fn encode(&self, members: &[Input]) -> Input {
+        let spec = &self.manifest().input;
+        let images: Vec<_> = members.iter().map(|member| spec.pixels(&member.data)).collect();
+        let images: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
+
+        let mut query = vec![0; self.input_bytes(Role::Parity)];
+        let (pixels, present) = query.split_at_mut(spec.size().values());
+        self.scheme.encoder.encode(&images, pixels);
+        present[..members.len()].fill(1);
+        Bytes::from(query).into()
+    }
+
+    fn decode(
+        &self,
+        slot: usize,
+        parity: &Self::Output,
+        outputs: &[Option<Self::Output>],
+    ) -> Rebuilt<Self::Output> {
+        // Decoding past the code's cover would return a plausible guess, which is worse than a crash.
+        let lost = outputs.iter().filter(|output| output.is_none()).count();
+        assert!(
+            outputs[slot].is_none() && lost <= self.losses_covered(),
+            "the group is not decodable"
+        );
+
+        let scores = self.scheme.decoder.decode(slot, parity, outputs);
+        let probabilities = self.probabilities(&scores);
+        let confidence = probabilities[top_class(&probabilities)];
+        // A client of a model that gives probabilities should never see a negative one.
+        let output = match self.manifest().output.form {
+            Form::Logits => scores,
+            Form::Probabilities => probabilities,
+        };
+        Rebuilt { output: output.into(), confidence }
+    }
+}

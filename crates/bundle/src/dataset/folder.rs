@@ -1,0 +1,65 @@
+//! A folder of photos. Subfolders, if all photos are in them, name the classes.
+
+use std::path::{Path, PathBuf};
+
+use super::{DatasetError, Images, Split, entries, name};
+use crate::manifest::OutputSpec;
+
+const EXTENSIONS: [&str; 3] = ["jpg", "jpeg", "png"];
+
+pub(super) fn open(
+    dir: &Path,
+    split: Split,
+    output: &OutputSpec,
+) -> Result<(Images, Option<Vec<usize>>), DatasetError> {
+    let mut photos = Vec::new();
+    let mut folders = Vec::new();
+    for path in entries(&part(dir, split))? {
+        let before = photos.len();
+        collect_photos(&path, &mut photos)?;
+        if path.is_dir() && photos.len() > before {
+            folders.push((path, photos.len() - before));
+        }
+    }
+
+    let names: Vec<&str> = folders.iter().map(|(path, _)| name(path)).collect();
+    let labels = classes(&names, output).map(|classes| {
+        let counts = folders.iter().map(|(_, count)| *count);
+        classes.into_iter().zip(counts).flat_map(|(class, n)| vec![class; n]).collect::<Vec<_>>()
+    });
+    let labels = labels.filter(|labels| labels.len() == photos.len());
+    Ok((Images::Photos(photos), labels))
+}
+
+/// Where a folder is divided into `train` and `test` (or `val`), the part for `split`.
+fn part(dir: &Path, split: Split) -> PathBuf {
+    let train = dir.join("train");
+    let test = ["test", "val"].into_iter().map(|name| dir.join(name)).find(|path| path.is_dir());
+    match (split, test) {
+        (Split::Train, Some(_)) if train.is_dir() => train,
+        (Split::Test, Some(test)) if train.is_dir() => test,
+        _ => dir.to_path_buf(),
+    }
+}
+
+fn collect_photos(path: &Path, photos: &mut Vec<PathBuf>) -> Result<(), DatasetError> {
+    if path.is_dir() {
+        return entries(path)?.iter().try_for_each(|entry| collect_photos(entry, photos));
+    }
+    let extension = path.extension().unwrap_or_default();
+    if EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
+        photos.push(path.to_path_buf());
+    }
+    Ok(())
+}
+
+/// Each folder's class: by the model's labels, else by number, else by alphabetical order (as in
+/// torchvision) if there is a folder for every class. Otherwise the folders are not classes.
+fn classes(folders: &[&str], output: &OutputSpec) -> Option<Vec<usize>> {
+    let by_label = |folder: &&str| output.labels.as_ref()?.iter().position(|label| label == folder);
+    let by_number = |folder: &&str| folder.parse().ok().filter(|&class| class < output.classes);
+    let labelled: Option<Vec<usize>> = folders.iter().map(by_label).collect();
+    labelled
+        .or_else(|| folders.iter().map(by_number).collect())
+        .or_else(|| (folders.len() == output.classes).then(|| (0..output.classes).collect()))
+}

@@ -1,0 +1,115 @@
+//! IDX, the format of MNIST and its relatives, gzipped or not.
+
+use std::fs;
+use std::io::Read;
+use std::path::Path;
+
+use flate2::read::MultiGzDecoder;
+use image::{DynamicImage, GrayImage, RgbImage};
+
+use super::{DatasetError, Split, entries, name};
+
+const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
+const UNSIGNED_BYTE: u8 = 0x08;
+
+/// Images of one size, grey or with interleaved colours.
+pub struct Images {
+    height: u32,
+    width: u32,
+    channels: u32,
+    pixels: Vec<u8>,
+}
+
+impl Images {
+    pub fn len(&self) -> usize {
+        self.pixels.len() / self.image_bytes()
+    }
+
+    pub fn get(&self, index: usize) -> DynamicImage {
+        let pixels = self.pixels[index * self.image_bytes()..][..self.image_bytes()].to_vec();
+        let image = match self.channels {
+            1 => GrayImage::from_raw(self.width, self.height, pixels).map(DynamicImage::from),
+            _ => RgbImage::from_raw(self.width, self.height, pixels).map(DynamicImage::from),
+        };
+        image.expect("the pixels fill the image")
+    }
+
+    fn image_bytes(&self) -> usize {
+        self.height as usize * self.width as usize * self.channels as usize
+    }
+}
+
+type Found = (super::Images, Option<Vec<usize>>);
+
+/// The images and labels of `split`, or `None` if `dir` holds no IDX files.
+pub(super) fn open(
+    dir: &Path,
+    split: Split,
+    classes: usize,
+) -> Result<Option<Found>, DatasetError> {
+    let mut files = entries(dir)?;
+    files.retain(|path| name(path).contains("-ubyte"));
+    if files.is_empty() {
+        return Ok(None);
+    }
+    let parts: &[&str] = match split {
+        Split::Train => &["train"],
+        Split::Test => &["t10k", "test"],
+    };
+    let find = |kind: &str| {
+        let wanted = |path: &Path, part| name(path).contains(&format!("{part}-{kind}"));
+        files.iter().find(|path| parts.iter().any(|part| wanted(path, part)))
+    };
+    let Some(path) = find("images") else {
+        let problem = format!("it has IDX files, but no `{}-images-idx3-ubyte`", parts[0]);
+        return Err(DatasetError::new(dir, problem));
+    };
+    let images = read_images(path)?;
+    let labels = find("labels").map(|path| read_labels(path, images.len(), classes)).transpose()?;
+    Ok(Some((super::Images::Idx(images), labels)))
+}
+
+fn read_images(path: &Path) -> Result<Images, DatasetError> {
+    let (shape, pixels) = read(path).map_err(|problem| DatasetError::new(path, problem))?;
+    match *shape {
+        [_, height @ (1..), width @ (1..)] => Ok(Images { height, width, channels: 1, pixels }),
+        [_, height @ (1..), width @ (1..), channels @ (1 | 3)] => {
+            Ok(Images { height, width, channels, pixels })
+        }
+        _ => Err(DatasetError::new(path, format!("its shape {shape:?} is not a list of images"))),
+    }
+}
+
+fn read_labels(path: &Path, images: usize, classes: usize) -> Result<Vec<usize>, DatasetError> {
+    let fail = |problem| DatasetError::new(path, problem);
+    let labels: Vec<usize> = read(path).map_err(fail)?.1.into_iter().map(usize::from).collect();
+    if labels.len() != images {
+        return Err(fail(format!("it has {} labels for {images} images", labels.len())));
+    }
+    if let Some(label) = labels.iter().find(|&&label| label >= classes) {
+        return Err(fail(format!("it has the label {label}, and the model has {classes} classes")));
+    }
+    Ok(labels)
+}
+
+/// A file's shape and values.
+fn read(path: &Path) -> Result<(Vec<u32>, Vec<u8>), String> {
+    let mut content = fs::read(path).map_err(|error| error.to_string())?;
+    if content.starts_with(&GZIP_MAGIC) {
+        let packed = std::mem::take(&mut content);
+        MultiGzDecoder::new(&*packed).read_to_end(&mut content).map_err(|e| e.to_string())?;
+    }
+    let [0, 0, UNSIGNED_BYTE, rank, ..] = *content else {
+        return Err("it is not an IDX file of unsigned bytes".into());
+    };
+    let header = 4 + 4 * usize::from(rank);
+    let sides = content.get(4..header).ok_or("it ends inside its header")?;
+    let shape: Vec<u32> = sides.as_chunks().0.iter().map(|&s| u32::from_be_bytes(s)).collect();
+    content.drain(..header);
+
+    let values = shape.iter().try_fold(1_usize, |total, &side| total.checked_mul(side as usize));
+    if values != Some(content.len()) {
+        return Err(format!("its {} bytes do not fit its shape {shape:?}", content.len()));
+    }
+    Ok((shape, content))
+}

@@ -1,0 +1,112 @@
+//! Images on disk, as inputs for one bundle's model.
+
+mod folder;
+mod idx;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use image::metadata::Orientation;
+
+use crate::manifest::InputSpec;
+use crate::{Bundle, photo};
+
+/// Which part of a data set to read, where it has parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Split {
+    Train,
+    Test,
+}
+
+/// A folder of IDX files, or of photos with or without a subfolder for each class. Photos are read
+/// when they are asked for, so a data set may be larger than memory.
+pub struct Dataset {
+    input: InputSpec,
+    images: Images,
+    labels: Option<Vec<usize>>,
+}
+
+enum Images {
+    Idx(idx::Images),
+    Photos(Vec<PathBuf>),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use `{path}`: {problem}")]
+pub struct DatasetError {
+    path: PathBuf,
+    problem: String,
+}
+
+impl DatasetError {
+    fn new(path: &Path, problem: impl ToString) -> Self {
+        Self { path: path.to_path_buf(), problem: problem.to_string() }
+    }
+}
+
+impl Dataset {
+    /// Fails unless `dir` holds at least one image.
+    pub fn open(
+        dir: impl AsRef<Path>,
+        bundle: &Bundle,
+        split: Split,
+    ) -> Result<Self, DatasetError> {
+        let (dir, manifest) = (dir.as_ref(), bundle.manifest());
+        let (images, labels) = match idx::open(dir, split, manifest.output.classes)? {
+            Some(found) => found,
+            None => folder::open(dir, split, &manifest.output)?,
+        };
+        let dataset = Self { input: manifest.input.clone(), images, labels };
+        if dataset.is_empty() {
+            let problem = "it holds no images\nhint: pass a folder of JPEG or PNG files, or of \
+                           IDX files such as `t10k-images-idx3-ubyte.gz`";
+            return Err(DatasetError::new(dir, problem));
+        }
+        Ok(dataset)
+    }
+
+    pub fn len(&self) -> usize {
+        match &self.images {
+            Images::Idx(images) => images.len(),
+            Images::Photos(paths) => paths.len(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Image `index` as one row for the model, prepared just as a frontend prepares a photo.
+    pub fn input(&self, index: usize) -> Result<Bytes, DatasetError> {
+        match &self.images {
+            Images::Idx(images) => {
+                Ok(photo::fit(images.get(index), Orientation::NoTransforms, &self.input))
+            }
+            Images::Photos(paths) => {
+                let path = &paths[index];
+                let file = fs::read(path).map_err(|error| DatasetError::new(path, error))?;
+                photo::to_row(&file, &self.input).map_err(|error| DatasetError::new(path, error))
+            }
+        }
+    }
+
+    /// The true class of image `index`, if the data set has labels.
+    pub fn label(&self, index: usize) -> Option<usize> {
+        self.labels.as_ref().map(|labels| labels[index])
+    }
+}
+
+/// What `dir` holds, in order of name and without hidden entries.
+fn entries(dir: &Path) -> Result<Vec<PathBuf>, DatasetError> {
+    let mut paths: Vec<PathBuf> = fs::read_dir(dir)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .map_err(|error| DatasetError::new(dir, error))?;
+    paths.retain(|path| !name(path).starts_with('.'));
+    paths.sort();
+    Ok(paths)
+}
+
+fn name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}

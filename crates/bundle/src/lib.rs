@@ -1,0 +1,25 @@
+//! A bundle is one immutable version of a model: the model, its parity model, and a manifest that
+//! says how to feed them and names both by their content.
+//!
+//! A frontend opens a [`Bundle`] to encode groups and rebuild lost outputs, and runs no model. A
+//! model server loads the bundle into a [`Runtime`].
+
+mod bundle;
+mod code;
+mod dataset;
+mod library;
+pub mod manifest;
+mod photo;
+mod runtime;
+mod scores;
+mod tensor;
+
+pub use bundle::{Bundle, BundleError, MANIFEST_FILE, MODEL_FILE, PARITY_FILE};
+pub use code::Input;
+pub use dataset::{Dataset, DatasetError, Split};
+pub use library::python_prefixes;
+pub use manifest::{CodeName, Datatype, Form, Layout, Manifest};
+pub use photo::PhotoError;
+pub use runtime::{Runtime, RuntimeError};
+pub use scores::top_class;
+pub use tensor::{InputError, Size};

@@ -1,0 +1,54 @@
+//! Finding ONNX Runtime. We use the library inside the `onnxruntime` wheel, so that installing
+//! tailcut's own wheel brings everything.
+
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::{env, fs};
+
+use ort::environment::Environment;
+
+use crate::RuntimeError;
+
+/// The Python environments that may belong to this executable, best first: the one that it is
+/// installed in, then the `.venv` of the checkout that it was built in.
+pub fn python_prefixes() -> Vec<PathBuf> {
+    let Ok(executable) = env::current_exe() else { return Vec::new() };
+    let installed = executable.ancestors().nth(2).map(Path::to_path_buf);
+    let checkout = executable.ancestors().find(|dir| dir.join("Cargo.lock").is_file());
+    installed.into_iter().chain(checkout.map(|dir| dir.join(".venv"))).collect()
+}
+
+/// The process's one ONNX Runtime, loaded on first use.
+pub(crate) fn environment() -> Result<&'static Environment, RuntimeError> {
+    static LOADED: OnceLock<Result<Environment, String>> = OnceLock::new();
+    LOADED.get_or_init(load).as_ref().map_err(|problem| RuntimeError::Library(problem.clone()))
+}
+
+fn load() -> Result<Environment, String> {
+    let path = match env::var_os("ORT_DYLIB_PATH").filter(|path| !path.is_empty()) {
+        Some(path) => PathBuf::from(path),
+        None => python_prefixes()
+            .iter()
+            .find_map(|prefix| library_in(prefix))
+            .ok_or("the `onnxruntime` package is not installed beside this executable")?,
+    };
+    let builder = ort::init_from(path).map_err(|error| error.to_string())?;
+    builder.with_name("tailcut").with_telemetry(false).build().map_err(|error| error.to_string())
+}
+
+fn library_in(prefix: &Path) -> Option<PathBuf> {
+    ["lib", "lib64"]
+        .into_iter()
+        .flat_map(|lib| entries_starting(&prefix.join(lib), "python3"))
+        .flat_map(|python| ["site-packages", "dist-packages"].map(|dir| python.join(dir)))
+        .flat_map(|dir| entries_starting(&dir.join("onnxruntime/capi"), "libonnxruntime.so"))
+        .next()
+}
+
+fn entries_starting(dir: &Path, start: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(start))
+        .map(|entry| entry.path())
+        .collect()
+}

@@ -1,0 +1,217 @@
+//! `manifest.json`: what a bundle holds and how to use it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MODEL_FILE, PARITY_FILE};
+
+/// The manifest format that this build reads.
+pub const FORMAT: u32 = 1;
+
+const MAX_SIDE: usize = 4096;
+const MAX_CLASSES: usize = 1 << 20;
+const MAX_GROUP_SIZE: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub format: u32,
+    /// The name that clients ask for.
+    pub model: String,
+    pub version: String,
+    pub input: InputSpec,
+    pub output: OutputSpec,
+    pub code: CodeSpec,
+    /// Each file's SHA-256 in hex, so that the manifest's own digest covers the whole bundle.
+    pub files: BTreeMap<String, String>,
+    pub measured: Measured,
+}
+
+/// The model's one input. A value in an FP32 tensor is `(pixel - mean) / std`, for pixels of 0-255.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputSpec {
+    pub name: String,
+    pub datatype: Datatype,
+    /// One row, without the batch dimension, in the order that `layout` gives.
+    pub shape: [usize; 3],
+    pub layout: Layout,
+    /// One value for all channels, or one for each.
+    pub mean: Vec<f32>,
+    pub std: Vec<f32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum Datatype {
+    Uint8,
+    Fp32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum Layout {
+    Chw,
+    Hwc,
+}
+
+/// The model's output: one FP32 score for each class.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputSpec {
+    pub name: String,
+    pub classes: usize,
+    pub form: Form,
+    pub labels: Option<Vec<String>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    Logits,
+    Probabilities,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CodeSpec {
+    pub name: CodeName,
+    /// The most members a group can have.
+    pub k: usize,
+    pub losses_covered: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CodeName {
+    Sum,
+    Tile,
+}
+
+/// What training measured on held-out data, as shares from 0 to 1.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Measured {
+    pub base_top1: Option<f64>,
+    /// How often a reconstruction has the model's own label.
+    pub agreement: f64,
+}
+
+impl Datatype {
+    /// Its name in the Open Inference Protocol.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Uint8 => "UINT8",
+            Self::Fp32 => "FP32",
+        }
+    }
+
+    /// Bytes in one value.
+    pub fn size(self) -> usize {
+        match self {
+            Self::Uint8 => 1,
+            Self::Fp32 => 4,
+        }
+    }
+}
+
+impl fmt::Display for Datatype {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// Returns a formatted problem unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($problem:tt)+) => {
+        if !$condition {
+            return Err(format!($($problem)+));
+        }
+    };
+}
+pub(crate) use require;
+
+impl Manifest {
+    /// Parses a manifest and checks that it is possible, so that no later arithmetic has to.
+    pub(crate) fn parse(json: &[u8]) -> Result<Self, String> {
+        // The format comes first, since a newer one may not parse at all.
+        #[derive(Deserialize)]
+        struct Header {
+            format: u32,
+        }
+        let Header { format } = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+        require!(format == FORMAT, "it has format {format}, and this tailcut reads {FORMAT}");
+
+        let manifest: Self = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+        manifest.check()?;
+        Ok(manifest)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        check_name("`model`", &self.model)?;
+        check_name("`version`", &self.version)?;
+        self.input.validate()?;
+        self.output.validate()?;
+
+        let k = self.code.k;
+        require!(
+            (2..=MAX_GROUP_SIZE).contains(&k),
+            "`code.k` is {k}, and must be from 2 to {MAX_GROUP_SIZE}"
+        );
+
+        for file in [MODEL_FILE, PARITY_FILE] {
+            require!(self.files.contains_key(file), "`files` does not list `{file}`");
+        }
+        self.files.keys().try_for_each(|file| check_name("a name in `files`", file))?;
+
+        let Measured { base_top1, agreement } = self.measured;
+        require!(
+            base_top1.into_iter().chain([agreement]).all(|share| (0.0..=1.0).contains(&share)),
+            "`measured` must hold shares from 0 to 1"
+        );
+        Ok(())
+    }
+}
+
+/// These names end up in URLs and paths, where a slash or a leading dot would mean something else.
+fn check_name(what: &str, name: &str) -> Result<(), String> {
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    require!(
+        plain && (1..=128).contains(&name.len()) && !name.starts_with('.'),
+        "{what} is {name:?}, and must be 1 to 128 letters, digits, `.`, `_` or `-`, not starting \
+         with `.`"
+    );
+    Ok(())
+}
+
+impl InputSpec {
+    fn validate(&self) -> Result<(), String> {
+        let (shape, channels) = (self.shape, self.size().channels);
+        require!(
+            shape.iter().all(|side| (1..=MAX_SIDE).contains(side)),
+            "`input.shape` is {shape:?}, and each side must be from 1 to {MAX_SIDE}"
+        );
+        require!(
+            channels == 1 || channels == 3,
+            "`input.shape` and `input.layout` give {channels} channels, and an image has 1 or 3"
+        );
+        for (field, values) in [("mean", &self.mean), ("std", &self.std)] {
+            require!(
+                [1, channels].contains(&values.len()) && values.iter().all(|v| v.is_finite()),
+                "`input.{field}` must hold one finite number, or one for each channel"
+            );
+        }
+        require!(self.std.iter().all(|&std| std > 0.0), "`input.std` must be above 0");
+        Ok(())
+    }
+}
+
+impl OutputSpec {
+    fn validate(&self) -> Result<(), String> {
+        let classes = self.classes;
+        require!(
+            (2..=MAX_CLASSES).contains(&classes),
+            "`output.classes` is {classes}, and must be from 2 to {MAX_CLASSES}"
+        );
+        let labels = self.labels.as_ref().map_or(classes, Vec::len);
+        require!(labels == classes, "`output.labels` has {labels} names for {classes} classes");
+        Ok(())
+    }
+}

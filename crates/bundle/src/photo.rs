@@ -1,0 +1,133 @@
+//! From a JPEG or PNG file to a model's input.
+//!
+//! Models are mostly trained on Pillow's output, so these steps follow its `exif_transpose`,
+//! `convert` and bilinear `resize`: alpha is dropped, and the whole photo is squeezed to fit.
+
+use std::io::Cursor;
+
+use bytes::Bytes;
+use fast_image_resize::images::{Image, ImageRef};
+use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
+use image::metadata::Orientation;
+use image::{DynamicImage, GrayImage, ImageDecoder, ImageFormat, ImageReader, Limits, RgbImage};
+
+use crate::manifest::InputSpec;
+
+/// Room for a phone's 50-megapixel photo, and 192 MB as 8-bit colour.
+const MAX_PIXELS: u64 = 64_000_000;
+const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
+/// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
+const MAX_SIDE: u32 = 65_535;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PhotoError {
+    #[error("this is not a JPEG or PNG file; convert it to one of those")]
+    UnknownFormat,
+    #[error(
+        "the photo is {width}x{height}, too large to decode (the limit is {} megapixels of 8-bit \
+         colour, and {MAX_SIDE} a side); shrink it first",
+        MAX_PIXELS / 1_000_000
+    )]
+    TooLarge { width: u32, height: u32 },
+    #[error("the photo is damaged or incomplete: {0}")]
+    Damaged(String),
+}
+
+impl From<image::ImageError> for PhotoError {
+    fn from(error: image::ImageError) -> Self {
+        Self::Damaged(error.to_string().trim().to_owned())
+    }
+}
+
+pub(crate) fn to_row(file: &[u8], spec: &InputSpec) -> Result<Bytes, PhotoError> {
+    let (image, orientation) = decode(file)?;
+    Ok(fit(image, orientation, spec))
+}
+
+fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
+    let format = match image::guess_format(file) {
+        Ok(format @ (ImageFormat::Jpeg | ImageFormat::Png)) => format,
+        _ => return Err(PhotoError::UnknownFormat),
+    };
+    // This limit is for bombs in the metadata, such as a PNG's compressed colour profile.
+    let mut limits = Limits::default();
+    limits.max_alloc = Some(MAX_DECODED_BYTES);
+    let mut reader = ImageReader::with_format(Cursor::new(file), format);
+    reader.limits(limits);
+
+    // Only the header has been read at this point.
+    let mut decoder = reader.into_decoder()?;
+    let (width, height) = decoder.dimensions();
+    if u64::from(width) * u64::from(height) > MAX_PIXELS
+        || width.max(height) > MAX_SIDE
+        || decoder.total_bytes() > MAX_DECODED_BYTES
+    {
+        return Err(PhotoError::TooLarge { width, height });
+    }
+    if format == ImageFormat::Jpeg && !jpeg_is_whole(file) {
+        return Err(PhotoError::Damaged("the file ends before the image does".into()));
+    }
+    let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
+    Ok((DynamicImage::from_decoder(decoder)?, orientation))
+}
+
+/// The decoder paints the missing part of a cut-off JPEG grey, and the model would then label a
+/// photo that nobody sent.
+fn jpeg_is_whole(file: &[u8]) -> bool {
+    const START_OF_SCAN: u8 = 0xDA;
+    const END_OF_IMAGE: [u8; 2] = [0xFF, 0xD9];
+    // Step over the segments before the scan: a thumbnail in one has an end marker of its own.
+    let mut rest = &file[2..];
+    loop {
+        let step = match *rest {
+            [0xFF, START_OF_SCAN, ..] => return rest.windows(2).any(|pair| pair == END_OF_IMAGE),
+            [0xFF, 0xC0..=0xFE, high, low, ..] => 2 + usize::from(u16::from_be_bytes([high, low])),
+            _ => 1,
+        };
+        let Some(next) = rest.get(step..) else { return false };
+        rest = next;
+    }
+}
+
+/// Converts, resizes, turns upright and normalises an image that is not empty.
+pub(crate) fn fit(image: DynamicImage, orientation: Orientation, spec: &InputSpec) -> Bytes {
+    use Orientation::{Rotate90, Rotate90FlipH, Rotate270, Rotate270FlipH};
+
+    // Turning comes last, when there are the fewest pixels to move.
+    let size = spec.size();
+    let (width, height) = match orientation {
+        Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH => (size.height, size.width),
+        _ => (size.width, size.height),
+    };
+    let (from, to) = ((image.width(), image.height()), (width as u32, height as u32));
+    let fitted = if size.channels == 1 {
+        let pixels = resize(&grey(image), PixelType::U8, from, to);
+        GrayImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
+    } else {
+        let pixels = resize(&image.into_rgb8(), PixelType::U8x3, from, to);
+        RgbImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
+    };
+    let mut fitted = fitted.expect("the resized pixels fill the image");
+    fitted.apply_orientation(orientation);
+    spec.row_from_interleaved(fitted.as_bytes())
+}
+
+/// Uses BT.601's weights, as Pillow does. The `image` crate's own are BT.709's, which give other greys.
+fn grey(image: DynamicImage) -> Vec<u8> {
+    if !image.color().has_color() {
+        return image.into_luma8().into_raw();
+    }
+    let luma = |pixel: &[u8; 3]| {
+        let [red, green, blue] = pixel.map(u32::from);
+        ((19_595 * red + 38_470 * green + 7_471 * blue + (1 << 15)) >> 16) as u8
+    };
+    image.into_rgb8().as_chunks().0.iter().map(luma).collect()
+}
+
+fn resize(pixels: &[u8], kind: PixelType, from: (u32, u32), to: (u32, u32)) -> Vec<u8> {
+    let source = ImageRef::new(from.0, from.1, pixels, kind).expect("the pixels fill the image");
+    let mut target = Image::new(to.0, to.1, kind);
+    let options = ResizeOptions::new().resize_alg(ResizeAlg::Convolution(FilterType::Bilinear));
+    Resizer::new().resize(&source, &mut target, &options).expect("both have one pixel type");
+    target.into_vec()
+}

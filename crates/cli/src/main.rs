@@ -1,0 +1,45 @@
+//! The `tailcut` command. Each subcommand lives in the crate that does its work.
+
+mod train;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// Prediction serving that holds its deadline while servers stall.
+#[derive(Parser)]
+#[command(name = "tailcut", version)]
+enum Command {
+    /// Trains the parity model for your model, and writes a bundle.
+    Train(train::Args),
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Train(args) => train::run(args),
+    }
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    log_to_stderr();
+    let Err(error) = run(command) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error}");
+    for cause in error.chain().skip(1) {
+        eprintln!("  caused by: {cause}");
+    }
+    ExitCode::FAILURE
+}
+
+/// Stdout is kept for results. `TAILCUT_LOG` sets the level, as in `TAILCUT_LOG=debug`.
+fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("TAILCUT_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+}
