@@ -4,7 +4,6 @@
 gradients flow through them. Groups are [G, k, ...], and `present` [G, k] marks the filled slots.
 """
 
-import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
 

@@ -39,7 +39,7 @@ class Model:
         try:
             self.bytes = path.read_bytes()
             self.session = open_session(self.bytes, gpu)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - onnxruntime has no base error
             raise Unusable(
                 f"cannot load `{path}`: {error}",
                 "pass an ONNX model saved as one file, with its weights inside",
@@ -123,7 +123,7 @@ class Model:
         noise = np.random.default_rng(0).integers(256, size=(4, *self.image_shape), dtype=np.uint8)
         try:
             scores = self.run(noise)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - onnxruntime has no base error
             raise Unusable(
                 f"`{self.path}` fails on a batch of images: {error}",
                 "check that it runs in onnxruntime at the batch size that it declares",
