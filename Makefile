@@ -1,0 +1,66 @@
+# Needs Rust, Python 3.11 or later and make. Everything else is installed into .venv.
+
+PYTHON ?= python3
+BIN := .venv/bin
+UV_VERSION := 0.14.0
+SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name Cargo.toml)
+
+# Tests start whole fleets, so each test process gets four cores.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: help build train-deps test lint format wheel lock clean
+.NOTPARALLEL:
+.DELETE_ON_ERROR:
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
+
+build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
+
+train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
+
+test: lint build ## Run formatting checks, lints and all tests
+	cargo test --workspace --locked
+	$(BIN)/pytest --numprocesses $(TEST_JOBS)
+
+lint: .venv/test.installed ## Run only the formatting checks and lints
+	cargo fmt --all --check
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+format: .venv/test.installed ## Format all code
+	cargo fmt --all
+	$(BIN)/ruff check --select I --fix
+	$(BIN)/ruff format
+
+wheel: .venv/demo.installed ## Build the wheel into dist/
+	$(BIN)/maturin build --release --out dist
+
+# The smaller sets are held to the largest one's versions, since all three share .venv.
+LOCK = $(BIN)/uv pip compile pyproject.toml --quiet --no-header --no-annotate \
+	--python-version 3.11 --python-platform linux --group demo
+
+lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
+	$(LOCK) --extra train --group test --output-file requirements/test.txt
+	$(LOCK) --extra train --constraints requirements/test.txt --output-file requirements/train.txt
+	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt
+
+clean: ## Remove everything that was built or installed
+	rm -rf .venv target dist
+
+$(BIN)/uv:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \
+		{ echo "error: tailcut needs Python 3.11 or later; try make PYTHON=python3.11" >&2; exit 1; }
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --disable-pip-version-check uv==$(UV_VERSION)
+
+.venv/%.installed: requirements/%.txt | $(BIN)/uv
+	$(BIN)/uv pip install --python $(BIN)/python --no-deps --requirements $<
+	@touch $@
+
+# The Python package is installed as a link to python/, so edits there need no rebuild.
+$(BIN)/tailcut: $(SOURCES) Cargo.toml Cargo.lock pyproject.toml | .venv/demo.installed
+	env -u CONDA_PREFIX VIRTUAL_ENV="$(CURDIR)/.venv" PATH="$(CURDIR)/$(BIN):$$PATH" \
+		maturin develop --release --uv
+	@touch $@

@@ -1,0 +1,1 @@
+"""Trains parity models. Everything on a query's path is in the `tailcut` executable."""
