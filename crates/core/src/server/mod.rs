@@ -1,2 +1,196 @@
+//! A model server's decisions: what to queue, start and drop, and when to say that it is alive.
+
 mod api;
-pub use api::*;
+mod clock;
+mod lanes;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub use api::{Action, Event, PeerId};
+use clock::PeerClock;
+use lanes::Lanes;
+
+use crate::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
+use crate::{Digest, Role, Time};
+
+/// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
+const QUEUED_PER_LANE: usize = 256;
+/// No peer can make us pulse faster than this.
+const SHORTEST_PULSE: Duration = Duration::from_micros(500);
+
+/// One model server. Call [`handle`](Self::handle) for every waiting event, then drain
+/// [`poll_action`](Self::poll_action), then sleep until an event or [`next_tick`](Self::next_tick).
+pub struct Server<I, O> {
+    bundles: Vec<Digest>,
+    peers: Vec<Peer>,
+    queue: VecDeque<Queued<I>>,
+    lanes: Lanes,
+    outbox: VecDeque<Action<I, O>>,
+}
+
+struct Peer {
+    id: PeerId,
+    clock: PeerClock,
+    /// When it must hear from us again, if we hold a job that asked for pulses.
+    pulse_at: Option<Time>,
+}
+
+/// A job that is queued or running.
+struct Held {
+    peer: PeerId,
+    id: JobId,
+    received: Time,
+    extra: bool,
+    pulse: Option<Duration>,
+}
+
+struct Queued<I> {
+    job: Held,
+    bundle: Digest,
+    role: Role,
+    input: I,
+    start_by: Time,
+}
+
+impl<I, O> Server<I, O> {
+    pub fn new(lanes: u16) -> Self {
+        Self {
+            bundles: Vec::new(),
+            peers: Vec::new(),
+            queue: VecDeque::new(),
+            lanes: Lanes::new(lanes.max(1)),
+            outbox: VecDeque::new(),
+        }
+    }
+
+    /// `now` must never go backwards.
+    pub fn handle(&mut self, event: Event<I, O>, now: Time) {
+        match event {
+            Event::Connected(id) => {
+                let clock = PeerClock::default();
+                self.peers.push(Peer { id, clock, pulse_at: None });
+                self.announce(id, now);
+            }
+            Event::Disconnected(id) => {
+                self.peers.retain(|peer| peer.id != id);
+                self.queue.retain(|queued| queued.job.peer != id);
+            }
+            Event::Message { peer, message: ToServer::Run(job) } => self.accept(peer, job, now),
+            Event::Message { peer, message: ToServer::Cancel(id) } => {
+                let cancelled = |queued: &Queued<I>| (queued.job.peer, queued.job.id) == (peer, id);
+                self.drop_queued(cancelled, DropReason::Cancelled, now);
+            }
+            Event::Finished { lane, result } => self.finish(lane, result, now),
+            Event::Serving(bundles) => {
+                self.bundles = bundles;
+                for index in 0..self.peers.len() {
+                    self.announce(self.peers[index].id, now);
+                }
+            }
+            Event::Tick => self.tick(now),
+        }
+    }
+
+    /// Work starts only here, so a job whose cancellation was already waiting never runs.
+    pub fn poll_action(&mut self, now: Time) -> Option<Action<I, O>> {
+        if !self.queue.is_empty()
+            && let Some(lane) = self.lanes.free_lane()
+        {
+            self.drop_expired(now);
+            if let Some(Queued { job, bundle, role, input, .. }) = self.queue.pop_front() {
+                self.lanes.start(lane, job, now);
+                return Some(Action::Start { lane, bundle, role, input });
+            }
+        }
+        self.outbox.pop_front()
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        let pulses = self.peers.iter().filter_map(|peer| peer.pulse_at);
+        let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
+        pulses.chain(expiries).min()
+    }
+
+    /// Whether it holds no job and has nothing left to say.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
+    }
+
+    fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
+        let start_by = peer.clock.prompt_arrival(job.sent_at, now) + (job.start_by - job.sent_at);
+        if !self.bundles.contains(&job.bundle) {
+            return self.tell(
+                from,
+                News::Dropped { job: job.id, why: DropReason::NotServing },
+                now,
+            );
+        }
+        // Saying no at once leaves the frontend time to ask elsewhere.
+        if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
+            || self.lanes.expected_start(self.queue.len(), now) > start_by
+        {
+            return self.tell(from, News::Dropped { job: job.id, why: DropReason::Busy }, now);
+        }
+        let pulse = job.pulse.map(|pulse| pulse.max(SHORTEST_PULSE));
+        peer.pulse_at = peer.pulse_at.into_iter().chain(pulse.map(|pulse| now + pulse)).min();
+        let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse };
+        let Job { bundle, role, input, .. } = job;
+        self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
+    }
+
+    fn finish(&mut self, lane: usize, result: Option<(Digest, O)>, now: Time) {
+        let Some(running) = self.lanes.finish(lane, now) else { return };
+        let job = running.job.id;
+        let news = match result {
+            Some((bundle, output)) => {
+                let queued = running.started - running.job.received;
+                News::Done { job, bundle, output, queued, ran: now - running.started }
+            }
+            None => News::Dropped { job, why: DropReason::Failed },
+        };
+        self.tell(running.job.peer, news, now);
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.drop_expired(now);
+        for index in 0..self.peers.len() {
+            if self.peers[index].pulse_at.is_some_and(|due| due <= now) {
+                self.tell(self.peers[index].id, News::Pulse, now);
+            }
+        }
+    }
+
+    fn drop_expired(&mut self, now: Time) {
+        self.drop_queued(|queued| queued.start_by < now, DropReason::Busy, now);
+    }
+
+    fn drop_queued(&mut self, unwanted: impl Fn(&Queued<I>) -> bool, why: DropReason, now: Time) {
+        while let Some(Queued { job, .. }) =
+            self.queue.iter().position(&unwanted).and_then(|index| self.queue.remove(index))
+        {
+            self.tell(job.peer, News::Dropped { job: job.id, why }, now);
+        }
+    }
+
+    fn announce(&mut self, peer: PeerId, now: Time) {
+        let lanes = self.lanes.count() as u16;
+        self.tell(peer, News::Serving { lanes, bundles: self.bundles.clone() }, now);
+    }
+
+    /// Any message shows that we are alive, so each one puts off the peer's next pulse.
+    fn tell(&mut self, to: PeerId, news: News<O>, now: Time) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
+        let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
+        let pulse = held().filter(|job| job.peer == to).filter_map(|job| job.pulse).min();
+        peer.pulse_at = pulse.map(|pulse| now + pulse);
+
+        let others = held().filter(|job| job.peer != to).count().try_into().unwrap_or(u16::MAX);
+        let (busy_percent, extra_percent) = self.lanes.usage_percent();
+        let load = Load { others, busy_percent, extra_percent };
+        self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, news } });
+    }
+}

@@ -1,0 +1,34 @@
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::group::GroupId;
+use crate::Time;
+use crate::protocol::JobId;
+
+/// Timers that fall due together fire in this order, so a reconstruction comes before a refusal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timer {
+    /// The group's parity query can wait no longer.
+    Seal(GroupId),
+    /// The query is overdue, and a reconstruction may answer it.
+    Release(JobId),
+    Expire(JobId),
+}
+
+/// Timers are never cancelled. One whose subject has gone is skipped.
+#[derive(Default)]
+pub struct Timers(BinaryHeap<Reverse<(Time, Timer)>>);
+
+impl Timers {
+    pub fn set(&mut self, at: Time, timer: Timer) {
+        self.0.push(Reverse((at, timer)));
+    }
+
+    pub fn first(&self) -> Option<(Time, Timer)> {
+        self.0.peek().map(|entry| entry.0)
+    }
+
+    pub fn remove_first(&mut self) {
+        self.0.pop();
+    }
+}

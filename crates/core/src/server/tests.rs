@@ -1,0 +1,100 @@
+use super::*;
+
+const BUNDLE: Digest = Digest([1; 32]);
+const PEER: PeerId = PeerId(0);
+/// The frontend's clock is an hour ahead of the server's.
+const SKEW_MS: u64 = 3_600_000;
+
+fn at(ms: u64) -> Time {
+    Time::ZERO + Duration::from_millis(ms)
+}
+
+fn server(lanes: u16) -> Server<u64, ()> {
+    let mut server = Server::new(lanes);
+    server.handle(Event::Serving(vec![BUNDLE]), at(0));
+    server.handle(Event::Connected(PEER), at(0));
+    assert_eq!(drain(&mut server, 0), ["serving"]);
+    server
+}
+
+fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
+    let job = Job {
+        id: JobId(id),
+        bundle: BUNDLE,
+        role: Role::Model,
+        input: id,
+        sent_at: at(SKEW_MS + sent_ms),
+        start_by: at(SKEW_MS + start_by_ms),
+        extra: false,
+        pulse: Some(Duration::from_millis(50)),
+    };
+    Event::Message { peer: PEER, message: ToServer::Run(job) }
+}
+
+fn finished() -> Event<u64, ()> {
+    Event::Finished { lane: 0, result: Some((BUNDLE, ())) }
+}
+
+fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
+    let describe = |action| match action {
+        Action::Start { input, .. } => format!("start {input}"),
+        Action::Send { message, .. } => match message.news {
+            News::Serving { .. } => "serving".into(),
+            News::Done { job, .. } => format!("done {}", job.0),
+            News::Dropped { job, why } => format!("{why:?} {}", job.0),
+            News::Pulse => "pulse".into(),
+        },
+    };
+    std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()
+}
+
+#[test]
+fn work_that_expired_or_was_cancelled_during_a_freeze_never_starts() {
+    let mut server = server(4);
+    server.handle(run(1, 0, 20), at(0));
+    assert_eq!(drain(&mut server, 0), ["start 1"]);
+
+    server.handle(run(2, 10, 30), at(500));
+    server.handle(run(3, 490, 510), at(500));
+    server.handle(run(4, 495, 515), at(500));
+    server.handle(Event::Message { peer: PEER, message: ToServer::Cancel(JobId(3)) }, at(500));
+    assert_eq!(drain(&mut server, 500), ["start 4", "Busy 2", "Cancelled 3"]);
+}
+
+#[test]
+fn a_job_that_cannot_start_in_time_is_turned_away_at_once() {
+    let mut server = server(1);
+    server.handle(run(1, 0, 5), at(0));
+    drain(&mut server, 0);
+    server.handle(finished(), at(30));
+    server.handle(run(2, 30, 35), at(30));
+    assert_eq!(drain(&mut server, 30), ["start 2", "done 1"]);
+
+    server.handle(run(3, 40, 45), at(40));
+    server.handle(run(4, 40, 65), at(40));
+    assert_eq!(drain(&mut server, 40), ["Busy 3"]);
+    server.handle(finished(), at(60));
+    assert_eq!(drain(&mut server, 60), ["start 4", "done 2"]);
+}
+
+#[test]
+fn the_queue_is_bounded_however_patient_its_jobs_are() {
+    let mut server = server(1);
+    for id in 0..=QUEUED_PER_LANE as u64 {
+        server.handle(run(id, 0, 1_000_000), at(0));
+    }
+    assert_eq!(drain(&mut server, 0), ["start 0".to_owned(), format!("Busy {QUEUED_PER_LANE}")]);
+}
+
+#[test]
+fn it_pulses_only_while_it_holds_a_job() {
+    let mut server = server(1);
+    assert_eq!(server.next_tick(), None);
+    server.handle(run(1, 0, 5), at(0));
+    drain(&mut server, 0);
+    assert_eq!(server.next_tick(), Some(at(50)));
+    server.handle(Event::Tick, at(50));
+    server.handle(finished(), at(70));
+    assert_eq!(drain(&mut server, 70), ["pulse", "done 1"]);
+    assert_eq!(server.next_tick(), None);
+}

@@ -1,0 +1,157 @@
+use std::collections::BTreeSet;
+
+use tailcut_core::frontend::{Policy, Refusal};
+use tailcut_core::{Code, Role};
+
+use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
+
+/// A full group whose members and parity have all been running for 30 ms.
+pub fn running_group(policy: Policy) -> Harness {
+    let mut h = Harness::new(policy, 12, 6);
+    [1, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
+    h.run_until(30, &[]);
+    h
+}
+
+#[test]
+fn members_and_parity_leave_at_once_for_different_racks() {
+    let h = running_group(Policy::Auto);
+    let inputs: Vec<_> = h.sent.iter().map(|sent| sent.job.input).collect();
+    assert_eq!(inputs, [1, 10, 100, 1000, 1111]);
+    assert!(h.sent.iter().all(|sent| sent.job.sent_at.as_nanos() == 0));
+    assert_eq!(h.sent.iter().map(|sent| sent.server % 6).collect::<BTreeSet<_>>().len(), 5);
+}
+
+#[test]
+fn with_few_servers_groups_shrink_so_that_none_runs_two_parts() {
+    let mut h = Harness::new(Policy::Auto, 3, 1);
+    h.query(1);
+    h.query(10);
+    assert_eq!(h.jobs(11)[0].job.role, Role::Parity);
+    assert_eq!(h.sent.iter().map(|sent| sent.server).collect::<BTreeSet<_>>().len(), 3);
+}
+
+#[test]
+fn a_reconstruction_is_held_until_its_query_is_overdue() {
+    let mut h = running_group(Policy::Auto);
+    [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
+    h.run_until(40, &[]);
+    assert_eq!(h.outcome(100), None);
+    h.run_until(DEADLINE_MS, &[]);
+    assert_eq!(h.outcome(100), Some(&Outcome::Rebuilt(100)));
+    // The harness would catch a second response.
+    h.answer(100);
+}
+
+#[test]
+fn under_parm_the_first_answer_wins() {
+    let mut h = running_group(Policy::Parm);
+    [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
+    assert_eq!(h.outcomes[&100], (Outcome::Rebuilt(100), 30));
+}
+
+#[test]
+fn two_losses_are_refused_in_time_and_never_guessed() {
+    let mut h = running_group(Policy::Auto);
+    [1, 10, 1111].into_iter().for_each(|input| h.answer(input));
+    h.run_until(DEADLINE_MS - 1, &[]);
+    assert_eq!(h.outcome(100), Some(&Outcome::Refused(Refusal::Deadline)));
+    assert_eq!(h.outcome(1000), Some(&Outcome::Refused(Refusal::Deadline)));
+}
+
+#[test]
+fn one_late_output_of_two_lets_the_other_be_rebuilt() {
+    let mut h = running_group(Policy::Auto);
+    [1, 10, 1111].into_iter().for_each(|input| h.answer(input));
+    h.run_until(55, &[]);
+    h.answer(100);
+    assert_eq!(h.outcome(100), Some(&Outcome::Exact(100)));
+    assert_eq!(h.outcome(1000), Some(&Outcome::Rebuilt(1000)));
+}
+
+#[test]
+fn a_group_that_does_not_fill_is_sealed_in_time() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    h.query(1);
+    h.query(10);
+    h.run_until(25, &[]);
+    [1, 11].into_iter().for_each(|input| h.answer(input));
+    h.run_until(DEADLINE_MS, &[]);
+    assert_eq!(h.outcome(10), Some(&Outcome::Rebuilt(10)));
+}
+
+#[test]
+fn a_group_of_one_gets_an_exact_copy() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    h.query(1);
+    h.run_until(25, &[]);
+    let [first, copy] = &h.jobs(1)[..] else { panic!("expected two jobs") };
+    assert_ne!(first.server % 6, copy.server % 6);
+    h.complete(copy);
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+}
+
+#[test]
+fn versions_never_share_a_group() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    let second = h.versions[1].clone();
+    h.query(1);
+    h.query_with(10, |query| query.code = second.clone());
+    h.query(100);
+    h.query_with(1000, |query| query.code = second.clone());
+    h.run_until(25, &[]);
+    assert_eq!(h.jobs(101)[0].job.bundle, h.versions[0].digest());
+    assert_eq!(h.jobs(1010)[0].job.bundle, second.digest());
+}
+
+#[test]
+fn an_output_from_another_version_or_of_garbage_is_treated_as_lost() {
+    for (version, output) in [(1, 200), (0, -1)] {
+        let mut h = running_group(Policy::Auto);
+        let bad = h.jobs(100).remove(0);
+        h.reply(&bad, h.versions[version].digest(), output);
+        assert_eq!(h.disconnected, [bad.link]);
+        [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
+        h.run_until(DEADLINE_MS, &[]);
+        assert_eq!(h.outcome(100), Some(&Outcome::Rebuilt(100)));
+    }
+}
+
+#[test]
+fn a_reconstruction_below_min_confidence_is_not_served() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    h.query_with(1, |query| query.min_confidence = 0.95);
+    h.query(10);
+    h.run_until(25, &[]);
+    [10, 11].into_iter().for_each(|input| h.answer(input));
+    h.run_until(DEADLINE_MS, &[]);
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Deadline)));
+}
+
+#[test]
+fn a_frontend_that_was_paused_refuses_instead_of_answering_late() {
+    let mut h = running_group(Policy::Auto);
+    h.pause(100);
+    h.answer(1);
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Deadline)));
+}
+
+#[test]
+fn overload_and_an_empty_fleet_are_refused_at_admission() {
+    let mut h = Harness::new(Policy::Auto, 2, 2);
+    (0..100).for_each(|input| h.query(input));
+    assert_eq!(h.outcomes[&99], (Outcome::Refused(Refusal::Overloaded), 0));
+    assert!(h.sent.len() < 4 * usize::from(LANES));
+
+    let mut h = Harness::new(Policy::Auto, 0, 1);
+    h.query(1);
+    assert_eq!(h.outcomes[&1], (Outcome::Refused(Refusal::Unavailable), 0));
+}
+
+#[test]
+fn a_query_that_nothing_can_answer_any_more_is_refused_without_waiting() {
+    let mut h = Harness::new(Policy::Plain, 1, 1);
+    h.query(1);
+    h.turn_away(&h.jobs(1)[0]);
+    assert_eq!(h.outcomes[&1], (Outcome::Refused(Refusal::Overloaded), 0));
+}

@@ -1,0 +1,192 @@
+//! A frontend on a hand-turned clock, with the test playing every server.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailcut_core::frontend::*;
+use tailcut_core::protocol::{DropReason, Job, Load, News, ToFrontend, ToServer};
+use tailcut_core::{Code, Digest, Rebuilt, Role, Time};
+
+pub const DEADLINE_MS: u64 = 60;
+pub const LANES: u16 = 10;
+
+/// The model multiplies by the version. Being linear, it is its own perfect parity model.
+pub struct Multiply {
+    pub version: u8,
+    pub losses_covered: usize,
+}
+
+impl Code for Multiply {
+    type Input = i64;
+    type Output = i64;
+
+    fn digest(&self) -> Digest {
+        Digest([self.version; 32])
+    }
+
+    fn group_size(&self) -> usize {
+        4
+    }
+
+    fn losses_covered(&self) -> usize {
+        self.losses_covered
+    }
+
+    fn is_plausible(&self, _: Role, output: &i64) -> bool {
+        *output >= 0
+    }
+
+    fn encode(&self, members: &[i64]) -> i64 {
+        members.iter().sum()
+    }
+
+    fn decode(&self, _: usize, parity: &i64, outputs: &[Option<i64>]) -> Rebuilt<i64> {
+        Rebuilt { output: parity - outputs.iter().flatten().sum::<i64>(), confidence: 0.9 }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Outcome {
+    Exact(i64),
+    Rebuilt(i64),
+    Refused(Refusal),
+}
+
+#[derive(Clone)]
+pub struct Sent {
+    pub link: LinkId,
+    pub server: usize,
+    pub job: Job<i64>,
+}
+
+pub struct Harness {
+    frontend: Frontend<Multiply, i64>,
+    pub versions: [Arc<Multiply>; 2],
+    now: Time,
+    servers: BTreeMap<LinkId, usize>,
+    pub sent: Vec<Sent>,
+    pub disconnected: Vec<LinkId>,
+    /// By query, which is named by its input: the outcome, and its time in milliseconds.
+    pub outcomes: BTreeMap<i64, (Outcome, u64)>,
+}
+
+impl Harness {
+    /// Server `i` is on rack `i % racks`.
+    pub fn new(policy: Policy, servers: usize, racks: usize) -> Self {
+        let margin = Duration::from_millis(2);
+        let config = Config { name: "f".into(), policy, spare: 0.25, margin, seed: 1 };
+        let mut harness = Self {
+            frontend: Frontend::new(config),
+            versions: [1, 2].map(|version| Arc::new(Multiply { version, losses_covered: 1 })),
+            now: Time::ZERO,
+            servers: BTreeMap::new(),
+            sent: Vec::new(),
+            disconnected: Vec::new(),
+            outcomes: BTreeMap::new(),
+        };
+        let server = |index: usize| ServerInfo {
+            name: index.to_string().into(),
+            address: index.to_string().into(),
+            rack: (index % racks).to_string().into(),
+        };
+        let ring = Ring::new((0..servers).map(server).collect(), vec!["f".into()]);
+        harness.handle(Event::Fleet(Arc::new(ring)));
+        harness
+    }
+
+    pub fn query(&mut self, input: i64) {
+        self.query_with(input, |_| {});
+    }
+
+    pub fn query_with(&mut self, input: i64, adjust: impl FnOnce(&mut Query<Multiply, i64>)) {
+        let mut query = Query {
+            client: input,
+            code: self.versions[0].clone(),
+            input,
+            deadline: self.now + Duration::from_millis(DEADLINE_MS),
+            exact_only: false,
+            min_confidence: 0.0,
+        };
+        adjust(&mut query);
+        self.handle(Event::Query(query));
+    }
+
+    /// Every job that was sent with this input.
+    pub fn jobs(&self, input: i64) -> Vec<Sent> {
+        self.sent.iter().filter(|sent| sent.job.input == input).cloned().collect()
+    }
+
+    /// The first server that was sent this input returns its true output.
+    pub fn answer(&mut self, input: i64) {
+        self.complete(&self.jobs(input)[0]);
+    }
+
+    pub fn complete(&mut self, sent: &Sent) {
+        self.reply(sent, sent.job.bundle, sent.job.input * i64::from(sent.job.bundle.0[0]));
+    }
+
+    pub fn reply(&mut self, sent: &Sent, bundle: Digest, output: i64) {
+        let (queued, ran) = (Duration::ZERO, self.now - sent.job.sent_at);
+        self.tell(sent.link, News::Done { job: sent.job.id, bundle, output, queued, ran });
+    }
+
+    pub fn turn_away(&mut self, sent: &Sent) {
+        self.tell(sent.link, News::Dropped { job: sent.job.id, why: DropReason::Busy });
+    }
+
+    pub fn tell(&mut self, link: LinkId, news: News<i64>) {
+        self.handle(Event::Message { link, message: ToFrontend { load: Load::default(), news } });
+    }
+
+    /// Runs the clock to `ms`, with every server alive but those in `frozen`.
+    pub fn run_until(&mut self, ms: u64, frozen: &[LinkId]) {
+        while self.now < Time::ZERO + Duration::from_millis(ms) {
+            self.pause(1);
+            for link in self.servers.keys().copied().collect::<Vec<_>>() {
+                if !frozen.contains(&link) {
+                    self.tell(link, News::Pulse);
+                }
+            }
+            if self.frontend.next_tick().is_some_and(|tick| tick <= self.now) {
+                self.handle(Event::Tick);
+            }
+        }
+    }
+
+    /// Time passes without the frontend running.
+    pub fn pause(&mut self, ms: u64) {
+        self.now = self.now + Duration::from_millis(ms);
+    }
+
+    pub fn outcome(&self, input: i64) -> Option<&Outcome> {
+        self.outcomes.get(&input).map(|(outcome, _)| outcome)
+    }
+
+    pub fn handle(&mut self, event: Event<Multiply, i64>) {
+        self.frontend.handle(event, self.now);
+        while let Some(action) = self.frontend.poll_action() {
+            match action {
+                Action::Connect { link, address } => {
+                    self.servers.insert(link, address.parse().unwrap());
+                    let bundles = self.versions.iter().map(|code| code.digest()).collect();
+                    self.tell(link, News::Serving { lanes: LANES, bundles });
+                }
+                Action::Disconnect(link) => self.disconnected.push(link),
+                Action::Send { link, message: ToServer::Run(job) } => {
+                    self.sent.push(Sent { link, server: self.servers[&link], job });
+                }
+                Action::Send { .. } => {}
+                Action::Respond { client, outcome } => {
+                    let outcome = match outcome {
+                        Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),
+                        Ok(Answer { output, .. }) => Outcome::Rebuilt(output),
+                        Err(refusal) => Outcome::Refused(refusal),
+                    };
+                    let entry = (outcome, self.now.as_nanos() / 1_000_000);
+                    assert!(self.outcomes.insert(client, entry).is_none(), "answered twice");
+                }
+            }
+        }
+    }
+}
