@@ -1,0 +1,187 @@
+//! The core's messages as bytes: a tag, then the fields in order, little-endian.
+//!
+//! A message's one field of variable length comes last and takes the rest of the frame. So there
+//! is no count to lie about, and decoding allocates no more than it was sent.
+//!
+//! Any change here needs a new [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
+use tailcut_core::{Digest, Role, Time};
+
+use crate::LinkError;
+
+pub trait Encode {
+    fn encode(&self, out: &mut Vec<u8>);
+}
+
+pub trait Decode: Sized {
+    /// A frame that claims to be longer ends the link before any of it is kept.
+    const MAX_BYTES: usize;
+
+    fn decode(frame: &[u8]) -> Result<Self, LinkError>;
+}
+
+const RUN: u8 = 1;
+const CANCEL: u8 = 2;
+const SERVING: u8 = 3;
+const DONE: u8 = 4;
+const DROPPED: u8 = 5;
+const PULSE: u8 = 6;
+
+impl<I: AsRef<[u8]>> Encode for ToServer<I> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Run(job) => {
+                out.put_u8(RUN);
+                out.put_u64_le(job.id.0);
+                out.put_slice(&job.bundle.0);
+                out.put_u8(u8::from(job.role == Role::Parity));
+                out.put_u64_le(job.sent_at.as_nanos());
+                out.put_u64_le(job.start_by.as_nanos());
+                out.put_u8(job.extra.into());
+                out.put_u8(job.pulse.is_some().into());
+                if let Some(pulse) = job.pulse {
+                    put_duration(out, pulse);
+                }
+                out.put_slice(job.input.as_ref());
+            }
+            Self::Cancel(job) => {
+                out.put_u8(CANCEL);
+                out.put_u64_le(job.0);
+            }
+        }
+    }
+}
+
+impl Decode for ToServer<Bytes> {
+    /// Room for a 1,024 x 1,024 colour image in floats.
+    const MAX_BYTES: usize = 16 << 20;
+
+    fn decode(mut frame: &[u8]) -> Result<Self, LinkError> {
+        let rest = &mut frame;
+        let message = match rest.try_get_u8()? {
+            RUN => Self::Run(Job {
+                id: JobId(rest.try_get_u64_le()?),
+                bundle: get_digest(rest)?,
+                role: if get_flag(rest)? { Role::Parity } else { Role::Model },
+                sent_at: Time::from_nanos(rest.try_get_u64_le()?),
+                start_by: Time::from_nanos(rest.try_get_u64_le()?),
+                extra: get_flag(rest)?,
+                pulse: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
+                input: Bytes::copy_from_slice(std::mem::take(rest)),
+            }),
+            CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
+            _ => return Err(LinkError::Malformed),
+        };
+        if rest.is_empty() { Ok(message) } else { Err(LinkError::Malformed) }
+    }
+}
+
+impl<O: AsRef<[f32]>> Encode for ToFrontend<O> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_u16_le(self.load.others);
+        out.put_u8(self.load.busy_percent);
+        out.put_u8(self.load.extra_percent);
+        match &self.news {
+            News::Serving { lanes, bundles } => {
+                out.put_u8(SERVING);
+                out.put_u16_le(*lanes);
+                out.extend(bundles.iter().flat_map(|bundle| bundle.0));
+            }
+            News::Done { job, bundle, output, queued, ran } => {
+                out.put_u8(DONE);
+                out.put_u64_le(job.0);
+                out.put_slice(&bundle.0);
+                put_duration(out, *queued);
+                put_duration(out, *ran);
+                out.extend(output.as_ref().iter().flat_map(|score| score.to_le_bytes()));
+            }
+            News::Dropped { job, why } => {
+                out.put_u8(DROPPED);
+                out.put_u64_le(job.0);
+                out.put_u8(match why {
+                    DropReason::Busy => 0,
+                    DropReason::Cancelled => 1,
+                    DropReason::NotServing => 2,
+                    DropReason::Failed => 3,
+                });
+            }
+            News::Pulse => out.put_u8(PULSE),
+        }
+    }
+}
+
+impl Decode for ToFrontend<Arc<[f32]>> {
+    /// Room for a million scores.
+    const MAX_BYTES: usize = 4 << 20;
+
+    fn decode(mut frame: &[u8]) -> Result<Self, LinkError> {
+        let rest = &mut frame;
+        let load = Load {
+            others: rest.try_get_u16_le()?,
+            busy_percent: rest.try_get_u8()?,
+            extra_percent: rest.try_get_u8()?,
+        };
+        let news = match rest.try_get_u8()? {
+            SERVING => News::Serving {
+                lanes: rest.try_get_u16_le()?,
+                bundles: get_chunks(rest).map(Digest).collect(),
+            },
+            DONE => News::Done {
+                job: JobId(rest.try_get_u64_le()?),
+                bundle: get_digest(rest)?,
+                queued: get_duration(rest)?,
+                ran: get_duration(rest)?,
+                output: get_chunks(rest).map(f32::from_le_bytes).collect(),
+            },
+            DROPPED => News::Dropped {
+                job: JobId(rest.try_get_u64_le()?),
+                why: match rest.try_get_u8()? {
+                    0 => DropReason::Busy,
+                    1 => DropReason::Cancelled,
+                    2 => DropReason::NotServing,
+                    3 => DropReason::Failed,
+                    _ => return Err(LinkError::Malformed),
+                },
+            },
+            PULSE => News::Pulse,
+            _ => return Err(LinkError::Malformed),
+        };
+        if rest.is_empty() { Ok(Self { load, news }) } else { Err(LinkError::Malformed) }
+    }
+}
+
+fn put_duration(out: &mut Vec<u8>, duration: Duration) {
+    out.put_u64_le(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX));
+}
+
+fn get_duration(rest: &mut &[u8]) -> Result<Duration, LinkError> {
+    Ok(Duration::from_nanos(rest.try_get_u64_le()?))
+}
+
+fn get_flag(rest: &mut &[u8]) -> Result<bool, LinkError> {
+    match rest.try_get_u8()? {
+        0 => Ok(false),
+        1 => Ok(true),
+        _ => Err(LinkError::Malformed),
+    }
+}
+
+fn get_digest(rest: &mut &[u8]) -> Result<Digest, LinkError> {
+    let mut digest = [0; 32];
+    rest.try_copy_to_slice(&mut digest)?;
+    Ok(Digest(digest))
+}
+
+/// Takes as many whole `N`-byte values as there are.
+fn get_chunks<'a, const N: usize>(
+    rest: &mut &'a [u8],
+) -> impl Iterator<Item = [u8; N]> + use<'a, N> {
+    let (chunks, remainder) = rest.as_chunks();
+    *rest = remainder;
+    chunks.iter().copied()
+}

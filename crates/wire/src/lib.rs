@@ -1,0 +1,18 @@
+//! How frontends and model servers talk, and what else their two loops share.
+//!
+//! From the bottom up: [`Encode`] and [`Decode`] turn the core's messages into bytes, a [`Link`]
+//! frames them on one byte stream, and [`Links`] waits on all of a node's links and its timer.
+
+mod clock;
+mod codec;
+mod error;
+mod link;
+mod links;
+mod os;
+
+pub use clock::{now, time_of};
+pub use codec::{Decode, Encode};
+pub use error::LinkError;
+pub use link::{Link, MAX_BACKLOG_BYTES, PROTOCOL_VERSION};
+pub use links::{Heard, Links, Waker};
+pub use os::{prepare_socket, raise_open_file_limit};

@@ -1,0 +1,168 @@
+//! Whatever is sent arrives as it was, and whatever else arrives ends the link.
+
+use std::io::{self, Cursor, Read, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
+use tailcut_core::{Digest, Role, Time};
+use tailcut_wire::{Decode, Encode, Link, LinkError, PROTOCOL_VERSION};
+
+type Request = ToServer<Bytes>;
+type Reply = ToFrontend<Arc<[f32]>>;
+
+/// A peer that says `script` and hangs up.
+#[derive(Default)]
+struct Peer {
+    script: Cursor<Vec<u8>>,
+    received: Vec<u8>,
+}
+
+impl Read for Peer {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.script.read(buffer)
+    }
+}
+
+impl Write for Peer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // A little at a time, like a socket that is nearly full.
+        self.received.write(&bytes[..bytes.len().min(100)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn to_bytes(messages: &[impl Encode]) -> Vec<u8> {
+    let mut link = Link::new(Peer::default());
+    messages.iter().for_each(|message| link.send(message).unwrap());
+    link.flush().unwrap();
+    link.stream().received.clone()
+}
+
+fn from_bytes<M: Decode>(bytes: Vec<u8>, read_size: usize) -> (Vec<M>, LinkError) {
+    let mut link = Link::new(Peer { script: Cursor::new(bytes), ..Peer::default() });
+    let mut messages = Vec::new();
+    loop {
+        if let Err(end) = link.receive(&mut vec![0; read_size], |message| messages.push(message)) {
+            return (messages, end);
+        }
+    }
+}
+
+fn greeting() -> Vec<u8> {
+    to_bytes(&[] as &[Request])
+}
+
+fn duration() -> impl Strategy<Value = Duration> {
+    any::<u64>().prop_map(Duration::from_nanos)
+}
+
+fn request() -> impl Strategy<Value = Request> {
+    let job = (any::<([u64; 3], [u8; 32], bool, bool, Vec<u8>)>(), prop::option::of(duration()));
+    let run = job.prop_map(|(([id, sent_at, start_by], bundle, parity, extra, input), pulse)| {
+        ToServer::Run(Job {
+            id: JobId(id),
+            bundle: Digest(bundle),
+            role: if parity { Role::Parity } else { Role::Model },
+            input: input.into(),
+            sent_at: Time::from_nanos(sent_at),
+            start_by: Time::from_nanos(start_by),
+            extra,
+            pulse,
+        })
+    });
+    prop_oneof![run, any::<u64>().prop_map(|id| ToServer::Cancel(JobId(id)))]
+}
+
+fn reply() -> impl Strategy<Value = Reply> {
+    use DropReason::{Busy, Cancelled, Failed, NotServing};
+    let digest = || any::<[u8; 32]>().prop_map(Digest);
+    let job = || any::<u64>().prop_map(JobId);
+    let news = prop_oneof![
+        (any::<u16>(), vec(digest(), 0..4))
+            .prop_map(|(lanes, bundles)| News::Serving { lanes, bundles }),
+        (job(), digest(), any::<Vec<f32>>().prop_map(Arc::from), duration(), duration()).prop_map(
+            |(job, bundle, output, queued, ran)| News::Done { job, bundle, output, queued, ran }
+        ),
+        (job(), prop::sample::select(vec![Busy, Cancelled, NotServing, Failed]))
+            .prop_map(|(job, why)| News::Dropped { job, why }),
+        Just(News::Pulse),
+    ];
+    (any::<(u16, u8, u8)>(), news).prop_map(|((others, busy_percent, extra_percent), news)| {
+        ToFrontend { load: Load { others, busy_percent, extra_percent }, news }
+    })
+}
+
+proptest! {
+    #[test]
+    fn requests_survive_any_fragmenting(sent in vec(request(), 0..8), read_size in 1..400usize) {
+        let (received, end) = from_bytes::<Request>(to_bytes(&sent), read_size);
+        prop_assert_eq!(received, sent);
+        prop_assert!(matches!(end, LinkError::Closed));
+    }
+
+    #[test]
+    fn replies_survive_any_fragmenting(sent in vec(reply(), 0..8), read_size in 1..400usize) {
+        let (received, end) = from_bytes::<Reply>(to_bytes(&sent), read_size);
+        prop_assert_eq!(received, sent);
+        prop_assert!(matches!(end, LinkError::Closed));
+    }
+
+    #[test]
+    fn a_damaged_byte_is_never_delivered(
+        sent in vec(reply(), 1..8),
+        place: prop::sample::Index,
+        damage in 1..=255u8,
+    ) {
+        let mut bytes = to_bytes(&sent);
+        *place.get_mut(&mut bytes) ^= damage;
+        let (received, _) = from_bytes::<Reply>(bytes, 64);
+        prop_assert!(received.len() < sent.len() && sent.starts_with(&received));
+    }
+
+    #[test]
+    fn noise_is_never_delivered(noise in vec(any::<u8>(), 0..400)) {
+        let bytes = [greeting(), noise].concat();
+        prop_assert!(from_bytes::<Request>(bytes.clone(), 64).0.is_empty());
+        prop_assert!(from_bytes::<Reply>(bytes, 64).0.is_empty());
+    }
+
+    /// Past the checksum. Small bytes make valid tags and flags likely.
+    #[test]
+    fn only_what_could_have_been_sent_decodes(frame in vec(prop_oneof![0..2u8, 0..8u8], 0..100)) {
+        fn check<M: Decode + Encode>(frame: &[u8]) {
+            if let Ok(message) = M::decode(frame) {
+                let mut again = Vec::new();
+                message.encode(&mut again);
+                assert_eq!(again, frame);
+            }
+        }
+        for length in 0..=frame.len() {
+            check::<Request>(&frame[..length]);
+            check::<Reply>(&frame[..length]);
+        }
+    }
+}
+
+#[test]
+fn a_huge_frame_is_refused_on_its_header() {
+    let (_, end) = from_bytes::<Request>([greeting(), vec![0xff; 8]].concat(), 64);
+    assert!(matches!(end, LinkError::TooLarge { .. }), "{end}");
+}
+
+#[test]
+fn other_protocols_and_versions_are_told_apart() {
+    let (_, end) = from_bytes::<Request>(b"GET / HTTP/1.1\r\n".to_vec(), 64);
+    assert!(matches!(end, LinkError::NotTailcut), "{end}");
+
+    let mut newer = greeting();
+    *newer.last_mut().unwrap() = PROTOCOL_VERSION + 1;
+    let (_, end) = from_bytes::<Request>(newer, 64);
+    assert!(end.to_string().contains("run the same tailcut release"), "{end}");
+}
