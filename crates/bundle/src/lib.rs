@@ -7,6 +7,7 @@
 mod bundle;
 mod code;
 mod dataset;
+pub mod eval;
 mod library;
 pub mod manifest;
 mod photo;

@@ -14,7 +14,9 @@ use crate::RuntimeError;
 pub fn python_prefixes() -> Vec<PathBuf> {
     let Ok(executable) = env::current_exe() else { return Vec::new() };
     let installed = executable.ancestors().nth(2).map(Path::to_path_buf);
-    let checkout = executable.ancestors().find(|dir| dir.join("Cargo.lock").is_file());
+    // Cargo names the crate when it runs a test, whose executable may lie outside the checkout.
+    let source = env::var_os("CARGO_MANIFEST_DIR").map_or_else(|| executable.clone(), Into::into);
+    let checkout = source.ancestors().find(|dir| dir.join("Cargo.lock").is_file());
     installed.into_iter().chain(checkout.map(|dir| dir.join(".venv"))).collect()
 }
 

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use ort::environment::Environment;
 use ort::session::builder::GraphOptimizationLevel;
 use ort::session::{Session, SessionOutputs};
 use ort::value::{Outlet, Tensor, TensorElementType, TensorRef};
@@ -149,10 +150,7 @@ impl Model {
 }
 
 /// With one thread ONNX Runtime has no pool, and so nothing that spins while the server is idle.
-fn single_threaded(
-    environment: &ort::environment::Environment,
-    onnx: &[u8],
-) -> ort::Result<Session> {
+fn single_threaded(environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
     Session::builder(environment)?
         .with_optimization_level(GraphOptimizationLevel::All)?
         .with_intra_threads(1)?

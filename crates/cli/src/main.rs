@@ -14,11 +14,14 @@ use tracing_subscriber::EnvFilter;
 enum Command {
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
+    /// Measures a bundle's reconstructions on held-out images.
+    Eval(tailcut_bundle::eval::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Train(args) => train::run(args),
+        Command::Eval(args) => tailcut_bundle::eval::run(args),
     }
 }
 

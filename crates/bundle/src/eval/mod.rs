@@ -1,0 +1,137 @@
+//! `tailcut eval`: how good a bundle's reconstructions are, measured with the very encoder, decoder
+//! and runtime that serve.
+
+mod summary;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_pcg::Pcg64;
+use tailcut_core::{Code, Role};
+
+use crate::{Bundle, Dataset, Input, Runtime, Split};
+pub use summary::Summary;
+use worker::{Tally, Worker};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The bundle's folder.
+    bundle: PathBuf,
+    /// Images that training did not see: a folder of photos (class subfolders are optional), or of
+    /// IDX files, of which the test set is read.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Print one JSON object instead of a table.
+    #[arg(long)]
+    json: bool,
+    /// Decides which images share a group.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Each thread loads its own copy of the models. [default: one for each core, at most 16]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let bundle = Bundle::open(&args.bundle)?;
+    let data = Dataset::open(&args.data, &bundle, Split::Test)?;
+    let cores = || thread::available_parallelism().map_or(1, |cores| cores.get().min(16));
+    let summary = evaluate(&bundle, &data, args.seed, args.threads.map_or_else(cores, Into::into))?;
+    if args.json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        print!("{summary}");
+    }
+    Ok(())
+}
+
+/// Holds only one group's images for each thread. Apart from `parity_cost`, the result does not
+/// depend on the number of threads.
+pub fn evaluate(
+    bundle: &Bundle,
+    data: &Dataset,
+    seed: u64,
+    threads: usize,
+) -> anyhow::Result<Summary> {
+    let k = bundle.group_size();
+    let mut workers = (0..threads.min(data.len().div_ceil(k)))
+        .map(|_| Worker::new(bundle, data))
+        .collect::<Result<Vec<_>, _>>()?;
+
+    let mut order: Vec<usize> = (0..data.len()).collect();
+    order.shuffle(&mut Pcg64::seed_from_u64(seed));
+    let random = measure(&mut workers, order.chunks(k).collect(), 1)?;
+    ensure!(
+        random.by_size.contains_key(&k),
+        "the data fills no group of {k}: it has {} readable images\nhint: use a few hundred or more",
+        random.labels.len()
+    );
+
+    // An album is mostly one kind of photo, and a parity model can do much worse on such groups.
+    let mut classes = BTreeMap::<usize, Vec<usize>>::new();
+    for &image in &order {
+        if let Some(&predicted) = random.labels.get(&image) {
+            classes.entry(data.label(image).unwrap_or(predicted)).or_default().push(image);
+        }
+    }
+    let albums = classes.values().flat_map(|images| images.chunks_exact(k)).collect();
+    let one_class = measure(&mut workers, albums, k)?;
+
+    let sample = *random.labels.keys().next().expect("a group was measured");
+    let cost = parity_cost(bundle, workers[0].runtime(), data.input(sample)?.into())?;
+    Ok(Summary::new(bundle, data, &random, &one_class, cost))
+}
+
+/// Shares the groups out among the workers, and adds up what they find.
+fn measure(
+    workers: &mut [Worker],
+    groups: Vec<&[usize]>,
+    fewest_members: usize,
+) -> anyhow::Result<Tally> {
+    let share = groups.len().div_ceil(workers.len()).max(1);
+    thread::scope(|scope| {
+        let running: Vec<_> = (workers.iter_mut().zip(groups.chunks(share)))
+            .map(|(worker, groups)| scope.spawn(move || worker.measure(groups, fewest_members)))
+            .collect();
+        let mut total = Tally::default();
+        for thread in running {
+            total.merge(thread.join().expect("a worker panicked")?);
+        }
+        Ok(total)
+    })
+}
+
+/// One parity inference's time over one base inference's. The two take turns, so that a busy machine
+/// slows both alike, and medians ignore the runs that were interrupted.
+fn parity_cost(bundle: &Bundle, runtime: &mut Runtime, query: Input) -> anyhow::Result<f64> {
+    const ROUNDS: std::ops::Range<usize> = 9..500;
+    const ENOUGH: Duration = Duration::from_secs(1);
+
+    let parity = bundle.encode(&vec![query.clone(); bundle.group_size()]);
+    let mut time = |role, input: &Input| {
+        let start = Instant::now();
+        runtime.run(role, &input.data).map(|_| start.elapsed())
+    };
+    let (mut base_times, mut parity_times) = (Vec::new(), Vec::new());
+    let start = Instant::now();
+    for round in 0..ROUNDS.end {
+        if round >= ROUNDS.start && start.elapsed() > ENOUGH {
+            break;
+        }
+        base_times.push(time(Role::Model, &query)?);
+        parity_times.push(time(Role::Parity, &parity)?);
+    }
+    Ok(median(parity_times).div_duration_f64(median(base_times)))
+}
+
+fn median(mut times: Vec<Duration>) -> Duration {
+    times.sort();
+    times[times.len() / 2]
+}

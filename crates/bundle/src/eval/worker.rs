@@ -1,0 +1,115 @@
+//! One thread's part of an evaluation: run a group, lose each member in turn, and count.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use tailcut_core::{Code, Role};
+
+use crate::{Bundle, Dataset, Input, Runtime, RuntimeError, top_class};
+
+#[derive(Default)]
+pub struct Tally {
+    /// The model's own label for each image that could be read.
+    pub labels: BTreeMap<usize, usize>,
+    /// Reconstructions, by the number of members in their group.
+    pub by_size: BTreeMap<usize, Counts>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub rebuilt: usize,
+    /// Those with the model's own label.
+    pub agreed: usize,
+    /// Those with the true label.
+    pub right: usize,
+}
+
+impl Tally {
+    pub fn merge(&mut self, other: Self) {
+        self.labels.extend(other.labels);
+        for (size, counts) in other.by_size {
+            let total = self.by_size.entry(size).or_default();
+            total.rebuilt += counts.rebuilt;
+            total.agreed += counts.agreed;
+            total.right += counts.right;
+        }
+    }
+}
+
+struct Member {
+    image: usize,
+    input: Input,
+    output: Arc<[f32]>,
+}
+
+pub struct Worker<'a> {
+    bundle: &'a Bundle,
+    data: &'a Dataset,
+    runtime: Runtime,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(bundle: &'a Bundle, data: &'a Dataset) -> Result<Self, RuntimeError> {
+        Ok(Self { bundle, data, runtime: Runtime::load(bundle)? })
+    }
+
+    pub fn runtime(&mut self) -> &mut Runtime {
+        &mut self.runtime
+    }
+
+    /// Measures each group of images whole, and also split into smaller groups of every size down
+    /// to `fewest_members`, so that an image is read once for all sizes.
+    pub fn measure(&mut self, groups: &[&[usize]], fewest_members: usize) -> anyhow::Result<Tally> {
+        let mut tally = Tally::default();
+        for images in groups {
+            let members = self.run_members(images)?;
+            tally.labels.extend(members.iter().map(|m| (m.image, top_class(&m.output))));
+            for size in fewest_members..=members.len() {
+                for group in members.chunks_exact(size) {
+                    self.rebuild_each(group, tally.by_size.entry(size).or_default())?;
+                }
+            }
+        }
+        Ok(tally)
+    }
+
+    fn run_members(&mut self, images: &[usize]) -> anyhow::Result<Vec<Member>> {
+        let mut members = Vec::new();
+        for &image in images {
+            match self.data.input(image) {
+                Ok(row) => {
+                    let output = self.run(Role::Model, &row)?;
+                    members.push(Member { image, input: row.into(), output });
+                }
+                Err(error) => tracing::warn!("skipping an image: {error}"),
+            }
+        }
+        Ok(members)
+    }
+
+    fn rebuild_each(&mut self, group: &[Member], counts: &mut Counts) -> anyhow::Result<()> {
+        let inputs: Vec<Input> = group.iter().map(|member| member.input.clone()).collect();
+        let parity = self.run(Role::Parity, &self.bundle.encode(&inputs).data)?;
+        for (slot, lost) in group.iter().enumerate() {
+            let mut outputs: Vec<_> = group.iter().map(|m| Some(m.output.clone())).collect();
+            outputs[slot] = None;
+            let label = top_class(&self.bundle.decode(slot, &parity, &outputs).output);
+            counts.rebuilt += 1;
+            counts.agreed += usize::from(label == top_class(&lost.output));
+            counts.right += usize::from(Some(label) == self.data.label(lost.image));
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, role: Role, input: &[u8]) -> anyhow::Result<Arc<[f32]>> {
+        let output = self.runtime.run(role, input)?.into();
+        ensure!(
+            self.bundle.is_plausible(role, &output),
+            "a model in `{}` gave NaN or infinity, which a frontend would take for a broken \
+             server\nhint: check the input's `mean` and `std`, and train again",
+            self.bundle.dir().display()
+        );
+        Ok(output)
+    }
+}

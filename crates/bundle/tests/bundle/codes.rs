@@ -1,0 +1,103 @@
+//! Encoders and decoders, on numbers small enough to check by hand.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde_json::json;
+use tailcut_bundle::{Bundle, Input, InputError};
+use tailcut_core::{Code, Role};
+
+use crate::{Scratch, bytes_of};
+
+fn encode(bundle: &Bundle, members: &[&[u8]]) -> Vec<u8> {
+    let members: Vec<Input> =
+        members.iter().map(|row| Bytes::copy_from_slice(row).into()).collect();
+    bundle.encode(&members).data.to_vec()
+}
+
+fn three_classes(form: &str) -> Bundle {
+    let output = json!({"name": "scores", "classes": 3, "form": form, "labels": null});
+    Scratch::coded("sum", 3, [1, 2, 2]).set("/output", output).open().unwrap()
+}
+
+fn scores(values: [f32; 3]) -> Option<Arc<[f32]>> {
+    Some(values.into())
+}
+
+#[test]
+fn sum_is_the_rounded_mean_of_the_members_present() {
+    let bundle = Scratch::coded("sum", 3, [1, 1, 3]).open().unwrap();
+    assert_eq!(encode(&bundle, &[&[0, 255, 10], &[1, 255, 20]]), [1, 255, 15, 1, 1, 0]);
+    assert_eq!(encode(&bundle, &[&[0, 0, 9], &[0, 1, 9], &[1, 1, 9]]), [0, 1, 9, 1, 1, 1]);
+}
+
+#[test]
+fn tiles_fill_row_by_row_in_each_channel_and_leave_the_rest_black() {
+    let bundle = Scratch::coded("tile", 4, [3, 2, 2]).open().unwrap();
+    let member = |first: u8| [[first; 4], [first + 1; 4], [first + 2; 4]].concat();
+    assert_eq!(
+        encode(&bundle, &[&member(10), &member(20), &member(30)]),
+        [[10, 20, 30, 0], [11, 21, 31, 0], [12, 22, 32, 0], [1, 1, 1, 0]].concat()
+    );
+}
+
+#[test]
+fn tiles_of_an_odd_side_average_overlapping_windows() {
+    let bundle = Scratch::coded("tile", 2, [1, 1, 5]).open().unwrap();
+    let parity = encode(&bundle, &[&[0, 3, 30, 60, 90], &[1, 1, 0, 0, 1]]);
+    assert_eq!(parity, [11, 60, 1, 0, 0, 1, 1]);
+}
+
+#[test]
+fn float_rows_go_back_to_clamped_chw_pixels() {
+    let input = json!({"name": "image", "datatype": "FP32", "shape": [1, 2, 3], "layout": "HWC",
+                       "mean": [100, 110, 120], "std": [10, 20, 30]});
+    let bundle = Scratch::coded("sum", 2, [1, 1, 1]).set("/input", input).open().unwrap();
+    let row = bytes_of(&[0.0, 1.0, -1.0, 0.26, f32::MAX, f32::MIN]);
+    assert_eq!(encode(&bundle, &[&row]), [100, 103, 130, 255, 90, 0, 1, 0]);
+
+    let spec = &bundle.manifest().input;
+    assert_eq!(spec.check(&row), Ok(()));
+    assert_eq!(spec.check(&row[1..]), Err(InputError::Length { found: 23, expected: 24 }));
+    for bad in [f32::NAN, f32::INFINITY] {
+        let row = bytes_of(&[0.0, 0.0, 0.0, 0.0, bad, 0.0]);
+        assert_eq!(spec.check(&row), Err(InputError::NotFinite { index: 4 }));
+    }
+}
+
+#[test]
+fn subtraction_recovers_the_lost_member() {
+    let outputs = [scores([1.0, 2.0, 3.0]), None, scores([0.5, 0.5, -4.0])];
+    let rebuilt = three_classes("logits").decode(1, &[1.5, 4.5, -1.0].into(), &outputs);
+    assert_eq!(*rebuilt.output, [0.0, 2.0, 0.0]);
+    assert!((rebuilt.confidence - 0.787).abs() < 1e-3);
+}
+
+#[test]
+fn rebuilt_probabilities_are_a_distribution_with_the_same_top_class() {
+    let bundle = three_classes("probabilities");
+    let rebuild = |parity: [f32; 3]| bundle.decode(0, &parity.into(), &[None, scores([0.5; 3])]);
+    assert_eq!(*rebuild([0.25, 2.0, 1.0]).output, [0.0, 0.75, 0.25]);
+
+    let all_negative = rebuild([0.0, 0.1, 0.4]).output;
+    assert!((all_negative.iter().sum::<f32>() - 1.0).abs() < 1e-6);
+    assert!(all_negative.is_sorted());
+}
+
+#[test]
+#[should_panic(expected = "not decodable")]
+fn two_losses_are_never_decoded_by_subtraction() {
+    three_classes("logits").decode(0, &[0.0; 3].into(), &[None, None, scores([0.0; 3])]);
+}
+
+#[test]
+fn garbage_is_not_plausible() {
+    let bundle = three_classes("logits");
+    for role in [Role::Model, Role::Parity] {
+        assert!(bundle.is_plausible(role, &[-50.0, 0.0, 50.0].into()));
+        assert!(!bundle.is_plausible(role, &[0.0; 2].into()));
+        for bad in [f32::NAN, f32::NEG_INFINITY, f32::MAX] {
+            assert!(!bundle.is_plausible(role, &[0.0, bad, 0.0].into()));
+        }
+    }
+}

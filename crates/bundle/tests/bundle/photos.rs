@@ -1,0 +1,117 @@
+//! Photos become the input that Pillow would have made, and hostile files are refused.
+
+use std::io::Cursor;
+
+use image::codecs::jpeg::JpegEncoder;
+use image::{DynamicImage, GrayImage, ImageEncoder, ImageFormat, Rgb, RgbImage};
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use tailcut_bundle::{Bundle, PhotoError};
+
+use crate::{Scratch, assert_refused, bytes_of};
+
+// What Pillow's `convert` and bilinear `resize` make of `pattern()`, as 1x3x4 and 3x2x3.
+const PILLOW_GREY: [u8; 12] = [44, 67, 87, 104, 96, 116, 134, 151, 143, 162, 180, 197];
+const PILLOW_RGB: [u8; 18] =
+    [47, 123, 198, 47, 123, 198, 74, 74, 74, 178, 178, 178, 81, 119, 120, 118, 127, 127];
+
+fn pattern() -> RgbImage {
+    RgbImage::from_fn(50, 37, |x, y| Rgb([x * 5, y * 7, x * y].map(|value| value as u8)))
+}
+
+fn file(image: impl Into<DynamicImage>, format: ImageFormat) -> Vec<u8> {
+    let mut file = Cursor::new(Vec::new());
+    image.into().write_to(&mut file, format).unwrap();
+    file.into_inner()
+}
+
+fn taking(shape: [usize; 3]) -> Bundle {
+    Scratch::coded("sum", 2, shape).open().unwrap()
+}
+
+#[track_caller]
+fn assert_close(found: &[u8], expected: &[u8], by: u8) {
+    let close = found.iter().zip(expected).all(|(a, b)| a.abs_diff(*b) <= by);
+    assert!(close && found.len() == expected.len(), "{found:?} is not {expected:?}");
+}
+
+#[test]
+fn resizing_and_grey_match_pillow() {
+    let png = file(pattern(), ImageFormat::Png);
+    assert_close(&taking([1, 3, 4]).input_from_photo(&png).unwrap(), &PILLOW_GREY, 1);
+    assert_close(&taking([3, 2, 3]).input_from_photo(&png).unwrap(), &PILLOW_RGB, 1);
+}
+
+#[test]
+fn a_float_model_gets_normalised_values_in_its_own_layout() {
+    let png =
+        file(RgbImage::from_raw(2, 1, vec![10, 20, 30, 50, 60, 70]).unwrap(), ImageFormat::Png);
+    for (layout, shape, expected) in [
+        ("HWC", [1, 2, 3], [0.0, 0.5, 1.0, 2.0, 2.5, 3.0]),
+        ("CHW", [3, 1, 2], [0.0, 2.0, 0.5, 2.5, 1.0, 3.0]),
+    ] {
+        let input = json!({"name": "image", "datatype": "FP32", "shape": shape, "layout": layout,
+                           "mean": [10], "std": [20]});
+        let bundle = Scratch::coded("sum", 2, shape).set("/input", input).open().unwrap();
+        assert_eq!(bundle.input_from_photo(&png).unwrap(), bytes_of(&expected));
+    }
+}
+
+#[test]
+fn a_photo_taken_sideways_is_turned_upright() {
+    const TURN_RIGHT: &[u8] = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x06\0\0\0\0\0\0";
+    let mut jpeg = Vec::new();
+    let mut encoder = JpegEncoder::new_with_quality(&mut jpeg, 100);
+    encoder.set_exif_metadata(TURN_RIGHT.to_vec()).unwrap();
+    image::imageops::rotate270(&pattern()).write_with_encoder(encoder).unwrap();
+    assert_close(&taking([1, 3, 4]).input_from_photo(&jpeg).unwrap(), &PILLOW_GREY, 2);
+}
+
+#[test]
+fn a_bomb_is_refused_from_its_header() {
+    let bundle = taking([1, 3, 4]);
+    let mut jpeg = file(pattern(), ImageFormat::Jpeg);
+    let frame = jpeg.windows(2).position(|marker| marker == [0xFF, 0xC0]).unwrap();
+    jpeg[frame + 5..frame + 9].fill(0xF0);
+    let mut png = file(pattern(), ImageFormat::Png);
+    png[16..24].copy_from_slice(&[20_000_u32.to_be_bytes(); 2].concat());
+    let mut checksum = flate2::Crc::new();
+    checksum.update(&png[12..29]);
+    png[29..33].copy_from_slice(&checksum.sum().to_be_bytes());
+    let thin = file(GrayImage::new(100_000, 1), ImageFormat::Png);
+
+    for bomb in [jpeg, png, thin] {
+        let result = bundle.input_from_photo(&bomb);
+        assert!(matches!(result, Err(PhotoError::TooLarge { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn a_cut_off_or_foreign_file_is_refused() {
+    let bundle = taking([1, 3, 4]);
+    for format in [ImageFormat::Jpeg, ImageFormat::Png] {
+        let whole = file(pattern(), format);
+        for length in [10, whole.len() / 2, whole.len() - 40] {
+            assert_refused(bundle.input_from_photo(&whole[..length]), &["damaged or incomplete"]);
+        }
+    }
+    for foreign in [&b""[..], b"GIF89a", b"{}"] {
+        assert_refused(bundle.input_from_photo(foreign), &["not a JPEG or PNG"]);
+    }
+}
+
+#[test]
+fn no_mangled_file_causes_a_panic() {
+    let bundle = taking([1, 3, 4]);
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    for format in [ImageFormat::Jpeg, ImageFormat::Png] {
+        let whole = file(pattern(), format);
+        for _ in 0..2000 {
+            let mut mangled = whole.clone();
+            for _ in 0..rng.random_range(1..4) {
+                mangled[rng.random_range(0..whole.len())] = rng.random();
+            }
+            assert!(bundle.input_from_photo(&mangled).map_or(true, |row| row.len() == 12));
+        }
+    }
+}
