@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import torch
 import torch.nn.functional as F
+
 from tailcut.train.bundle import to_onnx
 from tailcut.train.groups import augment
 from tailcut.train.images import Images
