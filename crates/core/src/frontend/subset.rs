@@ -42,7 +42,8 @@ impl Subset {
 
     /// An idle frontend whose links are all up never wakes.
     pub fn next_upkeep(&self) -> Option<Time> {
-        let settled = |link: &Link| link.state == State::Up && link.flights.is_empty();
+        let settled =
+            |link: &Link| link.wanted && link.state == State::Up && link.flights.is_empty();
         (!self.links.iter().all(settled)).then_some(self.next_upkeep)
     }
 
