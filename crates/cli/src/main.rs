@@ -16,12 +16,15 @@ enum Command {
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
     Eval(tailcut_bundle::eval::Args),
+    /// Runs a model server.
+    Server(tailcut_server::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
+        Command::Server(args) => tailcut_server::run(args),
     }
 }
 

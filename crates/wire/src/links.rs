@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 pub use mio::Waker;
@@ -200,8 +200,8 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
 }
 
 /// Readable whenever [`Links::wait`] would wake, so that an async runtime can do the sleeping.
-impl<M, S> AsRawFd for Links<M, S> {
-    fn as_raw_fd(&self) -> RawFd {
-        self.poll.as_raw_fd()
+impl<M, S> AsFd for Links<M, S> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
     }
 }

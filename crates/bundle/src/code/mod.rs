@@ -38,6 +38,12 @@ impl From<Bytes> for Input {
     }
 }
 
+impl AsRef<[u8]> for Input {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
 trait Encoder: Debug + Send + Sync {
     /// Draws 1 to k members on `parity`, which starts black. All are CHW pixels of the same size.
     fn encode(&self, members: &[&[u8]], parity: &mut [u8]);

@@ -1,0 +1,203 @@
+//! The dispatch task: hands the core what happened, and does what it asks.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::TcpStream;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+use tailcut_bundle::Bundle;
+use tailcut_core::frontend::{
+    Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring,
+};
+use tailcut_core::protocol::ToFrontend;
+use tailcut_core::{Digest, Time};
+use tailcut_wire::{Heard, LinkError, Links, now, prepare_socket};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{AbortHandle, JoinSet};
+
+use super::audit::Audit;
+use super::{Prediction, Reconstructed};
+
+/// Enough to share writes in a burst, and few enough that its first query leaves promptly.
+const COMMANDS_PER_TURN: usize = 128;
+/// Reading a backlog takes time of its own, so under a flood we would never be quite up to date.
+const CATCH_UP_ROUNDS: usize = 3;
+
+pub enum Command {
+    Query(Query<Bundle, Client>),
+    CanServe(Digest, oneshot::Sender<bool>),
+    Fleet(Arc<Ring>),
+}
+
+/// The right to answer one query.
+pub struct Client {
+    pub reply: oneshot::Sender<Result<Prediction, Refusal>>,
+    pub bundle: Arc<Bundle>,
+}
+
+/// A link that the core has asked for, connected or not.
+struct Peer {
+    address: Arc<str>,
+    dialling: AbortHandle,
+}
+
+pub struct Driver {
+    core: Frontend<Bundle, Client>,
+    links: Links<ToFrontend<Arc<[f32]>>>,
+    peers: HashMap<LinkId, Peer>,
+    dials: JoinSet<(LinkId, io::Result<TcpStream>)>,
+    audit: Audit,
+}
+
+impl Driver {
+    pub fn new(config: Config, audit: Audit) -> io::Result<Self> {
+        let (core, links) = (Frontend::new(config), Links::new()?);
+        Ok(Self { core, links, peers: HashMap::new(), dials: JoinSet::new(), audit })
+    }
+
+    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) -> io::Result<()> {
+        let stirring = watch(&self.links)?;
+        let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
+        let mut open = true;
+        while open || !self.core.is_idle() {
+            tokio::select! {
+                ready = stirring.readable() => {
+                    ready?.clear_ready();
+                    self.links.check()?;
+                    self.hear();
+                }
+                count = inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if open => {
+                    open = count > 0;
+                    commands.drain(..).try_for_each(|command| self.obey(command))?;
+                }
+                Some(Ok((link, socket))) = self.dials.join_next() => self.connected(link, socket),
+            }
+            self.end_turn()?;
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, command: Command) -> io::Result<()> {
+        match command {
+            Command::Query(query) => {
+                let now = self.catch_up()?;
+                self.handle(Event::Query(query), now);
+            }
+            Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
+            Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
+        }
+        Ok(())
+    }
+
+    fn end_turn(&mut self) -> io::Result<()> {
+        if self.core.next_tick().is_some_and(|tick| tick <= now()) {
+            let now = self.catch_up()?;
+            self.handle(Event::Tick, now);
+        }
+        loop {
+            self.links.end_turn(self.core.next_tick())?;
+            if !self.links.has_news() {
+                return Ok(());
+            }
+            // A write failed, and that link's jobs must go elsewhere.
+            self.hear();
+        }
+    }
+
+    /// The present, with the core told all that the servers have said so far. Without this, a pause
+    /// of our own would look like their silence, and we would refuse queries whose answers are here.
+    fn catch_up(&mut self) -> io::Result<Time> {
+        for _ in 0..CATCH_UP_ROUNDS {
+            let now = now();
+            if !self.links.is_stale(now) {
+                return Ok(now);
+            }
+            self.links.check()?;
+            self.hear();
+        }
+        Ok(now())
+    }
+
+    fn hear(&mut self) {
+        while let Some(heard) = self.links.next_heard() {
+            match heard {
+                Heard::Message(link, message) => {
+                    self.handle(Event::Message { link: LinkId(link), message }, now());
+                }
+                Heard::Closed(link, why) => self.lost(LinkId(link), &why),
+            }
+        }
+    }
+
+    fn connected(&mut self, link: LinkId, socket: io::Result<TcpStream>) {
+        match socket {
+            Ok(socket) if self.peers.contains_key(&link) => self.links.insert(link.0, socket),
+            Ok(_no_longer_wanted) => {}
+            Err(error) => self.lost(link, &error.into()),
+        }
+    }
+
+    fn lost(&mut self, link: LinkId, why: &LinkError) {
+        let Some(Peer { address, .. }) = self.peers.remove(&link) else { return };
+        match why {
+            // Servers come and go all day, and one that is down is tried many times a second.
+            LinkError::Closed | LinkError::Io(_) => tracing::debug!("lost server {address}: {why}"),
+            _ => tracing::warn!("dropped server {address}: {why}"),
+        }
+        self.handle(Event::LinkDown(link), now());
+    }
+
+    fn handle(&mut self, event: Event<Bundle, Client>, now: Time) {
+        self.core.handle(event, now);
+        while let Some(action) = self.core.poll_action() {
+            match action {
+                Action::Connect { link, address } => {
+                    let socket = dial(Arc::clone(&address));
+                    let dialling = self.dials.spawn(async move { (link, socket.await) });
+                    self.peers.insert(link, Peer { address, dialling });
+                }
+                Action::Disconnect(link) => {
+                    self.links.remove(link.0);
+                    if let Some(peer) = self.peers.remove(&link) {
+                        peer.dialling.abort();
+                    }
+                }
+                Action::Send { link, message } => self.links.send(link.0, &message),
+                Action::Respond { client, outcome } => {
+                    let response = outcome.and_then(|answer| self.release(answer, &client.bundle));
+                    // The client may have hung up.
+                    let _ = client.reply.send(response);
+                }
+            }
+        }
+    }
+
+    fn release(&mut self, answer: Answer<Bundle>, bundle: &Bundle) -> Result<Prediction, Refusal> {
+        let mut prediction = Prediction { scores: answer.output, reconstructed: None };
+        if let Some(made) = answer.reconstruction {
+            // Whoever asks for an audit log relies on every reconstruction being in it.
+            let group = self.audit.record(bundle, &made).map_err(|error| {
+                tracing::error!("withheld a reconstruction: cannot write the audit log: {error}");
+                Refusal::Deadline
+            })?;
+            prediction.reconstructed = Some(Reconstructed { group, confidence: made.confidence });
+        }
+        Ok(prediction)
+    }
+}
+
+#[expect(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
+fn watch(links: &impl AsFd) -> io::Result<AsyncFd<OwnedFd>> {
+    let fd = links.as_fd().try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` stays open, and the same, for as long as the `AsyncFd` owns it.
+    Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
+}
+
+async fn dial(address: Arc<str>) -> io::Result<TcpStream> {
+    let socket = tokio::net::TcpStream::connect(&*address).await?.into_std()?;
+    prepare_socket(&socket)?;
+    Ok(socket)
+}

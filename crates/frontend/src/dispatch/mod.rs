@@ -1,0 +1,105 @@
+//! From a validated query to its answer: the driver around the core's `Frontend`.
+//!
+//! One task owns the core, the links to the servers and the audit log. Everyone else reaches it
+//! through a [`Dispatcher`].
+
+mod audit;
+mod driver;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tailcut_bundle::{Bundle, Input};
+use tailcut_core::Digest;
+pub use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::{Config, Query, Ring};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use self::audit::Audit;
+use self::driver::{Client, Command, Driver};
+
+pub struct Request {
+    /// The version that must answer.
+    pub bundle: Arc<Bundle>,
+    pub input: Input,
+    /// When the client needs the response in hand.
+    pub deadline: Instant,
+    pub exact_only: bool,
+    pub min_confidence: f32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Prediction {
+    pub scores: Arc<[f32]>,
+    /// `None` for an exact answer.
+    pub reconstructed: Option<Reconstructed>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Reconstructed {
+    /// Names its line in the audit log.
+    pub group: String,
+    pub confidence: f32,
+}
+
+#[derive(Clone)]
+pub struct Dispatcher {
+    // Unbounded, because the task never waits for anything: it admits or refuses each query in turn.
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl Dispatcher {
+    /// Spawns the task, with no servers until [`set_fleet`](Self::set_fleet). It ends once every
+    /// `Dispatcher` is dropped and every query has its response.
+    pub fn start(
+        config: Config,
+        audit_log: Option<&Path>,
+    ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
+        let audit = Audit::open(&config.name, audit_log)?;
+        let (commands, inbox) = mpsc::unbounded_channel();
+        let task = tokio::spawn(Driver::new(config, audit)?.run(inbox));
+        Ok((Self { commands }, task))
+    }
+
+    /// Queues the query at once, not at the first poll, so that a batch's rows go out together.
+    pub fn submit(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Prediction, Refusal>> + Send + use<> {
+        let Request { bundle, input, deadline, exact_only, min_confidence } = request;
+        let (reply, response) = oneshot::channel();
+        self.send(Command::Query(Query {
+            client: Client { reply, bundle: Arc::clone(&bundle) },
+            code: bundle,
+            input,
+            deadline: tailcut_wire::time_of(deadline),
+            exact_only,
+            min_confidence,
+        }));
+        async move {
+            let prediction = response.await.unwrap_or(Err(Refusal::Unavailable))?;
+            // The core released it in time, but we may have been paused since.
+            if Instant::now() < deadline { Ok(prediction) } else { Err(Refusal::Deadline) }
+        }
+    }
+
+    /// Whether a server that holds this bundle is reachable.
+    pub async fn can_serve(&self, bundle: Digest) -> bool {
+        let (reply, response) = oneshot::channel();
+        self.send(Command::CanServe(bundle, reply));
+        response.await.unwrap_or(false)
+    }
+
+    /// Replaces the fleet's membership.
+    pub fn set_fleet(&self, ring: Arc<Ring>) {
+        self.send(Command::Fleet(ring));
+    }
+
+    fn send(&self, command: Command) {
+        // If the task has failed, this drops the command's reply, which its caller sees.
+        let _ = self.commands.send(command);
+    }
+}

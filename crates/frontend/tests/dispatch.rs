@@ -1,0 +1,251 @@
+//! The dispatcher against scripted servers on real sockets.
+
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tailcut_bundle::{Bundle, Input};
+use tailcut_core::frontend::{Config, Policy, Ring, ServerInfo};
+use tailcut_core::protocol::{Job, JobId, Load, News, ToFrontend, ToServer};
+use tailcut_core::{Digest, Role};
+use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request};
+use tailcut_wire::{Link, LinkError};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Conduct {
+    Honest,
+    /// Answers parity queries only.
+    Mute,
+    Noise,
+    NotANumber,
+    WrongLength,
+    WrongDigest,
+    WrongJob,
+}
+
+/// A server whose "model" repeats the first pixel as every score.
+struct Fake {
+    info: ServerInfo,
+    seen: Arc<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    jobs: AtomicUsize,
+    /// The frontend hung up on a connection over which it had sent a job.
+    cut_off: AtomicBool,
+}
+
+impl Fake {
+    fn start(conduct: Conduct) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address: Arc<str> = listener.local_addr().unwrap().to_string().into();
+        let seen = Arc::new(Seen::default());
+        let fake = Self {
+            info: ServerInfo { name: address.clone(), rack: address.clone(), address },
+            seen: Arc::clone(&seen),
+        };
+        std::thread::spawn(move || {
+            for socket in listener.incoming() {
+                let before = seen.jobs.load(SeqCst);
+                let _ = converse(socket.unwrap(), conduct, &seen);
+                seen.cut_off.fetch_or(seen.jobs.load(SeqCst) > before, SeqCst);
+            }
+        });
+        fake
+    }
+}
+
+fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), LinkError> {
+    let bundle = bundle();
+    socket.set_nodelay(true)?;
+    let mut link = Link::new(socket);
+    let say = |link: &mut Link<_>, news: News<Vec<f32>>| {
+        link.send(&ToFrontend { load: Load::default(), news })?;
+        link.flush()
+    };
+    say(&mut link, News::Serving { lanes: 100, bundles: vec![bundle.digest()] })?;
+    loop {
+        let mut messages: Vec<ToServer<Bytes>> = Vec::new();
+        link.receive(&mut [0; 4096], |message| messages.push(message))?;
+        for message in messages {
+            let ToServer::Run(Job { mut id, bundle: mut digest, role, input, .. }) = message else {
+                continue;
+            };
+            seen.jobs.fetch_add(1, SeqCst);
+            let mut output = vec![f32::from(input[0]); bundle.output_values(role)];
+            match conduct {
+                Conduct::Mute if role == Role::Model => continue,
+                Conduct::Honest | Conduct::Mute => {}
+                Conduct::Noise => link.stream().write_all(&[0xa5; 100])?,
+                Conduct::NotANumber => output[3] = f32::NAN,
+                Conduct::WrongLength => output.push(0.0),
+                Conduct::WrongDigest => (digest, output[0]) = (Digest([7; 32]), -1.0),
+                Conduct::WrongJob => (id, output[0]) = (JobId(u64::MAX), -1.0),
+            }
+            let (queued, ran) = (Duration::ZERO, Duration::ZERO);
+            say(&mut link, News::Done { job: id, bundle: digest, output, queued, ran })?;
+        }
+    }
+}
+
+fn bundle() -> Arc<Bundle> {
+    Arc::new(Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1")).unwrap())
+}
+
+async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let give_up = Instant::now() + PATIENCE;
+    while !condition().await {
+        assert!(Instant::now() < give_up, "waited in vain");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+struct Frontend {
+    dispatcher: Dispatcher,
+    bundle: Arc<Bundle>,
+}
+
+impl Frontend {
+    async fn start(policy: Policy, servers: &[Fake], audit_log: Option<&Path>) -> Self {
+        let margin = Duration::from_millis(100);
+        let config = Config { name: "front".into(), policy, spare: 0.25, margin, seed: 1 };
+        let (dispatcher, _) = Dispatcher::start(config, audit_log).unwrap();
+        let frontend = Self { dispatcher, bundle: bundle() };
+        frontend.set_fleet(servers);
+        until(async || frontend.dispatcher.can_serve(frontend.bundle.digest()).await).await;
+        frontend
+    }
+
+    fn set_fleet(&self, servers: &[Fake]) {
+        let servers = servers.iter().map(|server| server.info.clone()).collect();
+        self.dispatcher.set_fleet(Arc::new(Ring::new(servers, vec!["front".into()])));
+    }
+
+    fn ask(
+        &self,
+        pixel: u8,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Prediction, Refusal>> + use<> {
+        let data = vec![pixel; self.bundle.input_bytes(Role::Model)].into();
+        self.dispatcher.submit(Request {
+            bundle: Arc::clone(&self.bundle),
+            input: Input { data, id: Some("album".into()), row: pixel.into() },
+            deadline: Instant::now() + timeout,
+            exact_only: false,
+            min_confidence: 0.0,
+        })
+    }
+}
+
+fn is_exact(response: &Result<Prediction, Refusal>, pixel: u8) -> bool {
+    response.as_ref().is_ok_and(|prediction| {
+        prediction.reconstructed.is_none() && *prediction.scores == [f32::from(pixel); 10]
+    })
+}
+
+const LIARS: [Conduct; 5] = [
+    Conduct::Noise,
+    Conduct::NotANumber,
+    Conduct::WrongLength,
+    Conduct::WrongDigest,
+    Conduct::WrongJob,
+];
+
+#[tokio::test]
+async fn a_server_that_sends_garbage_is_lost_and_its_query_refused() {
+    for conduct in LIARS {
+        let servers = [Fake::start(conduct)];
+        let frontend = Frontend::start(Policy::Plain, &servers, None).await;
+        let response = frontend.ask(1, PATIENCE).await;
+        assert_eq!(response.unwrap_err(), Refusal::Unavailable, "{conduct:?}");
+        until(async || servers[0].seen.cut_off.load(SeqCst)).await;
+    }
+}
+
+#[tokio::test]
+async fn garbage_never_reaches_a_client_while_honest_servers_go_on_answering() {
+    for conduct in LIARS {
+        let servers = [conduct, Conduct::Honest, Conduct::Honest].map(Fake::start);
+        let frontend = Frontend::start(Policy::Auto, &servers, None).await;
+        let mut exact = 0;
+        until(async || {
+            let asked = (0..12).map(|pixel| frontend.ask(pixel, Duration::from_secs(1)));
+            for (pixel, response) in (0..).zip(join_all(asked).await) {
+                match &response {
+                    Ok(Prediction { scores, reconstructed: Some(_) }) => {
+                        assert!(scores.len() == 10 && scores.iter().all(|score| score.is_finite()));
+                    }
+                    Ok(_) => assert!(is_exact(&response, pixel), "{conduct:?}: {response:?}"),
+                    Err(_) => {}
+                }
+                exact += usize::from(is_exact(&response, pixel));
+            }
+            exact >= 20 && servers[0].seen.cut_off.load(SeqCst)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_silent_server_ends_in_a_refusal() {
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Mute)], None).await;
+    assert!(frontend.ask(1, Duration::from_millis(300)).await.is_err());
+}
+
+#[tokio::test]
+async fn an_answer_is_not_released_to_a_task_that_was_paused_past_its_deadline() {
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Honest)], None).await;
+    let response = frontend.ask(1, Duration::from_millis(300));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(response.await.is_err());
+}
+
+#[tokio::test]
+async fn a_reconstruction_is_in_the_audit_log_before_it_is_answered() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut servers = Vec::from([Conduct::Honest; 5].map(Fake::start));
+    servers.push(Fake::start(Conduct::Mute));
+    let frontend = Frontend::start(Policy::Parm, &servers, Some(log.path())).await;
+    until(async || {
+        let responses = join_all((0..4).map(|row| frontend.ask(row, Duration::from_secs(1)))).await;
+        let rebuilt = responses
+            .into_iter()
+            .enumerate()
+            .find_map(|(row, response)| Some((row, response.ok()?.reconstructed?)));
+        let Some((row, rebuilt)) = rebuilt else { return false };
+        let text = std::fs::read_to_string(log.path()).unwrap();
+        let mut lines =
+            text.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        assert!(rebuilt.group.starts_with("front-"));
+        assert!(lines.any(|line| {
+            let member = &line["members"][line["slot"].as_u64().unwrap() as usize];
+            line["group"] == *rebuilt.group
+                && line["version"] == "1"
+                && line["digest"] == frontend.bundle.digest().to_string()
+                && *member == serde_json::json!({ "id": "album", "row": row, "arrived": false })
+        }));
+        true
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn traffic_follows_a_new_fleet() {
+    let (old, new) = ([Fake::start(Conduct::Honest)], [Fake::start(Conduct::Honest)]);
+    let frontend = Frontend::start(Policy::Plain, &old, None).await;
+    assert!(is_exact(&frontend.ask(1, PATIENCE).await, 1));
+    frontend.set_fleet(&new);
+    until(async || {
+        is_exact(&frontend.ask(2, PATIENCE).await, 2) && new[0].seen.jobs.load(SeqCst) > 0
+    })
+    .await;
+    until(async || old[0].seen.cut_off.load(SeqCst)).await;
+}

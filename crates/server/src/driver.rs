@@ -1,0 +1,191 @@
+//! The serving loop: hands the core what happened, and does what it asks.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+
+use bytes::Bytes;
+use tailcut_core::protocol::{Job, ToServer};
+use tailcut_core::server::{Action, Event, PeerId, Server};
+use tailcut_wire::{Heard, LinkError, Links, Waker, now};
+
+use crate::delay::Delay;
+use crate::model::{Inference, Model, Outcome};
+use crate::workers::Workers;
+
+/// What other threads tell the loop.
+pub enum Command {
+    Connected(TcpStream),
+    Serve(Vec<Arc<Model>>),
+    Ran(Outcome),
+    Slow(f64),
+    Drain,
+}
+
+#[derive(Clone)]
+pub struct Mailbox {
+    commands: Sender<Command>,
+    waker: Arc<Waker>,
+}
+
+impl Mailbox {
+    pub fn new(commands: Sender<Command>, waker: Waker) -> Self {
+        Self { commands, waker: Arc::new(waker) }
+    }
+
+    /// Does nothing once the loop has stopped.
+    pub fn post(&self, command: Command) {
+        if self.commands.send(command).is_ok() {
+            self.waker.wake().expect("an open eventfd can be written to");
+        }
+    }
+}
+
+/// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
+/// for exactly as long as queued jobs need it.
+#[derive(Clone)]
+struct Work {
+    model: Option<Arc<Model>>,
+    input: Bytes,
+}
+
+pub struct Driver {
+    core: Server<Work, Arc<[f32]>>,
+    links: Links<ToServer<Bytes>>,
+    commands: Receiver<Command>,
+    models: Vec<Arc<Model>>,
+    /// Started, and waiting for their turn on this thread.
+    inline: VecDeque<Inference>,
+    workers: Workers,
+    delay: Delay,
+    peers_seen: u64,
+    draining: bool,
+}
+
+impl Driver {
+    pub fn new(
+        lanes: u16,
+        links: Links<ToServer<Bytes>>,
+        commands: Receiver<Command>,
+        workers: Workers,
+        delay: Delay,
+    ) -> Self {
+        Self {
+            core: Server::new(lanes),
+            links,
+            commands,
+            models: Vec::new(),
+            inline: VecDeque::new(),
+            workers,
+            delay,
+            peers_seen: 0,
+            draining: false,
+        }
+    }
+
+    pub fn run(mut self) -> io::Result<()> {
+        while !(self.draining && self.core.is_idle()) {
+            // One at a time, so that a burst delays no message by more than one inference.
+            match self.inline.pop_front() {
+                Some(inference) => {
+                    self.delay.hold(inference.run(0), now());
+                    self.links.check()?;
+                }
+                None => self.links.wait()?,
+            }
+            self.hear();
+            // After a freeze, the cancellations of what is queued are still on the sockets.
+            if self.links.is_stale(now()) {
+                self.links.check()?;
+                self.hear();
+            }
+            self.act()?;
+        }
+        Ok(())
+    }
+
+    /// Frees lanes first, so that new jobs are judged against what is really running.
+    fn hear(&mut self) {
+        while let Ok(command) = self.commands.try_recv() {
+            self.obey(command);
+        }
+        while let Some(Outcome { lane, result }) = self.delay.release(now()) {
+            self.core.handle(Event::Finished { lane, result }, now());
+        }
+        while let Some(heard) = self.links.next_heard() {
+            let event = match heard {
+                Heard::Message(peer, message) => {
+                    Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
+                }
+                Heard::Closed(peer, why) => {
+                    if !matches!(why, LinkError::Closed | LinkError::Io(_)) {
+                        tracing::warn!("dropped a frontend's connection: {why}");
+                    }
+                    Event::Disconnected(PeerId(peer))
+                }
+            };
+            self.core.handle(event, now());
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Connected(socket) => {
+                self.peers_seen += 1;
+                self.links.insert(self.peers_seen, socket);
+                self.core.handle(Event::Connected(PeerId(self.peers_seen)), now());
+            }
+            Command::Serve(_) if self.draining => {}
+            Command::Serve(models) => self.serve(models),
+            Command::Ran(outcome) => self.delay.hold(outcome, now()),
+            Command::Slow(factor) => self.delay.factor = factor,
+            Command::Drain => {
+                self.draining = true;
+                self.serve(Vec::new());
+            }
+        }
+    }
+
+    fn serve(&mut self, models: Vec<Arc<Model>>) {
+        let bundles = models.iter().map(|model| model.digest()).collect();
+        self.core.handle(Event::Serving(bundles), now());
+        self.models = models;
+    }
+
+    fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
+        match message {
+            ToServer::Cancel(job) => ToServer::Cancel(job),
+            ToServer::Run(Job { id, bundle, role, input, sent_at, start_by, extra, pulse }) => {
+                let model = self.models.iter().find(|model| model.digest() == bundle).cloned();
+                let input = Work { model, input };
+                ToServer::Run(Job { id, bundle, role, input, sent_at, start_by, extra, pulse })
+            }
+        }
+    }
+
+    fn act(&mut self) -> io::Result<()> {
+        if self.core.next_tick().is_some_and(|tick| tick <= now()) {
+            self.core.handle(Event::Tick, now());
+        }
+        while let Some(action) = self.core.poll_action(now()) {
+            match action {
+                Action::Send { peer, message } => self.links.send(peer.0, &message),
+                Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
+                    let inference = Inference { lane, model, role, input };
+                    if inference.model.is_inline() {
+                        self.inline.push_back(inference);
+                    } else {
+                        self.workers.start(inference)?;
+                    }
+                }
+                Action::Start { lane, .. } => {
+                    self.core.handle(Event::Finished { lane, result: None }, now());
+                }
+            }
+        }
+        let wake_by = self.core.next_tick().into_iter().chain(self.delay.next_due()).min();
+        self.links.end_turn(wake_by)
+    }
+}

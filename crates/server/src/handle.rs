@@ -1,0 +1,113 @@
+//! Starting the serving loop, and steering it from other threads.
+
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use tailcut_bundle::Bundle;
+use tailcut_wire::{Links, prepare_socket};
+use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+
+use crate::delay::Delay;
+use crate::driver::{Command, Driver, Mailbox};
+use crate::model::Model;
+use crate::workers::Workers;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Settings {
+    /// How many queries to work on at once; the rest queue. The default is one for each core.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub lanes: Option<u16>,
+    /// A model that runs faster than this stays on the network thread, which saves two thread
+    /// wake-ups a query but uses one core at most. 0 sends every model to worker threads.
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 500)]
+    pub inline_below_us: u64,
+    /// For benchmarks: hold each output back for a lognormal time with this median, as a stand-in
+    /// for a bigger model. A line `slow FACTOR` on stdin multiplies it.
+    #[arg(long, value_name = "MS", default_value_t = 0.0)]
+    pub inject_median_ms: f64,
+    /// The spread of the injected delay: the standard deviation of its logarithm.
+    #[arg(long, value_name = "SIGMA", default_value_t = 0.0)]
+    pub inject_sigma: f64,
+    /// Seeds the injected delay.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// Starts a server with no bundles and no connections. The future ends once it has drained.
+pub fn start(
+    settings: &Settings,
+) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<>)> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let lanes = settings.lanes.unwrap_or(u16::try_from(cores).unwrap_or(u16::MAX));
+    let threads = cores.min(lanes.into());
+    let delay = Delay::new(settings.inject_median_ms, settings.inject_sigma, settings.seed)?;
+
+    let links = Links::new()?;
+    let (sender, commands) = mpsc::channel();
+    let mailbox = Mailbox::new(sender, links.waker()?);
+    let driver = Driver::new(lanes, links, commands, Workers::new(threads, mailbox.clone()), delay);
+    let (stop, stopped) = oneshot::channel();
+    thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
+
+    let inline_below = Duration::from_micros(settings.inline_below_us);
+    let handle = Handle { mailbox, threads, inline_below, loaded: Arc::default() };
+    Ok((handle, async { stopped.await?.context("the serving loop failed") }))
+}
+
+#[derive(Clone)]
+pub struct Handle {
+    mailbox: Mailbox,
+    threads: usize,
+    inline_below: Duration,
+    loaded: Arc<Mutex<Vec<Arc<Model>>>>,
+}
+
+impl Handle {
+    /// Replaces the bundles served. It blocks the caller, but not the server, while new ones load
+    /// and warm up. If one fails, nothing changes. Jobs already held keep their own bundle.
+    pub fn serve(&self, bundles: &[Arc<Bundle>]) -> anyhow::Result<()> {
+        let mut loaded = self.loaded.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut models = Vec::new();
+        for bundle in bundles {
+            models.push(match loaded.iter().find(|model| model.digest() == bundle.digest()) {
+                Some(model) => Arc::clone(model),
+                None => Arc::new(Model::load(bundle, self.threads, self.inline_below)?),
+            });
+        }
+        self.mailbox.post(Command::Serve(models.clone()));
+        *loaded = models;
+        Ok(())
+    }
+
+    /// Takes frontends' connections until it is dropped.
+    pub async fn accept(&self, listener: TcpListener) {
+        loop {
+            let accepted = listener.accept().await.and_then(|(socket, _)| {
+                let socket = socket.into_std()?;
+                prepare_socket(&socket).map(|()| socket)
+            });
+            match accepted {
+                Ok(socket) => self.mailbox.post(Command::Connected(socket)),
+                Err(error) => {
+                    // Most likely we are out of descriptors, and retrying at once would only spin.
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            }
+        }
+    }
+
+    /// Multiplies the injected delay by `factor` from now on. 1 restores it.
+    pub fn slow(&self, factor: f64) {
+        self.mailbox.post(Command::Slow(factor));
+    }
+
+    /// Tells the frontends to send no more, finishes the jobs held, and stops.
+    pub fn drain(&self) {
+        self.mailbox.post(Command::Drain);
+    }
+}

@@ -1,0 +1,16 @@
+//! The model server: a driver around the core's [`Server`](tailcut_core::server::Server).
+//!
+//! One thread runs the serving loop (`driver`), which owns every link and never blocks. A job goes
+//! from there to its `model`, on the loop itself or on one of the `workers`, and then waits out any
+//! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
+//! reaches the loop through a [`Handle`].
+
+mod command;
+mod delay;
+mod driver;
+mod handle;
+mod model;
+mod workers;
+
+pub use command::{Args, run};
+pub use handle::{Handle, Settings, start};

@@ -1,0 +1,248 @@
+//! A server with the demo's real models, seen from a frontend's end of a real socket.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tailcut_bundle::{Bundle, Runtime};
+use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use tailcut_core::{Digest, Role};
+use tailcut_server::{Handle, Settings};
+use tailcut_wire::{Link, now};
+
+type Scores = Arc<[f32]>;
+
+const HOUR: Duration = Duration::from_secs(3600);
+/// An injected delay that outlasts any test.
+const FOREVER_MS: f64 = 600_000.0;
+
+fn bundle(version: u32) -> Arc<Bundle> {
+    let dir = format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
+    Arc::new(Bundle::open(dir).unwrap())
+}
+
+fn one_lane(inject_median_ms: f64) -> Settings {
+    Settings { lanes: Some(1), inline_below_us: 500, inject_median_ms, inject_sigma: 0.0, seed: 1 }
+}
+
+struct Server {
+    handle: Handle,
+    address: SocketAddr,
+    stopped: tokio::task::JoinHandle<anyhow::Result<()>>,
+    tokio: tokio::runtime::Runtime,
+}
+
+impl Server {
+    /// Serving version 1.
+    fn start(settings: &Settings) -> Self {
+        let tokio = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let (handle, stopped) = tailcut_server::start(settings).unwrap();
+        handle.serve(&[bundle(1)]).unwrap();
+        let listener = tokio.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap();
+        let acceptor = handle.clone();
+        tokio.spawn(async move { acceptor.accept(listener).await });
+        Self { handle, address, stopped: tokio.spawn(stopped), tokio }
+    }
+
+    fn connect(&self) -> Frontend {
+        let socket = TcpStream::connect(self.address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let mut frontend = Frontend(Link::new(socket));
+        assert_eq!(frontend.hear_bundles(), [bundle(1).digest()]);
+        frontend
+    }
+}
+
+struct Frontend(Link<TcpStream>);
+
+impl Frontend {
+    fn send(&mut self, messages: impl IntoIterator<Item = ToServer<Bytes>>) {
+        messages.into_iter().for_each(|message| self.0.send(&message).unwrap());
+        self.0.flush().unwrap();
+    }
+
+    fn run(&mut self, jobs: impl IntoIterator<Item = Job<Bytes>>) {
+        self.send(jobs.into_iter().map(ToServer::Run));
+    }
+
+    fn hear(&mut self) -> News<Scores> {
+        let mut heard: Option<ToFrontend<Scores>> = None;
+        loop {
+            let read = self.0.receive(&mut [0], |message| heard = Some(message)).unwrap();
+            assert!(read > 0, "the server said nothing");
+            if let Some(message) = heard {
+                return message.news;
+            }
+        }
+    }
+
+    fn hear_bundles(&mut self) -> Vec<Digest> {
+        let News::Serving { bundles, .. } = self.hear() else { panic!("expected the bundles") };
+        bundles
+    }
+
+    /// Hears `job` end with what its bundle gives when run directly.
+    fn hear_done(&mut self, job: &Job<Bytes>, direct: &mut Runtime) -> Duration {
+        let News::Done { job: id, bundle, output, ran, .. } = self.hear() else {
+            panic!("expected an output")
+        };
+        assert_eq!((id, bundle), (job.id, job.bundle));
+        assert_eq!(*output, *direct.run(job.role, &job.input).unwrap());
+        ran
+    }
+}
+
+fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
+    let mut input = vec![1; bundle.input_bytes(role)];
+    input[..400].fill(id as u8);
+    Job {
+        id: JobId(id),
+        bundle: bundle.digest(),
+        role,
+        input: input.into(),
+        sent_at: now(),
+        start_by: now() + HOUR,
+        extra: false,
+        pulse: None,
+    }
+}
+
+fn dropped(id: u64, why: DropReason) -> News<Scores> {
+    News::Dropped { job: JobId(id), why }
+}
+
+#[test]
+fn both_models_really_run_on_the_loop_and_on_workers() {
+    let bundle = bundle(1);
+    let mut direct = Runtime::load(&bundle).unwrap();
+    for inline_below_us in [0, u64::MAX] {
+        let server = Server::start(&Settings { lanes: Some(4), inline_below_us, ..one_lane(0.0) });
+        let mut frontend = server.connect();
+        let role = |id| if id % 2 == 0 { Role::Model } else { Role::Parity };
+        let mut jobs: Vec<_> = (0..100).map(|id| job(id, &bundle, role(id))).collect();
+        frontend.run(jobs.clone());
+        while !jobs.is_empty() {
+            let News::Done { job, bundle, output, .. } = frontend.hear() else { panic!() };
+            let job = jobs.remove(jobs.iter().position(|sent| sent.id == job).unwrap());
+            assert_eq!(bundle, job.bundle);
+            assert_eq!(*output, *direct.run(job.role, &job.input).unwrap());
+        }
+    }
+}
+
+#[test]
+fn the_injected_delay_is_paid_and_can_be_slowed() {
+    let (server, bundle) = (Server::start(&one_lane(3.0)), bundle(1));
+    let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
+    for factor in [1, 10] {
+        server.handle.slow(factor.into());
+        let job = job(factor.into(), &bundle, Role::Model);
+        frontend.run([job.clone()]);
+        assert!(frontend.hear_done(&job, &mut direct) >= Duration::from_millis(3) * factor);
+    }
+}
+
+#[test]
+fn cancelled_and_expired_jobs_are_dropped() {
+    let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
+    let mut frontend = server.connect();
+    frontend.run([1, 2].map(|id| job(id, &bundle, Role::Model)));
+    frontend.send([ToServer::Cancel(JobId(2))]);
+    assert_eq!(frontend.hear(), dropped(2, DropReason::Cancelled));
+
+    let start_by = now() + Duration::from_millis(20);
+    frontend.run([Job { start_by, ..job(3, &bundle, Role::Model) }]);
+    assert_eq!(frontend.hear(), dropped(3, DropReason::Busy));
+}
+
+#[test]
+fn the_queue_is_bounded() {
+    let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
+    let mut frontend = server.connect();
+    frontend.run((0..1000).map(|id| job(id, &bundle, Role::Model)));
+    assert!(matches!(frontend.hear(), News::Dropped { why: DropReason::Busy, .. }));
+}
+
+#[test]
+fn pulses_flow_while_a_job_is_held() {
+    let server = Server::start(&one_lane(FOREVER_MS));
+    let mut frontend = server.connect();
+    let pulse = Some(Duration::from_millis(2));
+    frontend.run([Job { pulse, ..job(1, &bundle(1), Role::Model) }]);
+    (0..3).for_each(|_| assert_eq!(frontend.hear(), News::Pulse));
+}
+
+#[test]
+fn bad_jobs_and_strangers_harm_nobody_else() {
+    let (server, bundle) = (Server::start(&one_lane(0.0)), bundle(1));
+    let mut frontend = server.connect();
+    frontend.run([Job { input: Bytes::from_static(b"short"), ..job(1, &bundle, Role::Model) }]);
+    assert_eq!(frontend.hear(), dropped(1, DropReason::Failed));
+
+    let mut stranger = TcpStream::connect(server.address).unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    // Returns once the server has hung up, politely or not.
+    let _ = stranger.read_to_end(&mut Vec::new());
+
+    let good = job(2, &bundle, Role::Model);
+    frontend.run([good.clone()]);
+    frontend.hear_done(&good, &mut Runtime::load(&bundle).unwrap());
+}
+
+/// Sends two jobs to a server of one lane, and returns once it holds both.
+fn fill(frontend: &mut Frontend, bundle: &Bundle) -> [Job<Bytes>; 2] {
+    let jobs = [1, 2].map(|id| job(id, bundle, Role::Model));
+    let marker = Job { bundle: Digest([0; 32]), ..job(0, bundle, Role::Model) };
+    frontend.run(jobs.clone().into_iter().chain([marker]));
+    assert_eq!(frontend.hear(), dropped(0, DropReason::NotServing));
+    jobs
+}
+
+/// Hears `jobs` end in order, and the server announce `bundles` at any point among them.
+fn hear_change(frontend: &mut Frontend, jobs: &[Job<Bytes>], bundles: &[Digest]) {
+    let mut direct = Runtime::load(&bundle(1)).unwrap();
+    let mut jobs = jobs.iter();
+    for _ in 0..=jobs.len() {
+        match frontend.hear() {
+            News::Serving { bundles: announced, .. } => assert_eq!(announced, bundles),
+            News::Done { job: id, bundle, output, .. } => {
+                let job = jobs.next().unwrap();
+                assert_eq!((id, bundle), (job.id, job.bundle));
+                assert_eq!(*output, *direct.run(job.role, &job.input).unwrap());
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(jobs.next().is_none());
+}
+
+#[test]
+fn held_jobs_keep_their_bundle_when_it_is_replaced() {
+    let (server, old, new) = (Server::start(&one_lane(500.0)), bundle(1), bundle(2));
+    let mut frontend = server.connect();
+    let held = fill(&mut frontend, &old);
+    server.handle.serve(std::slice::from_ref(&new)).unwrap();
+    hear_change(&mut frontend, &held, &[new.digest()]);
+
+    let fresh = job(4, &new, Role::Model);
+    frontend.run([job(3, &old, Role::Model), fresh.clone()]);
+    assert_eq!(frontend.hear(), dropped(3, DropReason::NotServing));
+    frontend.hear_done(&fresh, &mut Runtime::load(&new).unwrap());
+}
+
+#[test]
+fn draining_finishes_what_is_held_and_then_stops() {
+    let server = Server::start(&one_lane(500.0));
+    let mut frontend = server.connect();
+    let held = fill(&mut frontend, &bundle(1));
+    server.handle.drain();
+    hear_change(&mut frontend, &held, &[]);
+    server.tokio.block_on(server.stopped).unwrap().unwrap();
+}
