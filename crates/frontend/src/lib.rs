@@ -1,1 +1,3 @@
+pub mod catalog;
 pub mod dispatch;
+pub mod edge;

@@ -1,0 +1,166 @@
+//! A request that has been checked against its model, whichever transport brought it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tailcut_bundle::manifest::{InputSpec, OutputSpec};
+use tailcut_bundle::{Bundle, Datatype, Input};
+
+use super::error::{Error, Reason};
+use super::options::Options;
+
+/// An id is kept while its query lives, and is written to the audit log.
+const MAX_ID_BYTES: usize = 256;
+
+/// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
+const WILDEST_PIXEL: f32 = 2048.0;
+
+/// Rows that are fit to be queries. [`Batch::new`] is the only way to make one.
+pub struct Batch {
+    pub bundle: Arc<Bundle>,
+    pub id: Option<Arc<str>>,
+    pub options: Options,
+    rows: usize,
+    data: Bytes,
+}
+
+/// What a request says about its input tensor.
+pub struct Declared<'a> {
+    pub name: &'a str,
+    pub datatype: &'a str,
+    pub shape: &'a [i64],
+}
+
+impl Batch {
+    /// `data` is little-endian, and `rows` comes from [`count_rows`].
+    pub fn new(
+        bundle: Arc<Bundle>,
+        id: Option<&str>,
+        options: Options,
+        rows: usize,
+        data: Bytes,
+    ) -> Result<Self, Error> {
+        if id.is_some_and(|id| id.len() > MAX_ID_BYTES) {
+            return Err(Error::bad_input(format!(
+                "the `id` is too long; keep it to {MAX_ID_BYTES} bytes"
+            )));
+        }
+        check_data(&bundle.manifest().input, rows, &data)?;
+        let id = id.filter(|id| !id.is_empty()).map(Arc::from);
+        Ok(Self { bundle, id, options, rows, data })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.data.len()
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = Input> {
+        self.data.chunks(self.data.len() / self.rows).zip(0..).map(|(data, row)| Input {
+            data: self.data.slice_ref(data),
+            id: self.id.clone(),
+            row,
+        })
+    }
+}
+
+/// The one tensor that a request must hold.
+pub fn only_input<'a, T>(spec: &InputSpec, inputs: &'a [T]) -> Result<&'a T, Error> {
+    let [input] = inputs else {
+        let (count, name) = (inputs.len(), &spec.name);
+        return Err(Error::bad_input(format!(
+            "the request has {count} inputs; send exactly one, named `{name}`"
+        )));
+    };
+    Ok(input)
+}
+
+/// Checks a tensor's name, type and shape, before any work is spent on its data.
+pub fn count_rows(spec: &InputSpec, input: Declared, max_batch: u32) -> Result<usize, Error> {
+    let Declared { name, datatype, shape } = input;
+    if name != spec.name {
+        let expected = &spec.name;
+        return Err(Error::bad_input(format!(
+            "the model has no input `{name:.64}`; name it `{expected}`"
+        )));
+    }
+    if datatype != spec.datatype.name() {
+        let expected = spec.datatype.name();
+        return Err(Error::bad_input(format!(
+            "`{name}` has datatype {datatype:.16}; send it as {expected}"
+        )));
+    }
+    match shape {
+        [rows, row @ ..] if *rows > 0 && row == spec.shape.map(|size| size as i64) => {
+            if *rows > max_batch.into() {
+                let advice = format!(
+                    "the batch has {rows} rows; send at most {max_batch} in a request, \
+                     or raise `--max-batch`"
+                );
+                return Err(Error::new(Reason::TooLarge, advice));
+            }
+            Ok(*rows as usize)
+        }
+        _ => {
+            let (shown, [a, b, c]) = (&shape[..shape.len().min(8)], spec.shape);
+            Err(Error::bad_input(format!(
+                "`{name}` has shape {shown:?}; send [N, {a}, {b}, {c}] for N images, N at least 1"
+            )))
+        }
+    }
+}
+
+/// Checks an output that the client asked for by name.
+pub fn check_output(spec: &OutputSpec, name: &str, classification: bool) -> Result<(), Error> {
+    let expected = &spec.name;
+    if name != expected {
+        return Err(Error::bad_input(format!(
+            "the model has no output `{name:.64}`; ask for `{expected}`"
+        )));
+    }
+    if classification {
+        return Err(Error::bad_input(
+            "the classification extension is not supported; leave out `classification` \
+             (`class_count` in tritonclient), or post a photo to /classify for labels",
+        ));
+    }
+    Ok(())
+}
+
+fn check_data(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error> {
+    let (name, size) = (&spec.name, spec.datatype.size());
+    let values = rows * spec.size().values();
+    if data.len() != values * size {
+        return Err(Error::bad_input(format!(
+            "`{name}` has {} bytes of data; its shape needs {values} values, {} bytes",
+            data.len(),
+            values * size
+        )));
+    }
+    if spec.datatype == Datatype::Uint8 {
+        return Ok(());
+    }
+    // A wild value gives a wild output, which the decoder would subtract from its neighbours'.
+    let largest = largest_value(spec);
+    let floats = data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes));
+    match floats.enumerate().find(|(_, value)| value.is_nan() || value.abs() > largest) {
+        None => Ok(()),
+        Some((index, value)) => Err(Error::bad_input(format!(
+            "row {} of `{name}` holds {value:e}; send finite values, as (pixel - mean) / std \
+             with mean {:?} and std {:?}",
+            index / spec.size().values(),
+            spec.mean,
+            spec.std
+        ))),
+    }
+}
+
+/// The bound on a float's magnitude, by the most lenient channel.
+fn largest_value(spec: &InputSpec) -> f32 {
+    let mean = spec.mean.iter().map(|mean| mean.abs()).fold(0.0, f32::max);
+    let std = spec.std.iter().copied().fold(f32::MAX, f32::min);
+    ((WILDEST_PIXEL + mean) / std).min(f32::MAX)
+}

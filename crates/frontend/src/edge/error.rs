@@ -1,0 +1,112 @@
+//! Every way in which a request can fail, and how each transport says so.
+
+use hyper::StatusCode;
+use tailcut_bundle::PhotoError;
+use tailcut_core::frontend::Refusal;
+use tonic::Code;
+
+use crate::catalog::NotFound;
+
+/// The reason leads the text too, because some clients show their callers nothing else.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {message}", reason.word())]
+pub struct Error {
+    pub reason: Reason,
+    /// What was wrong, and the fix.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Refused(Refusal),
+    BadInput,
+    TooLarge,
+    Stalled,
+    UnknownModel,
+    UnknownVersion,
+    UnknownPath,
+    WrongMethod,
+    UnknownEncoding,
+}
+
+impl Reason {
+    /// The word that programs read.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Refused(refusal) => refusal.reason(),
+            Self::BadInput => "bad_input",
+            Self::TooLarge => "too_large",
+            Self::Stalled => "stalled",
+            Self::UnknownModel => "unknown_model",
+            Self::UnknownVersion => "unknown_version",
+            Self::UnknownPath => "unknown_path",
+            Self::WrongMethod => "wrong_method",
+            Self::UnknownEncoding => "unknown_encoding",
+        }
+    }
+
+    pub fn statuses(self) -> (StatusCode, Code) {
+        use StatusCode as Http;
+        match self {
+            Self::Refused(Refusal::Overloaded) => {
+                (Http::TOO_MANY_REQUESTS, Code::ResourceExhausted)
+            }
+            Self::Refused(Refusal::Unavailable) => (Http::SERVICE_UNAVAILABLE, Code::Unavailable),
+            Self::Refused(Refusal::Deadline) => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+            Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
+            // Not `ResourceExhausted`, which would invite a retry that cannot succeed.
+            Self::TooLarge => (Http::PAYLOAD_TOO_LARGE, Code::OutOfRange),
+            Self::Stalled => (Http::REQUEST_TIMEOUT, Code::Aborted),
+            Self::UnknownModel | Self::UnknownVersion => (Http::NOT_FOUND, Code::NotFound),
+            Self::UnknownPath => (Http::NOT_FOUND, Code::Unimplemented),
+            Self::WrongMethod => (Http::METHOD_NOT_ALLOWED, Code::Unimplemented),
+            Self::UnknownEncoding => (Http::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented),
+        }
+    }
+}
+
+impl Error {
+    pub fn new(reason: Reason, message: impl Into<String>) -> Self {
+        Self { reason, message: message.into() }
+    }
+
+    pub fn bad_input(message: impl Into<String>) -> Self {
+        Self::new(Reason::BadInput, message)
+    }
+
+    pub fn overloaded(message: impl Into<String>) -> Self {
+        Self::new(Reason::Refused(Refusal::Overloaded), message)
+    }
+
+    /// The body of an HTTP error response.
+    pub fn to_json(&self) -> String {
+        serde_json::json!({ "error": self.to_string(), "reason": self.reason.word() }).to_string()
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(Reason::Refused(refusal), refusal.to_string())
+    }
+}
+
+impl From<NotFound> for Error {
+    fn from(missing: NotFound) -> Self {
+        let reason = match missing {
+            NotFound::Empty => Reason::Refused(Refusal::Unavailable),
+            NotFound::Model { .. } => Reason::UnknownModel,
+            NotFound::Version { .. } => Reason::UnknownVersion,
+        };
+        Self::new(reason, missing.to_string())
+    }
+}
+
+impl From<PhotoError> for Error {
+    fn from(error: PhotoError) -> Self {
+        match error {
+            PhotoError::TooLarge { .. } => Self::new(Reason::TooLarge, error.to_string()),
+            PhotoError::Damaged(_) => Self::bad_input(format!("{error}; send the whole file")),
+            _ => Self::bad_input(error.to_string()),
+        }
+    }
+}

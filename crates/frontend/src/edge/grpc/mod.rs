@@ -1,0 +1,180 @@
+//! The gRPC methods.
+//!
+//! Tonic writes the responses. Requests are read like any other body and not by tonic's server,
+//! which would decompress and parse them on the runtime's thread, outside our memory bound.
+
+mod infer;
+
+#[allow(dead_code, reason = "some requests are empty, so they are never decoded")]
+#[allow(clippy::enum_variant_names, reason = "the names are the protocol's")]
+pub mod proto {
+    include!(concat!(env!("OUT_DIR"), "/inference.rs"));
+}
+
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use hyper::HeaderMap;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use prost::Message;
+use tonic::codec::{Codec, EncodeBody};
+use tonic::metadata::MetadataValue;
+use tonic_prost::ProstCodec;
+
+use super::body::Encoding;
+use super::error::{Error, Reason};
+use super::settings::MAX_TIMEOUT;
+use super::{Edge, metadata};
+
+type Response = hyper::Response<tonic::body::Body>;
+
+const SERVICE: &str = "/inference.GRPCInferenceService/";
+/// Up to this size, parsing takes tens of microseconds and stays on the runtime's thread.
+const LIGHT_BYTES: usize = 16 << 10;
+
+pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
+    respond(edge, request, arrived).await.unwrap_or_else(|error| {
+        let (_, code) = error.reason.statuses();
+        let mut status = tonic::Status::new(code, error.to_string());
+        status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
+        status.into_http()
+    })
+}
+
+async fn respond(
+    edge: &Edge,
+    request: hyper::Request<Incoming>,
+    arrived: Instant,
+) -> Result<Response, Error> {
+    let (head, body) = request.into_parts();
+    let mut lease = edge.memory.lease();
+    let frame = Frame::new(&head.headers, edge.read_body(body, arrived, &mut lease).await?)?;
+    match head.uri.path().strip_prefix(SERVICE).unwrap_or_default() {
+        "ModelInfer" => {
+            let call_timeout = call_timeout(&head.headers)?;
+            let (catalog, max_batch) = (edge.catalog.clone(), edge.settings.max_batch);
+            let parse = move |message: Bytes| {
+                let plain_bytes = message.len();
+                Ok((infer::request(&catalog, message, max_batch)?, plain_bytes))
+            };
+            let (batch, plain_bytes) = frame.parse(edge, parse).await?;
+            lease.grow_to(plain_bytes.max(batch.bytes()))?;
+            let timeout = batch.options.timeout.into_iter().chain(call_timeout).min();
+            let reply = edge.infer(batch, edge.deadline(arrived, timeout)).await?;
+            Ok(ok(infer::response(&reply)))
+        }
+        "ServerLive" => Ok(ok(proto::ServerLiveResponse { live: true })),
+        "ServerReady" => Ok(ok(proto::ServerReadyResponse { ready: edge.is_ready().await })),
+        "ServerMetadata" => Ok(ok(metadata::server())),
+        "ModelReady" => {
+            let asked: proto::ModelReadyRequest = frame.parse(edge, decode).await?;
+            let ready = match edge.catalog.resolve(&asked.name, version(&asked.version)) {
+                Ok(bundle) => edge.dispatcher.can_serve(bundle.digest()).await,
+                Err(_) => false,
+            };
+            Ok(ok(proto::ModelReadyResponse { ready }))
+        }
+        "ModelMetadata" => {
+            let asked: proto::ModelMetadataRequest = frame.parse(edge, decode).await?;
+            let bundle = edge.catalog.resolve(&asked.name, version(&asked.version))?;
+            Ok(ok(edge.model_metadata(&bundle)))
+        }
+        _ => Err(Error::new(
+            Reason::UnknownPath,
+            format!(
+                "there is no method {:.128}; call ModelInfer, or a health or metadata method of \
+                 the Open Inference Protocol",
+                head.uri.path()
+            ),
+        )),
+    }
+}
+
+/// The one message of a unary call, still encoded.
+struct Frame {
+    message: Bytes,
+    encoding: Encoding,
+}
+
+impl Frame {
+    fn new(headers: &HeaderMap, mut body: Bytes) -> Result<Self, Error> {
+        let prefix = (body.try_get_u8(), body.try_get_u32());
+        let encoding = match prefix {
+            (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
+            (Ok(1), Ok(length)) if length as usize == body.len() => {
+                Encoding::from_header(headers.get("grpc-encoding"))?
+            }
+            _ => return Err(Error::bad_input("the call is cut short or padded; send one message")),
+        };
+        Ok(Self { message: body, encoding })
+    }
+
+    async fn parse<T: Send + 'static>(
+        self,
+        edge: &Edge,
+        parse: impl FnOnce(Bytes) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let Self { message, encoding } = self;
+        let heavy = encoding != Encoding::Identity || message.len() > LIGHT_BYTES;
+        let max_bytes = edge.settings.max_body_bytes();
+        edge.offload_if(heavy, move || parse(encoding.decode(message, max_bytes)?)).await
+    }
+}
+
+fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {
+    M::decode(message).map_err(|error| {
+        Error::bad_input(format!("{error}; send this method's Open Inference Protocol message"))
+    })
+}
+
+fn ok<M: Message + Send + 'static>(message: M) -> Response {
+    let encoder = ProstCodec::<M, ()>::default().encoder();
+    let messages = futures::stream::iter([Ok(message)]);
+    let body = EncodeBody::new_server(encoder, messages, None, Default::default(), None);
+    let mut response = Response::new(tonic::body::Body::new(body));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
+}
+
+fn version(field: &str) -> Option<&str> {
+    (!field.is_empty()).then_some(field)
+}
+
+/// The call's deadline. A very long one is cut short and not refused, since libraries set them
+/// without being asked.
+fn call_timeout(headers: &HeaderMap) -> Result<Option<Duration>, Error> {
+    let Some(header) = headers.get("grpc-timeout") else { return Ok(None) };
+    let timeout = header.to_str().ok().and_then(parse_timeout).ok_or_else(|| {
+        Error::bad_input("`grpc-timeout` is malformed; give digits and a unit, as in `60m`")
+    })?;
+    Ok(Some(timeout.min(MAX_TIMEOUT)))
+}
+
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    Some(unit * count.parse::<u32>().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_are_digits_and_a_unit() {
+        assert_eq!(parse_timeout("60m"), Some(Duration::from_millis(60)));
+        assert_eq!(parse_timeout("99999999H"), Some(Duration::from_secs(99_999_999 * 3600)));
+        for text in ["", "m", "60", "-1S", "99999999999999999999S"] {
+            assert_eq!(parse_timeout(text), None, "{text}");
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The HTTP routes.
+
+mod decode;
+mod encode;
+mod photo;
+mod values;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use serde_json::json;
+use tailcut_bundle::Bundle;
+
+use super::body::{Encoding, Lease};
+use super::error::{Error, Reason};
+use super::{Edge, metadata};
+
+type Response = hyper::Response<Full<Bytes>>;
+
+/// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
+static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
+
+/// Up to these sizes, parsing takes tens of microseconds and stays on the runtime's thread.
+const LIGHT_JSON_BYTES: usize = 8 << 10;
+const LIGHT_BODY_BYTES: usize = 256 << 10;
+
+/// A request whose body has been read.
+struct Received<'a> {
+    head: Parts,
+    body: Bytes,
+    arrived: Instant,
+    lease: Lease<'a>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Route<'a> {
+    Live,
+    Ready,
+    ServerMetadata,
+    /// A photo for the only model there is.
+    Classify,
+    Model {
+        name: &'a str,
+        version: Option<&'a str>,
+        action: Action,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    Metadata,
+    Ready,
+    Infer,
+    Classify,
+}
+
+impl<'a> Route<'a> {
+    fn parse(path: &'a str) -> Option<Self> {
+        let path = path.strip_suffix('/').unwrap_or(path);
+        let Some(rest) = path.strip_prefix("/v2/models/") else {
+            return match path {
+                "/v2" => Some(Self::ServerMetadata),
+                "/v2/health/live" => Some(Self::Live),
+                "/v2/health/ready" => Some(Self::Ready),
+                "/classify" => Some(Self::Classify),
+                _ => None,
+            };
+        };
+        let split = |path: &'a str| path.split_once('/').unwrap_or((path, ""));
+        let (name, rest) = split(rest);
+        let (version, action) = match rest.strip_prefix("versions/").map(split) {
+            Some((version, action)) => (Some(version), action),
+            None => (None, rest),
+        };
+        let action = match action {
+            "" => Action::Metadata,
+            "ready" => Action::Ready,
+            "infer" => Action::Infer,
+            "classify" => Action::Classify,
+            _ => return None,
+        };
+        Some(Self::Model { name, version, action })
+    }
+
+    fn method(&self) -> Method {
+        match self {
+            Self::Classify | Self::Model { action: Action::Infer | Action::Classify, .. } => {
+                Method::POST
+            }
+            _ => Method::GET,
+        }
+    }
+}
+
+pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
+    respond(edge, request, arrived).await.unwrap_or_else(|error| {
+        let (status, _) = error.reason.statuses();
+        json_response(status, error.to_json().into())
+    })
+}
+
+async fn respond(
+    edge: &Edge,
+    request: hyper::Request<Incoming>,
+    arrived: Instant,
+) -> Result<Response, Error> {
+    // The body is read even if the path is wrong, so that the connection stays fit for reuse.
+    let (head, body) = request.into_parts();
+    let mut lease = edge.memory.lease();
+    let body = edge.read_body(body, arrived, &mut lease).await?;
+    let (action, bundle) = match route(&head)? {
+        Route::Live => return Ok(ok(&json!({ "live": true }))),
+        Route::Ready => return Ok(readiness(edge.is_ready().await)),
+        Route::ServerMetadata => return Ok(ok(&metadata::server())),
+        Route::Classify => (Action::Classify, photo::only_model(edge)?),
+        Route::Model { name, version, action } => (action, edge.catalog.resolve(name, version)?),
+    };
+    let request = Received { head, body, arrived, lease };
+    match action {
+        Action::Infer => infer(edge, bundle, request).await,
+        Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
+        Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
+        Action::Ready => Ok(readiness(edge.dispatcher.can_serve(bundle.digest()).await)),
+    }
+}
+
+fn route(head: &Parts) -> Result<Route<'_>, Error> {
+    let path = head.uri.path();
+    let Some(route) = Route::parse(path) else {
+        let advice = format!(
+            "nothing is at {path:.128}; POST a photo to /classify, or tensors to \
+             /v2/models/MODEL/infer"
+        );
+        return Err(Error::new(Reason::UnknownPath, advice));
+    };
+    if head.method != route.method() {
+        let advice = format!("use {} for {path:.128}", route.method());
+        return Err(Error::new(Reason::WrongMethod, advice));
+    }
+    Ok(route)
+}
+
+async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received<'_>) -> Result<Response, Error> {
+    let Received { head, body, arrived, mut lease } = request;
+    let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
+    let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
+    let heavy = encoding != Encoding::Identity
+        || body.len() > LIGHT_BODY_BYTES
+        || json_length.unwrap_or(body.len()) > LIGHT_JSON_BYTES;
+    let (max_bytes, max_batch) = (edge.settings.max_body_bytes(), edge.settings.max_batch);
+    let parse = move || {
+        let body = encoding.decode(body, max_bytes)?;
+        let (batch, format) = decode::request(bundle, &body, json_length, max_batch)?;
+        Ok((batch, format, body.len()))
+    };
+    let (batch, format, plain_bytes) = edge.offload_if(heavy, parse).await?;
+    lease.grow_to(plain_bytes.max(batch.bytes()))?;
+
+    let writing = format.time_to_write(&batch);
+    let deadline = edge.deadline(arrived, batch.options.timeout) - writing.unwrap_or_default();
+    let reply = edge.infer(batch, deadline).await?;
+    edge.offload_if(writing.is_some(), move || Ok(encode::response(&reply, format))).await
+}
+
+fn readiness(ready: bool) -> Response {
+    let status = if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    json_response(status, json!({ "ready": ready }).to_string().into())
+}
+
+fn ok(value: &impl serde::Serialize) -> Response {
+    json_response(StatusCode::OK, to_json(value))
+}
+
+fn to_json(value: &impl serde::Serialize) -> Vec<u8> {
+    let mut json = Vec::with_capacity(512);
+    serde_json::to_writer(&mut json, value).expect("our responses have only strings as keys");
+    json
+}
+
+fn json_response(status: StatusCode, body: Vec<u8>) -> Response {
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paths_name_a_model_a_version_and_an_action() {
+        let model = |version, action| Some(Route::Model { name: "m", version, action });
+        assert_eq!(Route::parse("/v2/models/m/infer"), model(None, Action::Infer));
+        assert_eq!(Route::parse("/v2/models/m/"), model(None, Action::Metadata));
+        assert_eq!(Route::parse("/v2/models/m/versions/2"), model(Some("2"), Action::Metadata));
+        assert_eq!(Route::parse("/v2/models/m/versions/2/ready"), model(Some("2"), Action::Ready));
+        assert_eq!(Route::parse("/v2/models/m/infer/more"), None);
+    }
+}

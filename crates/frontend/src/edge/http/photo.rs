@@ -1,0 +1,144 @@
+//! The simple endpoint: a JPEG or PNG in, labels out.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hyper::StatusCode;
+use hyper::header::CONTENT_ENCODING;
+use serde::Serialize;
+use tailcut_bundle::Bundle;
+
+use super::{Received, Response, json_response, to_json};
+use crate::catalog::NotFound;
+use crate::edge::Edge;
+use crate::edge::batch::Batch;
+use crate::edge::body::Encoding;
+use crate::edge::error::{Error, Reason};
+use crate::edge::options::Options;
+use crate::edge::reply::Reply;
+
+/// Decoding a camera's photo takes longer than the usual deadline. Unless the client sets a
+/// `timeout`, up to this much time for uploading and decoding is not counted.
+const DECODING_ALLOWANCE: Duration = Duration::from_secs(2);
+const DEFAULT_TOP: usize = 5;
+
+/// The query string.
+struct Asked {
+    options: Options,
+    id: Option<String>,
+    top: usize,
+}
+
+#[derive(Serialize)]
+struct Classified<'a> {
+    model_name: &'a str,
+    model_version: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<&'a str>,
+    kind: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    group: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    confidence: Option<f32>,
+    /// These three run in step, best first.
+    labels: Vec<Cow<'a, str>>,
+    scores: Vec<f32>,
+    classes: Vec<usize>,
+}
+
+pub fn only_model(edge: &Edge) -> Result<Arc<Bundle>, Error> {
+    match edge.catalog.defaults().as_slice() {
+        [] => Err(NotFound::Empty.into()),
+        [only] => Ok(edge.catalog.resolve(&only.manifest().model, None)?),
+        [first, ..] => {
+            let model = &first.manifest().model;
+            let advice = format!("there are several models; name one: /v2/models/{model}/classify");
+            Err(Error::new(Reason::UnknownModel, advice))
+        }
+    }
+}
+
+pub async fn classify(
+    edge: &Edge,
+    bundle: Arc<Bundle>,
+    request: Received<'_>,
+) -> Result<Response, Error> {
+    let Received { head, body, arrived, mut lease } = request;
+    let Asked { options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
+    let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
+    if head.headers.get("content-type").is_some_and(|t| t.as_bytes().starts_with(b"multipart/")) {
+        return Err(Error::bad_input(
+            "the body is a form; send the bare photo, as `curl --data-binary @photo.jpg` does",
+        ));
+    }
+    let max_bytes = edge.settings.max_body_bytes();
+    let decode = move || {
+        let photo = encoding.decode(body, max_bytes)?;
+        let row = bundle.input_from_photo(&photo)?;
+        Batch::new(bundle, id.as_deref(), options, 1, row)
+    };
+    let start_by = arrived + options.timeout.unwrap_or(DECODING_ALLOWANCE);
+    let batch = edge.photo_workers.run(start_by, decode).await?;
+    lease.grow_to(batch.bytes())?;
+
+    let start = match options.timeout {
+        Some(_) => arrived,
+        None => Instant::now().min(arrived + DECODING_ALLOWANCE),
+    };
+    let reply = edge.infer(batch, edge.deadline(start, options.timeout)).await?;
+    let mut body = to_json(&Classified::new(&reply, top));
+    body.push(b'\n');
+    Ok(json_response(StatusCode::OK, body))
+}
+
+impl Asked {
+    fn parse(query: &str) -> Result<Self, Error> {
+        let mut asked = Self { options: Options::default(), id: None, top: DEFAULT_TOP };
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            match &*name {
+                "id" => asked.id = Some(value.into_owned()),
+                "top" => {
+                    asked.top = value.parse().ok().filter(|&top| top > 0).ok_or_else(|| {
+                        Error::bad_input("`top` is how many labels you want; give 1 or more")
+                    })?;
+                }
+                name if Options::NAMES.contains(&name) => asked.options.set(name, &value)?,
+                _ => {
+                    return Err(Error::bad_input(format!(
+                        "there is no parameter `{name:.64}`; use id, top, timeout, exact_only \
+                         or min_confidence"
+                    )));
+                }
+            }
+        }
+        Ok(asked)
+    }
+}
+
+impl<'a> Classified<'a> {
+    fn new(reply: &'a Reply, top: usize) -> Self {
+        let manifest = reply.bundle.manifest();
+        let outputs: Vec<f32> = reply.scores().collect();
+        let probabilities = reply.bundle.probabilities(&outputs);
+        let mut classes: Vec<usize> = (0..outputs.len()).collect();
+        classes.sort_by(|&a, &b| outputs[b].total_cmp(&outputs[a]));
+        classes.truncate(top);
+        let label = |class: usize| match &manifest.output.labels {
+            Some(labels) => Cow::from(&labels[class]),
+            None => class.to_string().into(),
+        };
+        let reconstruction = reply.least_confident();
+        Self {
+            model_name: &manifest.model,
+            model_version: &manifest.version,
+            id: reply.id.as_deref(),
+            kind: reply.kind(),
+            group: reconstruction.map(|rebuilt| rebuilt.group.as_str()),
+            confidence: reconstruction.map(|rebuilt| rebuilt.confidence),
+            labels: classes.iter().map(|&class| label(class)).collect(),
+            scores: classes.iter().map(|&class| probabilities[class]).collect(),
+            classes,
+        }
+    }
+}

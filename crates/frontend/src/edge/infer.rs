@@ -1,0 +1,58 @@
+//! Turns a batch into queries, and their outcomes into a reply. All transports come through here.
+
+use std::time::{Duration, Instant};
+
+use tailcut_core::frontend::Refusal;
+
+use super::Edge;
+use super::batch::Batch;
+use super::error::{Error, Reason};
+use super::reply::Reply;
+use crate::dispatch::Request;
+
+impl Edge {
+    pub(super) async fn infer(&self, batch: Batch, deadline: Instant) -> Result<Reply, Error> {
+        if deadline <= Instant::now() {
+            return Err(Error::new(
+                Reason::Refused(Refusal::Deadline),
+                "the deadline passed while the request was being read; allow a longer `timeout` \
+                 (it is in microseconds), or send less",
+            ));
+        }
+        // Every row is queued before the first is awaited.
+        let submit = |input| {
+            self.dispatcher.submit(Request {
+                bundle: batch.bundle.clone(),
+                input,
+                deadline,
+                exact_only: batch.options.exact_only,
+                min_confidence: batch.options.min_confidence,
+            })
+        };
+        let pending: Vec<_> = batch.inputs().map(submit).collect();
+        let mut rows = Vec::with_capacity(pending.len());
+        for row in pending {
+            rows.push(row.await);
+        }
+        Reply::new(batch, rows)
+    }
+
+    /// When a batch is due whose head came at `arrived`.
+    pub(super) fn deadline(&self, arrived: Instant, timeout: Option<Duration>) -> Instant {
+        arrived + timeout.unwrap_or_else(|| self.settings.deadline())
+    }
+
+    /// Does `job` here if it is light, since a worker is two thread switches away.
+    pub(super) async fn offload_if<T: Send + 'static>(
+        &self,
+        heavy: bool,
+        job: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        if !heavy {
+            return job();
+        }
+        // A request's own `timeout` is not known until it has been parsed.
+        let start_by = Instant::now() + self.settings.deadline();
+        Box::pin(self.tensor_workers.run(start_by, job)).await
+    }
+}

@@ -1,0 +1,81 @@
+//! Where clients meet the cluster: the Open Inference Protocol over HTTP and gRPC, and photos.
+//!
+//! A request passes through these modules in order:
+//!
+//! 1. [`connection`] accepts its socket, and closes it if the client stalls.
+//! 2. [`body`] reads its bytes, within bounds of size, time and memory.
+//! 3. [`http`] or [`grpc`] parses them, on one of the [`workers`] if that would take long.
+//! 4. [`batch`] and [`options`] check it against the model. Bad input gets no further, so it can
+//!    never spoil the reconstructions of a group.
+//! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`].
+
+mod activity;
+mod batch;
+mod body;
+mod connection;
+mod error;
+mod grpc;
+mod http;
+mod infer;
+mod metadata;
+mod options;
+mod reply;
+mod settings;
+mod workers;
+
+use std::io;
+use std::sync::Arc;
+
+pub use connection::listen;
+pub use settings::Settings;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use self::connection::{Acceptor, Protocol};
+use self::workers::Workers;
+use crate::catalog::Catalog;
+use crate::dispatch::Dispatcher;
+
+/// What every connection shares.
+struct Edge {
+    catalog: Catalog,
+    dispatcher: Dispatcher,
+    settings: Settings,
+    memory: body::Memory,
+    // Two pools, so that a large tensor never waits behind a photo.
+    tensor_workers: Workers,
+    photo_workers: Workers,
+}
+
+/// Serves until `shutdown`, then stops accepting, and returns once all that was accepted has had
+/// its response. The dispatcher must keep running until then.
+pub async fn serve(
+    http: TcpListener,
+    grpc: TcpListener,
+    catalog: Catalog,
+    dispatcher: Dispatcher,
+    settings: Settings,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let connections = connection::reserve_descriptors(&http, settings.max_connections as usize);
+    let edge = Arc::new(Edge {
+        catalog,
+        dispatcher,
+        memory: body::Memory::new(settings.max_buffered_bytes()),
+        tensor_workers: Workers::start("tensor", settings.decode_threads.into())?,
+        photo_workers: Workers::start("photo", settings.decode_threads.into())?,
+        settings,
+    });
+    let (stop, stopping) = watch::channel(false);
+    let acceptor = Acceptor::new(edge, connections, stopping);
+    tokio::select! {
+        () = acceptor.run(http, Protocol::Http) => {}
+        () = acceptor.run(grpc, Protocol::Grpc) => {}
+        () = shutdown => {}
+    }
+    drop(acceptor);
+    stop.send_replace(true);
+    // Each connection holds a receiver.
+    stop.closed().await;
+    Ok(())
+}

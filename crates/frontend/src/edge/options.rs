@@ -1,0 +1,50 @@
+//! The request parameters. Every transport hands them over as text, because some clients cannot
+//! send a float or a large integer in any other form.
+
+use std::time::Duration;
+
+use super::error::Error;
+use super::settings::MAX_TIMEOUT;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub timeout: Option<Duration>,
+    pub exact_only: bool,
+    pub min_confidence: f32,
+    /// Return a batch's answered rows even if others were refused.
+    pub allow_partial: bool,
+}
+
+impl Options {
+    pub const NAMES: [&str; 4] = ["timeout", "exact_only", "min_confidence", "allow_partial"];
+
+    /// Ignores names that are not in [`Options::NAMES`]: clients add parameters for other servers.
+    pub fn set(&mut self, name: &str, value: &str) -> Result<(), Error> {
+        match name {
+            "timeout" => {
+                let micros = number(name, value, MAX_TIMEOUT.as_micros() as f64, "microseconds")?;
+                // As in Triton, zero asks for the default.
+                self.timeout = (micros > 0.0).then(|| Duration::from_secs_f64(micros / 1e6));
+            }
+            "exact_only" => self.exact_only = flag(name, value)?,
+            "min_confidence" => self.min_confidence = number(name, value, 1.0, "a number")? as f32,
+            "allow_partial" => self.allow_partial = flag(name, value)?,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn number(name: &str, value: &str, most: f64, unit: &str) -> Result<f64, Error> {
+    value.parse().ok().filter(|number| (0.0..=most).contains(number)).ok_or_else(|| {
+        Error::bad_input(format!("`{name}` is `{value:.32}`; give {unit} from 0 to {most}"))
+    })
+}
+
+fn flag(name: &str, value: &str) -> Result<bool, Error> {
+    match value {
+        "true" | "True" | "1" => Ok(true),
+        "false" | "False" | "0" => Ok(false),
+        _ => Err(Error::bad_input(format!("`{name}` is `{value:.32}`; give true or false"))),
+    }
+}

@@ -1,0 +1,73 @@
+//! The deadline, and the bounds on what clients may make a frontend hold or do.
+
+use std::time::Duration;
+
+use clap::value_parser;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Requests")]
+pub struct Settings {
+    /// The deadline of a request that sets no `timeout`, from when its head arrives
+    #[arg(long, env = "TAILCUT_DEADLINE_MS")]
+    #[arg(default_value_t = 60.0, value_parser = parse_deadline_ms)]
+    pub deadline_ms: f64,
+
+    /// The most rows in one request; each row is a query
+    #[arg(long, env = "TAILCUT_MAX_BATCH")]
+    #[arg(default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
+    pub max_batch: u32,
+
+    /// The largest request body in MiB, before and after decompression
+    #[arg(long, env = "TAILCUT_MAX_BODY_MB")]
+    #[arg(default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
+    pub max_body_mb: u32,
+
+    /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused
+    #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
+    #[arg(default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
+    pub max_buffered_mb: u32,
+
+    /// The most client connections, HTTP and gRPC together; `ulimit -Hn` may lower it
+    #[arg(long, env = "TAILCUT_MAX_CONNECTIONS")]
+    #[arg(default_value_t = 16384, value_parser = value_parser!(u32).range(1..))]
+    pub max_connections: u32,
+
+    /// How long a client may take to send a request's head, and again its body
+    #[arg(long, env = "TAILCUT_READ_TIMEOUT_MS")]
+    #[arg(default_value_t = 10_000, value_parser = value_parser!(u32).range(10..))]
+    pub read_timeout_ms: u32,
+
+    /// Threads that decode photos, and as many again that parse large tensors
+    #[arg(long, env = "TAILCUT_DECODE_THREADS")]
+    #[arg(default_value_t = 2, value_parser = value_parser!(u16).range(1..=256))]
+    pub decode_threads: u16,
+}
+
+/// No query may hold its place for longer than this.
+pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+const MIB: usize = 1 << 20;
+
+impl Settings {
+    pub(super) fn deadline(&self) -> Duration {
+        Duration::from_secs_f64(self.deadline_ms / 1e3)
+    }
+
+    pub(super) fn read_timeout(&self) -> Duration {
+        Duration::from_millis(self.read_timeout_ms.into())
+    }
+
+    pub(super) fn max_body_bytes(&self) -> usize {
+        self.max_body_mb as usize * MIB
+    }
+
+    pub(super) fn max_buffered_bytes(&self) -> usize {
+        self.max_buffered_mb as usize * MIB
+    }
+}
+
+fn parse_deadline_ms(text: &str) -> Result<f64, String> {
+    let most = MAX_TIMEOUT.as_secs_f64() * 1e3;
+    let valid = text.parse().ok().filter(|ms| (1.0..=most).contains(ms));
+    valid.ok_or_else(|| format!("give a number of milliseconds from 1 to {most}"))
+}
