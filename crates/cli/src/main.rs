@@ -18,6 +18,8 @@ enum Command {
     Eval(tailcut_bundle::eval::Args),
     /// Runs a model server.
     Server(tailcut_server::Args),
+    /// Runs a frontend, which answers clients over HTTP and gRPC.
+    Frontend(tailcut_frontend::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -25,6 +27,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Server(args) => tailcut_server::run(args),
+        Command::Frontend(args) => tailcut_frontend::run(args),
     }
 }
 

@@ -1,0 +1,232 @@
+//! `tailcut server` and `tailcut frontend` as processes, under real signals.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tailcut_bundle::Bundle;
+use tailcut_core::Role;
+use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use tailcut_wire::{Link, now};
+
+const BUNDLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1");
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Node {
+    process: Child,
+    ready: Value,
+}
+
+impl Node {
+    fn start(args: &[&str]) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tailcut"));
+        command.args(args).args(["--bundle", BUNDLE]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut node = Self { process: command.spawn().unwrap(), ready: Value::Null };
+        let mut lines = BufReader::new(node.process.stdout.take().unwrap()).lines();
+        node.ready = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        node
+    }
+
+    fn server(args: &[&str]) -> Self {
+        Self::start(&[&["server", "--listen=127.0.0.1:0", "--lanes=1"], args].concat())
+    }
+
+    fn frontend(server: &Value) -> Self {
+        let servers = [json!({ "name": "s", "address": server, "rack": "r" })];
+        let mut fleet = tempfile::NamedTempFile::new().unwrap();
+        write!(fleet, "{}", json!({ "servers": servers, "frontends": ["f"] })).unwrap();
+        let fleet = format!("--fleet={}", fleet.path().display());
+        let listen = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"];
+        Self::start(&["frontend", "--name=f", "--deadline-ms=60000", &fleet, listen[0], listen[1]])
+    }
+
+    fn connect(&self, address: &str) -> TcpStream {
+        let socket = TcpStream::connect(self.ready[address].as_str().unwrap()).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_nodelay(true).unwrap();
+        socket
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    /// The lines of each thread's status that contain `word`.
+    fn status(&self, word: &str) -> Vec<String> {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.process.id())).unwrap();
+        let read =
+            |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("status"));
+        let text: String = threads.flatten().flat_map(read).collect();
+        text.lines().filter(|line| line.contains(word)).map(String::from).collect()
+    }
+
+    fn wait_until_it_never_wakes(&self) {
+        until(|| {
+            let before = self.status("ctxt_switches");
+            sleep(Duration::from_millis(1500));
+            self.status("ctxt_switches") == before
+        });
+    }
+
+    fn wait_for_clean_exit(&mut self) {
+        until(|| self.process.try_wait().unwrap().is_some());
+        assert!(self.process.wait().unwrap().success());
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn until(mut condition: impl FnMut() -> bool) {
+    let give_up = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < give_up, "waited in vain");
+        sleep(Duration::from_millis(2));
+    }
+}
+
+fn job(id: u64, start_within: Duration) -> Job<Bytes> {
+    let bundle = Bundle::open(BUNDLE).unwrap();
+    Job {
+        id: JobId(id),
+        bundle: bundle.digest(),
+        role: Role::Model,
+        input: vec![1; bundle.input_bytes(Role::Model)].into(),
+        sent_at: now(),
+        start_by: now() + start_within,
+        extra: false,
+        pulse: None,
+    }
+}
+
+fn send(link: &mut Link<TcpStream>, message: ToServer<Bytes>) {
+    link.send(&message).unwrap();
+    link.flush().unwrap();
+}
+
+/// The server's next word about a job.
+fn hear(link: &mut Link<TcpStream>) -> News<Arc<[f32]>> {
+    loop {
+        let mut heard: Option<ToFrontend<_>> = None;
+        let read = link.receive(&mut [0], |message| heard = Some(message)).unwrap();
+        assert!(read > 0, "the server said nothing");
+        match heard.map(|message| message.news) {
+            None | Some(News::Serving { .. }) => {}
+            Some(news) => return news,
+        }
+    }
+}
+
+#[test]
+fn a_thawed_server_drops_what_expired_or_was_cancelled_meanwhile() {
+    let server = Node::server(&[]);
+    let mut link = Link::new(server.connect("address"));
+    let start = Instant::now();
+    send(&mut link, ToServer::Run(job(0, PATIENCE)));
+    assert!(matches!(hear(&mut link), News::Done { .. }));
+    // The server knows our clock only to within this.
+    let round_trip = start.elapsed();
+
+    server.signal(Signal::STOP);
+    until(|| server.status("State:").iter().all(|state| state.contains("stopped")));
+    send(&mut link, ToServer::Run(job(1, Duration::from_millis(10))));
+    send(&mut link, ToServer::Run(job(2, PATIENCE)));
+    send(&mut link, ToServer::Run(job(3, PATIENCE)));
+    send(&mut link, ToServer::Cancel(JobId(2)));
+    sleep(round_trip + Duration::from_millis(200));
+    server.signal(Signal::CONT);
+
+    assert_eq!(hear(&mut link), News::Dropped { job: JobId(1), why: DropReason::Busy });
+    assert_eq!(hear(&mut link), News::Dropped { job: JobId(2), why: DropReason::Cancelled });
+    assert!(matches!(hear(&mut link), News::Done { job: JobId(3), .. }));
+}
+
+#[test]
+fn a_server_told_to_stop_finishes_its_job_first() {
+    let mut server = Node::server(&["--inject-median-ms=300"]);
+    let mut link = Link::new(server.connect("address"));
+    let pulse = Some(Duration::from_millis(1));
+    send(&mut link, ToServer::Run(Job { pulse, ..job(1, PATIENCE) }));
+    let mut news = hear(&mut link);
+    server.signal(Signal::TERM);
+    while news == News::Pulse {
+        news = hear(&mut link);
+    }
+    assert!(matches!(news, News::Done { .. }), "{news:?}");
+    server.wait_for_clean_exit();
+}
+
+fn send_query(frontend: &Node) -> TcpStream {
+    let input = json!({
+        "name": "image", "datatype": "UINT8", "shape": [1, 1, 28, 28], "data": vec![0; 784],
+    });
+    let body = json!({ "inputs": [input] }).to_string();
+    let head = "POST /v2/models/fashion/infer HTTP/1.1\r\nhost: test\r\nconnection: close";
+    let mut socket = frontend.connect("http");
+    write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    socket
+}
+
+fn read_response(mut socket: TcpStream) -> String {
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn idle_nodes_never_wake() {
+    let server = Node::server(&["--inject-median-ms=3"]);
+    let frontend = Node::frontend(&server.ready["address"]);
+    until(|| read_response(send_query(&frontend)).contains("exact"));
+    server.wait_until_it_never_wakes();
+    frontend.wait_until_it_never_wakes();
+}
+
+#[test]
+fn a_frontend_told_to_stop_answers_its_query_first() {
+    // We play the server, to know for sure that the query is under way.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = json!(listener.local_addr().unwrap());
+    let say = |link: &mut Link<TcpStream>, news: News<Vec<f32>>| {
+        link.send(&ToFrontend { load: Default::default(), news }).unwrap();
+        link.flush().unwrap();
+    };
+    let server = std::thread::spawn(move || {
+        loop {
+            let mut link = Link::new(listener.accept().unwrap().0);
+            say(&mut link, News::Serving { lanes: 1, bundles: vec![job(0, PATIENCE).bundle] });
+            let mut heard: Option<ToServer<Bytes>> = None;
+            while link.receive(&mut [0], |message| heard = Some(message)).is_ok() {
+                if let Some(ToServer::Run(job)) = heard {
+                    return (link, job);
+                }
+            }
+        }
+    });
+    let mut frontend = Node::frontend(&address);
+    until(|| {
+        let mut socket = frontend.connect("http");
+        write!(socket, "GET /v2/health/ready HTTP/1.0\r\n\r\n").unwrap();
+        read_response(socket).contains(" 200 OK")
+    });
+    let client = send_query(&frontend);
+    let (mut link, Job { id, bundle, .. }) = server.join().unwrap();
+
+    frontend.signal(Signal::TERM);
+    until(|| TcpStream::connect(frontend.ready["http"].as_str().unwrap()).is_err());
+    let (queued, ran) = (Duration::ZERO, Duration::ZERO);
+    say(&mut link, News::Done { job: id, bundle, output: vec![0.5; 10], queued, ran });
+    let response = read_response(client);
+    assert!(response.contains("exact"), "{response}");
+    frontend.wait_for_clean_exit();
+}
