@@ -36,6 +36,9 @@ impl Tile {
     /// Shrinks one channel of a member into the tile whose top left pixel starts `corner`.
     fn shrink(&self, plane: &[u8], corner: &mut [u8], column_totals: &mut [u32]) {
         let width = self.size.width;
+        if (self.size.height, width) == (2 * self.rows.len(), 2 * self.columns.len()) {
+            return halve(plane, corner, width);
+        }
         for (rows, tile_row) in self.rows.iter().zip(corner.chunks_mut(width)) {
             column_totals.fill(0);
             for row in plane[rows.start * width..rows.end * width].chunks_exact(width) {
@@ -60,6 +63,17 @@ impl Encoder for Tile {
             for (from, to) in member.chunks_exact(plane).zip(parity.chunks_exact_mut(plane)) {
                 self.shrink(from, &mut to[top * self.size.width + left..], &mut column_totals);
             }
+        }
+    }
+}
+
+/// Shrinks by exactly two each way. That is the usual case, and with fixed windows it vectorises.
+fn halve(plane: &[u8], corner: &mut [u8], width: usize) {
+    for (two_rows, tile_row) in plane.chunks_exact(2 * width).zip(corner.chunks_mut(width)) {
+        let (upper, lower) = two_rows.split_at(width);
+        let blocks = upper.as_chunks().0.iter().zip(lower.as_chunks().0);
+        for (pixel, (&[a, b], &[c, d])) in tile_row.iter_mut().zip(blocks) {
+            *pixel = ((u16::from(a) + u16::from(b) + u16::from(c) + u16::from(d) + 2) / 4) as u8;
         }
     }
 }

@@ -42,6 +42,14 @@ fn tiles_fill_row_by_row_in_each_channel_and_leave_the_rest_black() {
 }
 
 #[test]
+fn a_halved_tile_rounds_each_block_half_up() {
+    let bundle = Scratch::coded("tile", 3, [1, 2, 4]).open().unwrap();
+    let parity =
+        encode(&bundle, &[&[0, 1, 255, 255, 0, 1, 255, 255], &[1, 0, 10, 20, 0, 0, 30, 40]]);
+    assert_eq!(parity, [1, 255, 0, 25, 0, 0, 0, 0, 1, 1, 0]);
+}
+
+#[test]
 fn tiles_of_an_odd_side_average_overlapping_windows() {
     let bundle = Scratch::coded("tile", 2, [1, 1, 5]).open().unwrap();
     let parity = encode(&bundle, &[&[0, 3, 30, 60, 90], &[1, 1, 0, 0, 1]]);
