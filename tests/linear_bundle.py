@@ -1,0 +1,131 @@
+"""Bundles with known answers. Under the `sum` code a linear model has an exact parity model, so
+any disagreement beyond rounding is a fault in the encoder, the decoder or the runtime."""
+
+import hashlib
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from onnx import TensorProto, helper, numpy_helper
+
+CHANNELS, HEIGHT, WIDTH, CLASSES, K = 3, 6, 8, 5, 3
+MEAN = np.array([120, 110, 100], np.float32)[:, None, None]
+STD = np.array([60, 50, 70], np.float32)[:, None, None]
+WEIGHTS = np.random.default_rng(0).normal(0, 0.1, (CHANNELS * HEIGHT * WIDTH, CLASSES))
+
+
+@dataclass(frozen=True)
+class Linear:
+    """The same model, exported in one of the ways that users' models come."""
+
+    datatype: str
+    layout: str
+    batch: int | str
+
+    def __str__(self) -> str:
+        return f"{self.datatype}-{self.layout}-batch-{self.batch}"
+
+    def rows(self, pixels: np.ndarray) -> np.ndarray:
+        """UINT8 [N, C, H, W] as the model takes it."""
+        values = (pixels - MEAN) / STD if self.datatype == "FP32" else pixels
+        return np.ascontiguousarray(np.moveaxis(values, 1, 3) if self.layout == "HWC" else values)
+
+    def write(self, folder: Path) -> Path:
+        shape = self.rows(np.zeros((1, CHANNELS, HEIGHT, WIDTH), np.uint8)).shape[1:]
+        model = self._model(shape)
+        files = {"model.onnx": model, "parity.onnx": self._parity(sha256(model))}
+        manifest = {
+            "format": 1,
+            "model": "linear",
+            "version": "1",
+            "input": {
+                "name": "image",
+                "datatype": self.datatype,
+                "shape": shape,
+                "layout": self.layout,
+                "mean": MEAN.ravel().tolist(),
+                "std": STD.ravel().tolist(),
+            },
+            "output": {"name": "scores", "classes": CLASSES, "form": "logits", "labels": None},
+            "code": {"name": "sum", "k": K, "losses_covered": 1},
+            "files": {name: sha256(content) for name, content in files.items()},
+            "measured": {"base_top1": None, "agreement": 1.0},
+        }
+        folder.mkdir()
+        for name, content in {**files, "manifest.json": json.dumps(manifest).encode()}.items():
+            (folder / name).write_bytes(content)
+        return folder
+
+    def _model(self, shape: tuple[int, ...]) -> bytes:
+        order = [0, 3, 1, 2] if self.layout == "HWC" else [0, 1, 2, 3]
+        takes_pixels = self.datatype == "UINT8"
+        nodes = [
+            helper.make_node("Transpose", ["image"], ["chw"], perm=order),
+            *score_nodes("chw", "scores", takes_pixels),
+        ]
+        element = TensorProto.UINT8 if takes_pixels else TensorProto.FLOAT
+        return self._export(nodes, {"image": (element, shape)}, "scores", {})
+
+    def _parity(self, trained_for: str) -> bytes:
+        nodes = [
+            *score_nodes("parity", "of_mean", takes_pixels=True),
+            helper.make_node("Cast", ["present"], ["flags"], to=TensorProto.FLOAT),
+            helper.make_node("ReduceL1", ["flags"], ["members"], axes=[1]),
+            helper.make_node("Mul", ["of_mean", "members"], ["sum"]),
+        ]
+        inputs = {
+            "parity": (TensorProto.UINT8, (CHANNELS, HEIGHT, WIDTH)),
+            "present": (TensorProto.UINT8, (K,)),
+        }
+        return self._export(nodes, inputs, "sum", {"tailcut.trained_for": trained_for})
+
+    def _export(self, nodes: list, inputs: dict, output: str, metadata: dict) -> bytes:
+        def port(name, element, shape):
+            return helper.make_tensor_value_info(name, element, [self.batch, *shape])
+
+        ports = [port(name, *kind) for name, kind in inputs.items()]
+        graph = helper.make_graph(
+            nodes, "linear", ports, [port(output, TensorProto.FLOAT, [CLASSES])]
+        )
+        model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
+        helper.set_model_props(model, metadata)
+        return model.SerializeToString()
+
+
+def score_nodes(image: str, scores: str, takes_pixels: bool) -> list:
+    def constant(name, value):
+        return helper.make_node(
+            "Constant", [], [name], value=numpy_helper.from_array(np.float32(value))
+        )
+
+    return [
+        constant("mean", MEAN if takes_pixels else 0),
+        constant("std", STD if takes_pixels else 1),
+        constant("weights", WEIGHTS),
+        helper.make_node("Cast", [image], ["values"], to=TensorProto.FLOAT),
+        helper.make_node("Sub", ["values", "mean"], ["centred"]),
+        helper.make_node("Div", ["centred", "std"], ["normalised"]),
+        helper.make_node("Flatten", ["normalised"], ["flat"]),
+        helper.make_node("MatMul", ["flat", "weights"], [scores]),
+    ]
+
+
+def random_pixels(count: int) -> np.ndarray:
+    return np.random.default_rng(1).integers(0, 256, (count, CHANNELS, HEIGHT, WIDTH), np.uint8)
+
+
+def true_labels(pixels: np.ndarray) -> np.ndarray:
+    return (((pixels - MEAN) / STD).reshape(len(pixels), -1) @ WEIGHTS).argmax(1)
+
+
+def sha256(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+EXPORTS = [
+    Linear("UINT8", "CHW", "N"),
+    Linear("UINT8", "HWC", 1),
+    Linear("FP32", "CHW", 1),
+    Linear("FP32", "HWC", "N"),
+]
