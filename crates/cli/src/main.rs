@@ -12,6 +12,10 @@ use tracing_subscriber::EnvFilter;
 #[derive(Parser)]
 #[command(name = "tailcut", version)]
 enum Command {
+    /// Plays a workload in virtual time, on the same core as production.
+    Sim(tailcut_sim::command::Args),
+    /// Finds the fewest spare servers with which each policy meets a workload's deadline.
+    Plan(tailcut_sim::plan::Args),
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
@@ -24,6 +28,8 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Sim(args) => tailcut_sim::command::run(args),
+        Command::Plan(args) => tailcut_sim::plan::run(args),
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Server(args) => tailcut_server::run(args),

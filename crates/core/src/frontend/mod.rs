@@ -51,6 +51,10 @@ pub struct Config {
     pub seed: u64,
 }
 
+impl Config {
+    pub const DEFAULT_MARGIN: Duration = Duration::from_micros(2500);
+}
+
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
 ///

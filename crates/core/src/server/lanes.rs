@@ -42,6 +42,10 @@ impl Lanes {
         self.slots.iter().flatten().map(|running| &running.job)
     }
 
+    pub fn find(&self, wanted: impl Fn(&Held) -> bool) -> Option<usize> {
+        self.slots.iter().position(|slot| slot.as_ref().is_some_and(|running| wanted(&running.job)))
+    }
+
     pub fn free_lane(&self) -> Option<usize> {
         self.slots.iter().position(Option::is_none)
     }
@@ -56,14 +60,16 @@ impl Lanes {
         let running = self.slots.get_mut(lane)?.take()?;
         self.busy.change(-1, now);
         self.extra.change(-isize::from(running.job.extra), now);
-        let ran = now - running.started;
+        Some(running)
+    }
+
+    pub fn learn(&mut self, ran: Duration) {
         self.usual_run = if self.usual_run.is_zero() {
             ran
         } else {
             // The cap keeps one freeze from passing for a slower model.
             (self.usual_run * 15 + ran.min(self.usual_run * 5 / 4)) / 16
         };
-        Some(running)
     }
 
     /// When a job with `ahead` others queued before it can expect a lane.

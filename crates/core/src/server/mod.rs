@@ -119,6 +119,11 @@ impl<I, O> Server<I, O> {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
     }
 
+    /// Where a job is running, for a driver whose inference can be aborted.
+    pub fn lane_of(&self, peer: PeerId, id: JobId) -> Option<usize> {
+        self.lanes.find(|job| (job.peer, job.id) == (peer, id))
+    }
+
     fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         let start_by = peer.clock.prompt_arrival(job.sent_at, now) + (job.start_by - job.sent_at);
@@ -144,6 +149,9 @@ impl<I, O> Server<I, O> {
 
     fn finish(&mut self, lane: usize, result: Option<(Digest, O)>, now: Time) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
+        if result.is_some() {
+            self.lanes.learn(now - running.started);
+        }
         let job = running.job.id;
         let news = match result {
             Some((bundle, output)) => {

@@ -1,0 +1,130 @@
+//! The clients: they send the workload's queries, and hold each response to the promises.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tailcut_core::frontend::{Answer, Refusal};
+use tailcut_workload::{Arrivals, Ending, Tally, Workload};
+
+use crate::symbols::{Symbol, SymbolCode, digest_of};
+use crate::world::{Event, START, World};
+
+/// From a client to its frontend, or back. Load generators run beside their frontends.
+const HOP: Duration = Duration::from_micros(100);
+const EXAMPLES: usize = 5;
+
+pub struct Clients {
+    arrivals: Vec<Arrivals>,
+    pub tally: Tally,
+    pub violations: u64,
+    pub violation_examples: Vec<String>,
+}
+
+pub struct Request {
+    /// The frontend that the client belongs to, which may not be the one that it reached.
+    home: usize,
+    due: Duration,
+    /// Random, so it also names the query.
+    pub input: u64,
+}
+
+impl Clients {
+    pub fn new(workload: &Workload) -> Self {
+        Self {
+            arrivals: (0..workload.fleet.frontends)
+                .map(|home| workload.arrivals(home, 1))
+                .collect(),
+            tally: Tally::new(workload),
+            violations: 0,
+            violation_examples: Vec::new(),
+        }
+    }
+}
+
+impl World<'_> {
+    pub fn schedule_next_query(&mut self, home: usize) {
+        if let Some(arrival) = self.clients.arrivals[home].next() {
+            self.agenda.add(START + arrival.due, Event::Due(home));
+        }
+    }
+
+    /// Like a load balancer, this passes over frontends that are dead or not yet ready.
+    pub fn send_query(&mut self, home: usize) {
+        let request = Request { home, due: self.elapsed(), input: self.rng.random() };
+        let count = self.frontends.len();
+        let ready = |index: &usize| {
+            let core = self.frontends[*index].core.as_ref();
+            core.is_some_and(|_| self.now >= self.frontends[*index].condition.ready_at)
+        };
+        let from = if ready(&home) { home } else { request.input as usize % count };
+        let frontend = (from..count).chain(0..from).find(ready).unwrap_or(home);
+        self.agenda.add(self.now + HOP, Event::Request { frontend, request });
+        self.schedule_next_query(home);
+    }
+
+    pub fn take_response(
+        &mut self,
+        frontend: usize,
+        input: u64,
+        outcome: Result<Answer<SymbolCode>, Refusal>,
+    ) {
+        let Some((request, version)) = self.frontends[frontend].accepted.remove(&input) else {
+            return self.violation(frontend, "answered a query twice");
+        };
+        let condition = &self.frontends[frontend].condition;
+        let (cut, excused) = (condition.cut, condition.last_held_up >= START + request.due);
+        if !excused && self.latency(&request) > self.workload.deadline() + 2 * HOP {
+            self.violation(frontend, "responded after the deadline");
+        }
+        let ending = outcome.map_or(Ending::Refused, |answer| {
+            if answer.output != Symbol::One(input).infer(digest_of(version)) {
+                self.violation(frontend, "gave an output that is not its query's and version's");
+            }
+            let Some(made) = answer.reconstruction else { return Ending::Exact { good: 1.0 } };
+            let lost = made.arrived.iter().filter(|arrived| !**arrived).count();
+            if lost > self.settings.losses_covered || made.members[made.slot] != Symbol::One(input)
+            {
+                self.violation(frontend, "rebuilt an answer that its group does not cover");
+            }
+            Ending::Reconstructed { good: self.settings.agreement }
+        });
+        self.record(&request, if cut { Ending::Unanswered } else { ending });
+    }
+
+    pub fn record(&mut self, request: &Request, ending: Ending) {
+        self.clients.tally.record(request.home, request.due, self.latency(request), ending);
+    }
+
+    /// Accounts for the queries that are still open when the run ends.
+    pub fn close_the_books(&mut self) {
+        for frontend in 0..self.frontends.len() {
+            let node = &mut self.frontends[frontend];
+            let held_up_lately = node.condition.paused
+                || self.now - node.condition.last_held_up <= self.workload.deadline();
+            let backlog = std::mem::take(&mut node.condition.backlog);
+            for (_, (request, _)) in std::mem::take(&mut node.accepted) {
+                if !held_up_lately {
+                    self.violation(frontend, "dropped a query");
+                }
+                self.record(&request, Ending::Unanswered);
+            }
+            for event in backlog {
+                if let Event::Request { request, .. } = event {
+                    self.record(&request, Ending::Unanswered);
+                }
+            }
+        }
+    }
+
+    fn latency(&self, request: &Request) -> Duration {
+        self.elapsed() + HOP - request.due
+    }
+
+    fn violation(&mut self, frontend: usize, what: &str) {
+        self.clients.violations += 1;
+        if self.clients.violation_examples.len() < EXAMPLES {
+            let example = format!("at {:.3?} frontend-{frontend} {what}", self.elapsed());
+            self.clients.violation_examples.push(example);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! `tailcut sim`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tailcut_bundle::Bundle;
+use tailcut_core::Code;
+use tailcut_core::frontend::Policy;
+use tailcut_workload::{Workload, table};
+
+use crate::{Settings, simulate};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    scenario: Scenario,
+    /// How to spend the spare capacity.
+    #[arg(long, default_value_t)]
+    policy: Policy,
+    /// Print one JSON object instead of a table.
+    #[arg(long)]
+    json: bool,
+}
+
+/// The world to simulate, as `sim` and `plan` both take it.
+#[derive(clap::Args)]
+pub struct Scenario {
+    /// A workload file, such as workloads/slice.toml.
+    workload: PathBuf,
+    /// Replaces the workload's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The bundle whose group size and measured agreement to assume [default: the demo's].
+    #[arg(long, value_name = "DIR")]
+    bundle: Option<PathBuf>,
+    /// The least round trip between a frontend and a server. The default suits one machine.
+    #[arg(long, value_name = "MS", default_value = "0.2", value_parser = milliseconds)]
+    round_trip_ms: Duration,
+    /// The mean of a random extra delay on each message.
+    #[arg(long, value_name = "MS", default_value = "0.05", value_parser = milliseconds)]
+    jitter_ms: Duration,
+    /// Assume that a running inference can be aborted, which frees its lane.
+    #[arg(long)]
+    abortable: bool,
+}
+
+fn milliseconds(text: &str) -> anyhow::Result<Duration> {
+    let ms = text.parse::<f64>().ok().filter(|ms| (0.0..=10_000.0).contains(ms));
+    Ok(Duration::from_secs_f64(ms.context("give milliseconds from 0 to 10000")? / 1e3))
+}
+
+impl Scenario {
+    pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
+        let mut workload = Workload::load(&self.workload)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        let bundle = Bundle::open(self.bundle.as_deref().unwrap_or("demo/bundles/1".as_ref()))?;
+        let settings = Settings {
+            policy,
+            group_size: bundle.group_size(),
+            losses_covered: bundle.losses_covered(),
+            agreement: bundle.manifest().measured.agreement,
+            round_trip: self.round_trip_ms,
+            jitter: self.jitter_ms,
+            abortable: self.abortable,
+        };
+        Ok((workload, settings))
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (workload, settings) = args.scenario.load(args.policy)?;
+    let report = simulate(&workload, &settings);
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        let mut rows = report.summary.rows();
+        rows.push(("health messages per query", format!("{:.2}", report.health_messages)));
+        rows.push(("most links of a frontend", report.most_frontend_links.to_string()));
+        print!("{}", table(&[("simulated", rows)]));
+    }
+    ensure!(
+        report.summary.violations == 0,
+        "promises were broken; replay with `--seed {}`\n{}",
+        workload.seed,
+        report.violation_examples.join("\n")
+    );
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! What faults do to nodes. As in production, the cores are never told.
+
+use std::time::Duration;
+
+use tailcut_core::Time;
+use tailcut_workload::{Change, Node};
+
+use crate::world::{Event, World};
+
+const BOOT_TIME: Duration = Duration::from_millis(100);
+/// What a node with an empty disk needs on top of that, to fetch its bundles.
+const FETCH_TIME: Duration = Duration::from_millis(200);
+/// A new frontend fails its readiness probe until its links are up.
+const CONNECT_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Condition {
+    dead: bool,
+    pub paused: bool,
+    pub cut: bool,
+    pub slowdown: Option<f64>,
+    pub ready_at: Time,
+    /// The last time that a pause or a cut ended. Until then it could not keep time.
+    pub last_held_up: Time,
+    /// Events that wait for a pause or a cut to end. TCP delivers late, but loses nothing.
+    pub backlog: Vec<Event>,
+    /// The tick that is on the agenda.
+    pub alarm: Option<Time>,
+}
+
+impl World<'_> {
+    /// The node whose fault keeps this event from happening now.
+    pub fn held_up_by(&mut self, event: &Event) -> Option<Node> {
+        let (crosses, reaches) = match *event {
+            Event::Packet { connection, ref packet } => {
+                let connection = &self.connections[connection];
+                let ends = [Node::Frontend(connection.frontend), Node::Server(connection.server)];
+                (ends.map(Some), ends[usize::from(packet.is_for_server())])
+            }
+            Event::Request { frontend, .. } => {
+                ([Some(Node::Frontend(frontend)), None], Node::Frontend(frontend))
+            }
+            Event::Rollout(node) => ([Some(node), None], node),
+            Event::Finished { server, .. } => ([None; 2], Node::Server(server)),
+            Event::Tick(node) | Event::Boot(node) => ([None; 2], node),
+            Event::Due(_) | Event::Fault(..) => return None,
+        };
+        let cut = crosses.into_iter().flatten().find(|&node| self.condition(node).cut);
+        cut.or_else(|| self.condition(reaches).paused.then_some(reaches))
+    }
+
+    pub fn apply_fault(&mut self, node: Node, change: Change) {
+        let now = self.now;
+        let condition = self.condition(node);
+        match change {
+            Change::Pause => condition.paused = true,
+            Change::Cut => condition.cut = true,
+            Change::Slow { factor } => condition.slowdown = Some(factor),
+            Change::Resume => {
+                condition.paused = false;
+                self.release_backlog(node);
+            }
+            Change::Reconnect => {
+                condition.cut = false;
+                self.release_backlog(node);
+            }
+            Change::Kill => {
+                (condition.dead, condition.paused, condition.slowdown) = (true, false, None);
+                match node {
+                    Node::Frontend(index) => self.kill_frontend(index),
+                    Node::Server(index) => self.kill_server(index),
+                    Node::Control(_) => {}
+                }
+                self.release_backlog(node);
+            }
+            Change::Restart { wipe } => {
+                condition.dead = false;
+                self.agenda.add(now + BOOT_TIME + FETCH_TIME * u32::from(wipe), Event::Boot(node));
+            }
+        }
+    }
+
+    pub fn boot(&mut self, node: Node) -> Option<Node> {
+        let ready_at = self.now + CONNECT_TIME;
+        if self.condition(node).dead {
+            return None;
+        }
+        match node {
+            Node::Frontend(index) if self.frontends[index].core.is_none() => {
+                self.boot_frontend(index)
+            }
+            Node::Server(index) if self.servers[index].core.is_none() => self.boot_server(index),
+            _ => return None,
+        }
+        self.condition(node).ready_at = ready_at;
+        self.follow_rollouts(node)
+    }
+
+    /// A waking process reads everything that waits before it looks at its timers or acts.
+    fn release_backlog(&mut self, node: Node) {
+        self.condition(node).last_held_up = self.now;
+        let mut backlog = std::mem::take(&mut self.condition(node).backlog);
+        backlog.sort_by_key(|event| matches!(event, Event::Tick(_)));
+        let mut stirred: Vec<Node> =
+            backlog.into_iter().filter_map(|held| self.deliver(held)).collect();
+        stirred.sort();
+        stirred.dedup();
+        stirred.into_iter().for_each(|node| self.drive(node));
+    }
+}

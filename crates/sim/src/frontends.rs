@@ -1,0 +1,105 @@
+//! The simulator's driver for frontends.
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use tailcut_core::Time;
+use tailcut_core::frontend::{Action, Config, Event, Frontend, LinkId, Query};
+use tailcut_workload::{Ending, Node};
+
+use crate::clients::Request;
+use crate::faults::Condition;
+use crate::network::{Connection, Packet};
+use crate::symbols::{Symbol, SymbolCode};
+use crate::world::World;
+
+#[derive(Default)]
+pub struct FrontendNode {
+    /// `None` while the process is not running. Clients are known by their query's input.
+    pub core: Option<Frontend<SymbolCode, u64>>,
+    pub condition: Condition,
+    pub connections: FxHashMap<LinkId, usize>,
+    /// The version that new queries get.
+    pub version: usize,
+    /// The queries that it has taken and not responded to, and their versions.
+    pub accepted: FxHashMap<u64, (Request, usize)>,
+}
+
+impl World<'_> {
+    pub fn boot_frontend(&mut self, index: usize) {
+        let config = Config {
+            name: Node::Frontend(index).to_string().into(),
+            policy: self.settings.policy,
+            spare: self.workload.fleet.spare,
+            margin: Config::DEFAULT_MARGIN,
+            seed: self.rng.random(),
+        };
+        self.frontends[index].core = Some(Frontend::new(config));
+        self.tell_frontend(index, Event::Fleet(self.ring.clone()));
+    }
+
+    pub fn kill_frontend(&mut self, index: usize) {
+        self.frontends[index].core = None;
+        for (_, connection) in std::mem::take(&mut self.frontends[index].connections) {
+            self.hang_up(connection);
+        }
+        for (_, (request, _)) in std::mem::take(&mut self.frontends[index].accepted) {
+            self.record(&request, Ending::Broken);
+        }
+    }
+
+    pub fn take_request(&mut self, index: usize, request: Request) -> Option<Node> {
+        let node = &mut self.frontends[index];
+        if node.core.is_none() {
+            self.record(&request, Ending::Broken);
+            return None;
+        }
+        let query = Query {
+            client: request.input,
+            code: self.codes[node.version].clone(),
+            input: Symbol::One(request.input),
+            deadline: self.now + self.workload.deadline(),
+            exact_only: false,
+            min_confidence: 0.0,
+        };
+        node.accepted.insert(request.input, (request, node.version));
+        self.tell_frontend(index, Event::Query(query))
+    }
+
+    pub fn tell_frontend(&mut self, index: usize, event: Event<SymbolCode, u64>) -> Option<Node> {
+        self.frontends[index].core.as_mut()?.handle(event, self.now);
+        Some(Node::Frontend(index))
+    }
+
+    pub fn drive_frontend(&mut self, index: usize) -> Option<Time> {
+        while let Some(action) = self.frontends[index].core.as_mut()?.poll_action() {
+            let connections = &mut self.frontends[index].connections;
+            match action {
+                Action::Connect { link, address } => {
+                    let server = address.parse().expect("a simulated address is a server's index");
+                    connections.insert(link, self.connections.len());
+                    let most = &mut self.counters.most_frontend_links;
+                    *most = connections.len().max(*most);
+                    self.connections.push(Connection::new(index, link, server));
+                    self.transmit(self.connections.len() - 1, Packet::Open);
+                }
+                Action::Disconnect(link) => {
+                    if let Some(connection) = connections.remove(&link) {
+                        self.hang_up(connection);
+                    }
+                }
+                Action::Send { link, message } => {
+                    if let Some(&connection) = connections.get(&link) {
+                        self.transmit(connection, Packet::ToServer(message));
+                    }
+                }
+                Action::Respond { client, outcome } => self.take_response(index, client, outcome),
+            }
+        }
+        self.frontends[index].core.as_ref()?.next_tick()
+    }
+
+    fn hang_up(&mut self, connection: usize) {
+        self.connections[connection].open_at_frontend = false;
+        self.transmit(connection, Packet::ClosedByFrontend);
+    }
+}

@@ -1,0 +1,57 @@
+//! Plays a workload in virtual time, on the same frontend and server code that production runs.
+//!
+//! What is modelled: the network's delay, inference time, faults, and a rollout's timetable.
+//! What is not: CPU time, the operating system's hiccups, and the control plane's own failures.
+
+mod agenda;
+mod clients;
+pub mod command;
+mod faults;
+mod frontends;
+mod network;
+pub mod plan;
+mod rollout;
+mod servers;
+mod symbols;
+mod world;
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tailcut_core::frontend::Policy;
+use tailcut_workload::{Summary, Workload};
+
+/// Everything about a run that its workload leaves open.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub policy: Policy,
+    pub group_size: usize,
+    pub losses_covered: usize,
+    /// The share of reconstructions that have the model's own label.
+    pub agreement: f64,
+    /// The least time that a message and its reply take between two nodes.
+    pub round_trip: Duration,
+    /// The mean of an exponential extra delay on each message.
+    pub jitter: Duration,
+    /// Whether cancelling a job also stops it once it has started.
+    pub abortable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub summary: Summary,
+    /// Messages that only said that a server was alive, per query offered.
+    pub health_messages: f64,
+    /// All messages between frontends and servers, per query offered.
+    pub messages: f64,
+    pub most_frontend_links: usize,
+    pub most_server_links: usize,
+    /// The first few broken promises, in words.
+    pub violation_examples: Vec<String>,
+}
+
+/// The same workload and settings always give the same report.
+pub fn simulate(workload: &Workload, settings: &Settings) -> Report {
+    world::World::new(workload, settings).run()
+}

@@ -1,0 +1,52 @@
+//! A rollout as a timetable: servers load the new version, frontends move to it one by one, and
+//! the old one is unloaded. A node that is paused or cut off falls behind, as it would in life.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tailcut_core::server;
+use tailcut_workload::Node;
+
+use crate::symbols::digest_of;
+use crate::world::{Event, START, World};
+
+// Each step is this long after the rollout starts, and nodes hear of it up to `SPREAD` later.
+const LOAD: Duration = Duration::ZERO;
+const SWITCH: Duration = Duration::from_secs(1);
+const UNLOAD: Duration = Duration::from_secs(3);
+const SPREAD: Duration = Duration::from_millis(800);
+
+impl World<'_> {
+    pub fn schedule_rollouts(&mut self, node: Node) {
+        for rollout in &self.workload.rollouts {
+            for step in [LOAD, SWITCH, UNLOAD] {
+                let heard = step + SPREAD.mul_f64(self.rng.random());
+                let at = START + self.workload.moment(rollout.at_s) + heard;
+                self.agenda.add(at, Event::Rollout(node));
+            }
+        }
+    }
+
+    pub fn follow_rollouts(&mut self, node: Node) -> Option<Node> {
+        match node {
+            Node::Server(index) => {
+                let versions = self.rollouts_past(UNLOAD)..=self.rollouts_past(LOAD);
+                self.tell_server(index, server::Event::Serving(versions.map(digest_of).collect()))
+            }
+            Node::Frontend(index) => {
+                self.frontends[index].version = self.rollouts_past(SWITCH);
+                Some(node)
+            }
+            Node::Control(_) => None,
+        }
+    }
+
+    pub fn rollouts_finished(&self) -> usize {
+        self.rollouts_past(UNLOAD + SPREAD)
+    }
+
+    fn rollouts_past(&self, step: Duration) -> usize {
+        let past = |at_s| START + self.workload.moment(at_s) + step <= self.now;
+        self.workload.rollouts.iter().filter(|rollout| past(rollout.at_s)).count()
+    }
+}

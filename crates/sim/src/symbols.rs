@@ -1,0 +1,103 @@
+//! Stand-ins for tensors, on which any mix-up shows.
+//!
+//! A query is a random number, and a model multiplies it by its version's constant. That is
+//! linear, so a correct decode gives exactly the model's output, while one that used another
+//! group, another version or too few members gives noise.
+
+use std::rc::Rc;
+
+use tailcut_core::{Code, Digest, Rebuilt, Role};
+
+use crate::Settings;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Symbol {
+    One(u64),
+    /// The parity of a code that keeps an output for each member.
+    Slots(Rc<[Symbol]>),
+}
+
+impl Symbol {
+    /// What either of a bundle's models gives for this input.
+    pub fn infer(&self, bundle: Digest) -> Self {
+        match self {
+            Self::One(value) => Self::One(value.wrapping_mul(2 * version_of(bundle) + 3)),
+            Self::Slots(slots) => {
+                Self::Slots(slots.iter().map(|slot| slot.infer(bundle)).collect())
+            }
+        }
+    }
+}
+
+fn sum<'a>(symbols: impl Iterator<Item = &'a Symbol>) -> u64 {
+    symbols.fold(0, |sum, symbol| match symbol {
+        Symbol::One(value) => sum.wrapping_add(*value),
+        Symbol::Slots(_) => sum,
+    })
+}
+
+/// Versions are numbered from 0, in the order that they are rolled out.
+pub fn digest_of(version: usize) -> Digest {
+    let mut digest = [0; 32];
+    digest[..8].copy_from_slice(&(version as u64).to_le_bytes());
+    Digest(digest)
+}
+
+fn version_of(bundle: Digest) -> u64 {
+    u64::from_le_bytes(*bundle.0.first_chunk().expect("a digest is longer"))
+}
+
+pub struct SymbolCode {
+    digest: Digest,
+    group_size: usize,
+    losses_covered: usize,
+    confidence: f32,
+}
+
+impl SymbolCode {
+    pub fn new(version: usize, settings: &Settings) -> Self {
+        let Settings { group_size, losses_covered, agreement, .. } = *settings;
+        Self {
+            digest: digest_of(version),
+            group_size,
+            losses_covered,
+            confidence: agreement as f32,
+        }
+    }
+}
+
+impl Code for SymbolCode {
+    type Input = Symbol;
+    type Output = Symbol;
+
+    fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    fn group_size(&self) -> usize {
+        self.group_size
+    }
+
+    fn losses_covered(&self) -> usize {
+        self.losses_covered
+    }
+
+    fn is_plausible(&self, _: Role, _: &Symbol) -> bool {
+        true
+    }
+
+    fn encode(&self, members: &[Symbol]) -> Symbol {
+        match self.losses_covered {
+            1 => Symbol::One(sum(members.iter())),
+            _ => Symbol::Slots(members.into()),
+        }
+    }
+
+    fn decode(&self, slot: usize, parity: &Symbol, outputs: &[Option<Symbol>]) -> Rebuilt<Symbol> {
+        let output = match parity {
+            Symbol::One(all) => Symbol::One(all.wrapping_sub(sum(outputs.iter().flatten()))),
+            Symbol::Slots(slots) => slots[slot].clone(),
+        };
+        Rebuilt { output, confidence: self.confidence }
+    }
+}

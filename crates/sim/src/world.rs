@@ -1,0 +1,199 @@
+//! The simulated cluster, and the loop that moves it through time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+use tailcut_core::frontend::{Ring, ServerInfo};
+use tailcut_core::{Digest, Time};
+use tailcut_workload::{Change, Node, Workload};
+
+use crate::agenda::Agenda;
+use crate::clients::{Clients, Request};
+use crate::faults::Condition;
+use crate::frontends::FrontendNode;
+use crate::network::{Connection, Packet};
+use crate::servers::ServerNode;
+use crate::symbols::{Symbol, SymbolCode};
+use crate::{Report, Settings};
+
+pub enum Event {
+    /// The next query of the clients that belong to this frontend is due.
+    Due(usize),
+    Request {
+        frontend: usize,
+        request: Request,
+    },
+    Packet {
+        connection: usize,
+        packet: Packet,
+    },
+    /// `job` tells this inference from a later one on its lane, after an abort or a restart.
+    Finished {
+        server: usize,
+        lane: usize,
+        job: u64,
+        result: (Digest, Symbol),
+    },
+    Tick(Node),
+    Fault(Node, Change),
+    /// A restarted node has its bundles, and opens its port.
+    Boot(Node),
+    /// The node looks at the rollouts' timetable.
+    Rollout(Node),
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub inferences: u64,
+    pub pulses: u64,
+    pub messages: u64,
+    pub most_frontend_links: usize,
+    pub most_server_links: usize,
+}
+
+pub struct World<'a> {
+    pub workload: &'a Workload,
+    pub settings: &'a Settings,
+    pub now: Time,
+    pub agenda: Agenda<Event>,
+    pub rng: Pcg64Mcg,
+    pub ring: Arc<Ring>,
+    pub codes: Vec<Arc<SymbolCode>>,
+    pub clients: Clients,
+    pub frontends: Vec<FrontendNode>,
+    pub servers: Vec<ServerNode>,
+    pub connections: Vec<Connection>,
+    pub counters: Counters,
+}
+
+impl<'a> World<'a> {
+    pub fn new(workload: &'a Workload, settings: &'a Settings) -> Self {
+        let fleet = &workload.fleet;
+        let servers = settings.policy.server_count(fleet.servers, fleet.spare);
+        let info = |index| ServerInfo {
+            name: Node::Server(index).to_string().into(),
+            address: index.to_string().into(),
+            rack: fleet.rack_of(index).to_string().into(),
+        };
+        let names = (0..fleet.frontends).map(|index| Node::Frontend(index).to_string().into());
+        let code = |version| Arc::new(SymbolCode::new(version, settings));
+        Self {
+            workload,
+            settings,
+            now: Time::ZERO,
+            agenda: Agenda::new(),
+            rng: Pcg64Mcg::seed_from_u64(workload.seed),
+            ring: Arc::new(Ring::new((0..servers).map(info).collect(), names.collect())),
+            codes: (0..=workload.rollouts.len()).map(code).collect(),
+            clients: Clients::new(workload),
+            frontends: (0..fleet.frontends).map(|_| FrontendNode::default()).collect(),
+            servers: (0..servers).map(|_| ServerNode::default()).collect(),
+            connections: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn run(mut self) -> Report {
+        let servers = (0..self.servers.len()).map(Node::Server);
+        for node in servers.chain((0..self.frontends.len()).map(Node::Frontend)) {
+            self.agenda.add(Time::ZERO, Event::Boot(node));
+            self.schedule_rollouts(node);
+        }
+        for fault in self.workload.fault_schedule(self.servers.len(), 0) {
+            self.agenda.add(START + fault.at, Event::Fault(fault.node, fault.change));
+        }
+        (0..self.frontends.len()).for_each(|frontend| self.schedule_next_query(frontend));
+
+        let end = START + self.workload.end() + 2 * self.workload.deadline();
+        while let Some((at, event)) = self.agenda.pop().filter(|(at, _)| *at <= end) {
+            self.now = at;
+            if let Some(node) = self.deliver(event) {
+                self.drive(node);
+            }
+        }
+        self.report()
+    }
+
+    /// Applies an event, unless a fault holds it up. Returns the node that may now want to act.
+    pub fn deliver(&mut self, event: Event) -> Option<Node> {
+        if let Some(node) = self.held_up_by(&event) {
+            self.condition(node).backlog.push(event);
+            return None;
+        }
+        match event {
+            Event::Due(frontend) => self.send_query(frontend),
+            Event::Request { frontend, request } => return self.take_request(frontend, request),
+            Event::Packet { connection, packet } => return self.receive(connection, packet),
+            Event::Finished { server, lane, job, result } => {
+                return self.finish_inference(server, lane, job, result);
+            }
+            Event::Tick(node) => return self.tick(node),
+            Event::Fault(node, change) => self.apply_fault(node, change),
+            Event::Boot(node) => return self.boot(node),
+            Event::Rollout(node) => return self.follow_rollouts(node),
+        }
+        None
+    }
+
+    /// Carries out everything that a node's core wants done, and sets its alarm.
+    pub fn drive(&mut self, node: Node) {
+        let next_tick = match node {
+            Node::Frontend(index) => self.drive_frontend(index),
+            Node::Server(index) => self.drive_server(index),
+            Node::Control(_) => None,
+        };
+        let Some(at) = next_tick.map(|at| at.max(self.now)) else { return };
+        let alarm = &mut self.condition(node).alarm;
+        if alarm.is_none_or(|set| at < set) {
+            *alarm = Some(at);
+            self.agenda.add(at, Event::Tick(node));
+        }
+    }
+
+    fn tick(&mut self, node: Node) -> Option<Node> {
+        let now = self.now;
+        self.condition(node).alarm.take_if(|at| *at <= now)?;
+        match node {
+            Node::Frontend(index) => self.tell_frontend(index, tailcut_core::frontend::Event::Tick),
+            Node::Server(index) => self.tell_server(index, tailcut_core::server::Event::Tick),
+            Node::Control(_) => None,
+        }
+    }
+
+    pub fn condition(&mut self, node: Node) -> &mut Condition {
+        match node {
+            Node::Frontend(index) => &mut self.frontends[index].condition,
+            Node::Server(index) => &mut self.servers[index].condition,
+            Node::Control(_) => unreachable!("the simulated fleet has no control nodes"),
+        }
+    }
+
+    /// The time on the workload's clock.
+    pub fn elapsed(&self) -> Duration {
+        self.now - START
+    }
+
+    pub fn is_measuring(&self) -> bool {
+        self.clients.tally.measures(self.elapsed())
+    }
+
+    fn report(mut self) -> Report {
+        self.close_the_books();
+        let mut summary = self.clients.tally.summary(self.counters.inferences, self.servers.len());
+        summary.violations = self.clients.violations;
+        summary.rollouts_finished = self.rollouts_finished();
+        Report {
+            health_messages: summary.counts.per_query(self.counters.pulses as f64),
+            messages: summary.counts.per_query(self.counters.messages as f64),
+            most_frontend_links: self.counters.most_frontend_links,
+            most_server_links: self.counters.most_server_links,
+            violation_examples: self.clients.violation_examples,
+            summary,
+        }
+    }
+}
+
+/// The workload's clock starts here, once the fleet has had time to connect.
+pub const START: Time = Time::from_nanos(1_000_000_000);
