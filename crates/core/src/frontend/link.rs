@@ -77,11 +77,12 @@ impl Link {
 
     /// Jobs per lane at the server if we sent one more. Above 1, that job would queue.
     ///
-    /// Other frontends' jobs fade from the estimate as the report ages, so that a server that was
-    /// once full is tried again.
+    /// Other frontends' jobs fade from an idle link's estimate, so that a server that was once full
+    /// is tried again. They must not fade while it owes us answers: it would look emptiest when frozen.
     pub fn fullness(&self, service: Duration, now: Time) -> f32 {
         let age = (now - self.last_heard).div_duration_f32(4 * service);
-        let others = f32::from(self.load.others) * (1.0 - age).max(0.0);
+        let still_there = if self.flights.is_empty() { (1.0 - age).max(0.0) } else { 1.0 };
+        let others = f32::from(self.load.others) * still_there;
         (others + self.flights.len() as f32 + 1.0) / f32::from(self.lanes)
     }
 }

@@ -10,6 +10,10 @@ use super::timing::Timing;
 use super::{Frontend, LinkId, Policy};
 use crate::{Code, Digest, Time};
 
+/// Our own jobs count this much more than a server's report of others'. They are never out of date,
+/// and they pile up on a server that has stalled.
+const OWN_JOBS_WEIGHT: f32 = 3.0;
+
 /// What a job needs of a server.
 pub struct Needs<'a> {
     pub bundle: Digest,
@@ -32,7 +36,7 @@ pub struct Route {
 struct Cost {
     leaving: bool,
     rack_mates: usize,
-    fullness: f32,
+    load: f32,
 }
 
 impl<C: Code, T> Frontend<C, T> {
@@ -41,25 +45,22 @@ impl<C: Code, T> Frontend<C, T> {
         let (links, rng) = (&self.subset.links, &mut self.rng);
         let blind = self.config.policy == Policy::Parm;
         let taken = |id: LinkId| needs.apart_from.iter().any(|place| place.link == id);
+        let fullness = |link: &Link| link.fullness(needs.timing.median, now);
+        let load = |link: &Link| {
+            fullness(link) + OWN_JOBS_WEIGHT * link.flights.len() as f32 / f32::from(link.lanes)
+        };
         let mut cost = |link: &Link| Cost {
             leaving: !link.wanted,
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            fullness: if blind {
-                rng.random::<f32>()
-            } else {
-                link.fullness(needs.timing.median, now) + rng.random::<f32>() * 1e-3
-            },
+            load: rng.random::<f32>() * 1e-3 + if blind { 0.0 } else { load(link) },
         };
-        let (index, cost) = (links.iter().enumerate())
+        let (index, _) = (links.iter().enumerate())
             .filter(|(_, link)| link.serves(needs.bundle) && !taken(link.id))
             .map(|(index, link)| (index, cost(link)))
             .reduce(|best, next| if next.1 < best.1 { next } else { best })?;
         let place = Place { link: links[index].id, rack: links[index].rack };
-        Some(Route {
-            index,
-            place,
-            wait: needs.timing.median.mul_f32((cost.fullness - 1.0).max(0.0)),
-        })
+        let queued = if blind { 0.0 } else { (fullness(&links[index]) - 1.0).max(0.0) };
+        Some(Route { index, place, wait: needs.timing.median.mul_f32(queued) })
     }
 }
