@@ -3,17 +3,20 @@
 PYTHON ?= python3
 BIN := .venv/bin
 UV_VERSION := 0.14.0
-SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name Cargo.toml)
+SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name Cargo.toml) workloads/demo.toml
 
 # Tests start whole fleets, so each test process gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: help build train-deps test lint format wheel lock clean
+.PHONY: help demo build train-deps test lint format wheel lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
+
+demo: build ## Run a small fleet under stalls, with and without parity
+	$(BIN)/tailcut demo
 
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 

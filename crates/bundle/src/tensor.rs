@@ -87,7 +87,7 @@ impl InputSpec {
     }
 
     /// The row for an image of the model's size, given as interleaved (HWC) pixels.
-    pub(crate) fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
+    pub fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
         let channels = self.size().channels;
         let mut row = vec![0; self.row_bytes()];
         for channel in 0..channels {

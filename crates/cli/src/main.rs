@@ -6,6 +6,8 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::Parser;
+use tailcut_bench::cluster::tether;
+use tailcut_bench::commands::{bench, check, demo, up};
 use tracing_subscriber::EnvFilter;
 
 /// Prediction serving that holds its deadline while servers stall.
@@ -16,6 +18,16 @@ enum Command {
     Sim(tailcut_sim::command::Args),
     /// Finds the fewest spare servers with which each policy meets a workload's deadline.
     Plan(tailcut_sim::plan::Args),
+    /// Runs a small fleet under stalls, with and without parity, and compares the two.
+    Demo(demo::Args),
+    /// Starts a fleet on this machine, and keeps it running until interrupted.
+    Up(up::Args),
+    /// Plays a workload on real processes, checks every response, and prints the summary.
+    Bench(bench::Args),
+    /// Checks the saved record of a benchmark again.
+    Check(check::Args),
+    #[command(hide = true)]
+    Tether(tether::Args),
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
@@ -30,6 +42,11 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Sim(args) => tailcut_sim::command::run(args),
         Command::Plan(args) => tailcut_sim::plan::run(args),
+        Command::Demo(args) => demo::run(args),
+        Command::Up(args) => up::run(args),
+        Command::Bench(args) => bench::run(args),
+        Command::Check(args) => check::run(args),
+        Command::Tether(args) => tether::run(args),
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Server(args) => tailcut_server::run(args),

@@ -1,7 +1,8 @@
 //! The serving loop: hands the core what happened, and does what it asks.
 
 use std::collections::VecDeque;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
@@ -60,6 +61,7 @@ pub struct Driver {
     inline: VecDeque<Inference>,
     workers: Workers,
     delay: Delay,
+    work_log: Option<File>,
     peers_seen: u64,
     draining: bool,
 }
@@ -71,6 +73,7 @@ impl Driver {
         commands: Receiver<Command>,
         workers: Workers,
         delay: Delay,
+        work_log: Option<File>,
     ) -> Self {
         Self {
             core: Server::new(lanes),
@@ -80,6 +83,7 @@ impl Driver {
             inline: VecDeque::new(),
             workers,
             delay,
+            work_log,
             peers_seen: 0,
             draining: false,
         }
@@ -173,6 +177,9 @@ impl Driver {
             match action {
                 Action::Send { peer, message } => self.links.send(peer.0, &message),
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
+                    if let Some(log) = &mut self.work_log {
+                        log.write_all(b".")?;
+                    }
                     let inference = Inference { lane, model, role, input };
                     if inference.model.is_inline() {
                         self.inline.push_back(inference);

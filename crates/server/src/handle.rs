@@ -1,5 +1,7 @@
 //! Starting the serving loop, and steering it from other threads.
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -35,6 +37,10 @@ pub struct Settings {
     /// Seeds the injected delay.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub seed: u64,
+    /// For benchmarks: add one byte to this file for each inference started, so that its length is
+    /// a count that survives SIGKILL. Many servers may share one.
+    #[arg(long, value_name = "FILE")]
+    pub work_log: Option<PathBuf>,
 }
 
 /// Starts a server with no bundles and no connections. The future ends once it has drained.
@@ -45,11 +51,17 @@ pub fn start(
     let lanes = settings.lanes.unwrap_or(u16::try_from(cores).unwrap_or(u16::MAX));
     let threads = cores.min(lanes.into());
     let delay = Delay::new(settings.inject_median_ms, settings.inject_sigma, settings.seed)?;
+    let work_log = settings.work_log.as_ref().map(|path| {
+        File::options().create(true).append(true).open(path).with_context(|| {
+            format!("cannot open `{}`; pass a writable file to `--work-log`", path.display())
+        })
+    });
 
     let links = Links::new()?;
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox::new(sender, links.waker()?);
-    let driver = Driver::new(lanes, links, commands, Workers::new(threads, mailbox.clone()), delay);
+    let workers = Workers::new(threads, mailbox.clone());
+    let driver = Driver::new(lanes, links, commands, workers, delay, work_log.transpose()?);
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 

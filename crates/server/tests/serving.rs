@@ -24,7 +24,14 @@ fn bundle(version: u32) -> Arc<Bundle> {
 }
 
 fn one_lane(inject_median_ms: f64) -> Settings {
-    Settings { lanes: Some(1), inline_below_us: 500, inject_median_ms, inject_sigma: 0.0, seed: 1 }
+    Settings {
+        lanes: Some(1),
+        inline_below_us: 500,
+        inject_median_ms,
+        inject_sigma: 0.0,
+        seed: 1,
+        work_log: None,
+    }
 }
 
 struct Server {

@@ -1,0 +1,92 @@
+//! The bundles that a run serves and the images that it sends.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use tailcut_bundle::{Bundle, Dataset, Size, Split};
+use tailcut_workload::Workload;
+
+/// The images are held in memory and kept in the record, so their number and size are bounded.
+const MAX_IMAGES: usize = 10_000;
+const MAX_IMAGE_BYTES: usize = 256 << 20;
+const SYNTHETIC_IMAGES: usize = 1000;
+const DEMO_IMAGE: Size = Size { channels: 1, height: 28, width: 28 };
+
+#[derive(clap::Args, Debug, Default)]
+pub struct BundleArgs {
+    /// The bundle to serve [default: the demo's]. Repeat it to add versions for rollouts.
+    #[arg(long = "bundle", value_name = "DIR")]
+    pub dirs: Vec<PathBuf>,
+}
+
+impl BundleArgs {
+    /// The bundle that the fleet starts on, then any others.
+    pub fn open(&self, workload: &Workload) -> Result<Vec<Bundle>> {
+        let dirs = match self.dirs.as_slice() {
+            [] => {
+                ["bundles/1", "bundles/2"].iter().map(|name| Ok(demo_dir()?.join(name))).collect()
+            }
+            dirs => {
+                dirs.iter().map(|dir| Ok(std::path::absolute(dir)?)).collect::<Result<Vec<_>>>()
+            }
+        };
+        let bundles = dirs?.iter().map(Bundle::open).collect::<Result<Vec<_>, _>>()?;
+        for rollout in &workload.rollouts {
+            ensure!(
+                bundles.iter().any(|bundle| bundle.manifest().version == rollout.to),
+                "the workload rolls out version \"{}\", and no bundle has that version\n\
+                 hint: add it with another `--bundle DIR`",
+                rollout.to
+            );
+        }
+        Ok(bundles)
+    }
+}
+
+/// Looks above the executable, then above the working directory, then where this was built.
+fn demo_dir() -> Result<PathBuf> {
+    let built_in = Some(PathBuf::from(env!("CARGO_MANIFEST_DIR")));
+    let starts = [env::current_exe().ok(), env::current_dir().ok(), built_in];
+    let mut candidates =
+        starts.iter().flatten().flat_map(|start| start.ancestors()).map(|dir| dir.join("demo"));
+    candidates.find(|demo| demo.join("bundles/1").is_dir() && demo.join("images").is_dir()).context(
+        "cannot find the `demo` folder\nhint: run this inside a tailcut checkout, or pass `--bundle DIR`",
+    )
+}
+
+/// Test images as rows for `bundle`, most popular first: those in `data`, or else the demo's if
+/// they are of the model's size, or else synthetic ones.
+pub fn images(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<Bytes>> {
+    let input = &bundle.manifest().input;
+    let most = (MAX_IMAGE_BYTES / input.row_bytes()).clamp(1, MAX_IMAGES);
+    let demo = || Some(demo_dir().ok()?.join("images")).filter(|_| input.size() == DEMO_IMAGE);
+    let Some(dir) = data.map(Path::to_path_buf).or_else(demo) else {
+        eprintln!(
+            "sending synthetic images; for a meaningful `good`, pass real ones with `--data DIR`"
+        );
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let draw = |_| input.row_from_interleaved(&patchwork(input.size(), &mut rng));
+        return Ok((0..SYNTHETIC_IMAGES.min(most)).map(draw).collect());
+    };
+    let dataset = Dataset::open(dir, bundle, Split::Test)?;
+    // A folder of photos is sorted by class, and the popular images should not all be of the first.
+    let mut rng = Pcg64Mcg::seed_from_u64(0);
+    let chosen = rand::seq::index::sample(&mut rng, dataset.len(), dataset.len().min(most));
+    Ok(chosen.into_iter().map(|index| dataset.input(index)).collect::<Result<_, _>>()?)
+}
+
+/// Patches of random colour. Pure noise would look the same to a model in every image.
+fn patchwork(size: Size, rng: &mut impl Rng) -> Vec<u8> {
+    let colours: [[[u8; 3]; 4]; 4] = rng.random();
+    let mut pixels = Vec::with_capacity(size.values());
+    for y in 0..size.height {
+        for x in 0..size.width {
+            pixels.extend(&colours[y * 4 / size.height][x * 4 / size.width][..size.channels]);
+        }
+    }
+    pixels
+}

@@ -1,0 +1,155 @@
+//! Promises 3 and 4: every reconstruction comes from one group of one version, with few enough lost.
+//!
+//! The audit log is the frontend's own word, so it is held against what clients saw: the answer
+//! must be what the logged members' images give, from scratch, under the answer's version.
+
+use anyhow::Result;
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use tailcut_bundle::Input;
+use tailcut_core::{Code, Role};
+
+use super::oracle::{matches, on_all_cores, scores};
+use super::{Checker, Rebuilt, Violation};
+use crate::record::QueryId;
+
+#[derive(Deserialize)]
+struct Line<'a> {
+    group: &'a str,
+    version: &'a str,
+    digest: &'a str,
+    slot: usize,
+    #[serde(borrow)]
+    members: Vec<Member<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Member<'a> {
+    id: Option<&'a str>,
+    row: u32,
+    arrived: bool,
+}
+
+impl Member<'_> {
+    fn query(&self) -> Option<QueryId> {
+        QueryId::parse(self.id?).filter(|_| self.row == 0)
+    }
+}
+
+/// A reconstruction whose audit line is sound, ready to be computed again.
+struct Recipe<'a> {
+    answer: Rebuilt<'a>,
+    slot: usize,
+    /// Each member's image, and whether the decoder had its output.
+    members: Vec<(usize, bool)>,
+}
+
+/// Which queries each group has, and which group each query is in, as first logged.
+#[derive(Default)]
+struct Membership<'a> {
+    of_group: FxHashMap<&'a str, Vec<QueryId>>,
+    of_query: FxHashMap<QueryId, (&'a str, usize)>,
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn check_groups(
+        &mut self,
+        audit_lines: impl Iterator<Item = &'a str>,
+    ) -> Result<()> {
+        let mut membership = Membership::default();
+        let mut audited = FxHashMap::default();
+        // A line that cannot be read vouches for nothing, which shows if a client got its answer.
+        for line in audit_lines.filter_map(|line| serde_json::from_str::<Line>(line).ok()) {
+            let Some(id) = line.members.get(line.slot).and_then(Member::query) else { continue };
+            let verdict = self.examine(&line, &mut membership);
+            if let Err(violation) = verdict {
+                self.flag(violation, format_args!("query {id} in group {}", line.group));
+            }
+            audited.insert((id, line.group), verdict.ok().map(|members| (line.slot, members)));
+        }
+
+        let mut recipes: Vec<Vec<Recipe>> = self.versions.iter().map(|_| Vec::new()).collect();
+        for answer in std::mem::take(&mut self.rebuilt) {
+            match answer.group.and_then(|group| audited.remove(&(answer.id, group))) {
+                Some(Some((slot, members))) => {
+                    recipes[answer.version].push(Recipe { answer, slot, members })
+                }
+                Some(None) => {}
+                None => self.flag(
+                    Violation::Unaudited,
+                    format_args!("query {}, group {:?}", answer.id, answer.group),
+                ),
+            }
+        }
+        recipes
+            .iter()
+            .enumerate()
+            .try_for_each(|(version, recipes)| self.recompute(version, recipes))
+    }
+
+    /// Returns each member's image and whether it arrived, if the line keeps the promises.
+    fn examine(
+        &mut self,
+        line: &Line<'a>,
+        seen: &mut Membership<'a>,
+    ) -> Result<Vec<(usize, bool)>, Violation> {
+        let require = |holds: bool, violation| if holds { Ok(()) } else { Err(violation) };
+        let version =
+            self.versions.iter().position(|v| v.name() == line.version && v.digest == line.digest);
+        let bundle = self.versions[version.ok_or(Violation::MixedVersions)?].bundle;
+
+        let ids: Option<Vec<_>> = line.members.iter().map(Member::query).collect();
+        let ids = ids.ok_or(Violation::CrossGroup)?;
+        let queries: Option<Vec<_>> = ids.iter().map(|&id| self.query(id).copied()).collect();
+        let queries = queries.ok_or(Violation::CrossGroup)?;
+        let one_place_each = ids.iter().enumerate().all(|(slot, &id)| {
+            *seen.of_query.entry(id).or_insert((line.group, slot)) == (line.group, slot)
+        });
+        let same_members = *seen.of_group.entry(line.group).or_insert_with(|| ids.clone()) == ids;
+        let one_frontend = queries.iter().all(|query| query.frontend == queries[0].frontend);
+        require(
+            one_place_each && same_members && one_frontend && ids.len() <= bundle.group_size(),
+            Violation::CrossGroup,
+        )?;
+
+        require(
+            queries.iter().all(|query| query.version.is_none() || query.version == version),
+            Violation::MixedVersions,
+        )?;
+
+        let lost = line.members.iter().filter(|member| !member.arrived).count();
+        require(lost <= bundle.losses_covered(), Violation::TooManyLost)?;
+        // Promise 4 wants the exact output whenever there is one.
+        require(!line.members[line.slot].arrived, Violation::WrongReconstruction)?;
+        Ok(queries
+            .iter()
+            .zip(&line.members)
+            .map(|(query, member)| (query.image as usize, member.arrived))
+            .collect())
+    }
+
+    fn recompute(&mut self, version: usize, recipes: &[Recipe]) -> Result<()> {
+        let (version, images) = (&self.versions[version], self.images);
+        let expected =
+            on_all_cores(version.bundle, recipes, |runtime, Recipe { slot, members, .. }| {
+                let inputs: Vec<Input> =
+                    members.iter().map(|&(image, _)| images[image].clone().into()).collect();
+                let parity = runtime.run(Role::Parity, &version.bundle.encode(&inputs).data)?;
+                let outputs: Vec<_> = members
+                    .iter()
+                    .map(|&(image, arrived)| arrived.then(|| version.direct[image].clone()))
+                    .collect();
+                Ok(version.bundle.decode(*slot, &parity.into(), &outputs).output)
+            })?;
+        for (Recipe { answer, .. }, expected) in recipes.iter().zip(expected) {
+            let got = scores(answer.scores);
+            if !matches(&got, &expected) {
+                self.flag(
+                    Violation::WrongReconstruction,
+                    format_args!("query {}: {got:?}, not {expected:?}", answer.id),
+                );
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Holds a run's records against the promises, and counts how its queries ended.
+//!
+//! The warm-up is checked too, though it is not counted. A late response is counted as missed and
+//! is no violation, because the machine can pause any process, the clients included.
+
+mod groups;
+mod oracle;
+mod responses;
+mod violations;
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use tailcut_bundle::Bundle;
+use tailcut_workload::{FaultEvent, Histogram, Node, Tally};
+
+use self::oracle::Version;
+pub use self::violations::{Violation, Violations};
+use crate::record::{QueryId, Record};
+
+pub struct Verdict {
+    pub violations: Violations,
+    pub tally: Tally,
+    /// How long after they were due the queries left.
+    pub generator_lag: Histogram,
+}
+
+/// Checks the records of one run, one from each host. `bundles` must include those it served.
+pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
+    let first = records.first().context("there is no record to check")?;
+    let run = |record: &Record| {
+        (record.workload.clone(), record.seed, record.policy.clone(), record.images.clone())
+    };
+    ensure!(
+        records.iter().all(|record| run(record) == run(first)),
+        "the records are not all of one run"
+    );
+    let workload = first.workload()?;
+
+    let mut versions = Vec::new();
+    for digest in &first.bundles {
+        let bundle = bundles.iter().find(|bundle| bundle.digest().to_string() == *digest).with_context(|| {
+            format!("the run served the bundle {digest}, which is not here\nhint: pass it with `--bundle DIR`")
+        })?;
+        // With no rollout to it, a version is as wrong in an answer as one that does not exist.
+        if versions.is_empty()
+            || workload.rollouts.iter().any(|rollout| rollout.to == bundle.manifest().version)
+        {
+            versions.push(Version::new(bundle, &first.images)?);
+        }
+    }
+
+    let faults = records.iter().flat_map(|record| &record.faults);
+    let mut checker = Checker {
+        versions: &versions,
+        images: &first.images,
+        frontend_faults: faults.filter(|event| matches!(event.node, Node::Frontend(_))).collect(),
+        queries: vec![Vec::new(); workload.fleet.frontends],
+        rebuilt: Vec::new(),
+        verdict: Verdict {
+            violations: Violations::default(),
+            tally: Tally::new(&workload),
+            generator_lag: Histogram::default(),
+        },
+    };
+    for log in records.iter().flat_map(|record| &record.logs) {
+        log.entries().try_for_each(|entry| checker.read(entry?))?;
+    }
+    checker.find_dropped();
+    checker.check_groups(
+        records.iter().flat_map(|record| &record.audit_logs).flat_map(|log| log.lines()),
+    )?;
+    Ok(checker.verdict)
+}
+
+struct Checker<'a> {
+    versions: &'a [Version<'a>],
+    images: &'a [Bytes],
+    frontend_faults: Vec<&'a FaultEvent>,
+    /// By home and number.
+    queries: Vec<Vec<Query>>,
+    /// Reconstructions wait here until every query that may be in their groups has been read.
+    rebuilt: Vec<Rebuilt<'a>>,
+    verdict: Verdict,
+}
+
+#[derive(Clone, Copy)]
+struct Query {
+    due: Duration,
+    image: u32,
+    frontend: Option<u32>,
+    ended: bool,
+    /// Which of the versions answered it.
+    version: Option<usize>,
+}
+
+/// A reconstruction, as its client got it.
+struct Rebuilt<'a> {
+    id: QueryId,
+    version: usize,
+    group: Option<&'a str>,
+    scores: &'a [u8],
+}
+
+impl Checker<'_> {
+    fn query(&mut self, id: QueryId) -> Option<&mut Query> {
+        self.queries.get_mut(id.home as usize)?.get_mut(id.number as usize)
+    }
+
+    fn flag(&mut self, violation: Violation, case: impl Display) {
+        self.verdict.violations.add(violation, case);
+    }
+}

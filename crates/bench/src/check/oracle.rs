@@ -1,0 +1,74 @@
+//! What the right answers are: each version's bundle, run directly.
+
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Result;
+use bytes::Bytes;
+use tailcut_bundle::{Bundle, Runtime, top_class};
+use tailcut_core::Role;
+
+const TOLERANCE: f32 = 1e-4;
+/// Fewer inferences than this are not worth loading the models on another thread.
+const LEAST_PER_THREAD: usize = 200;
+
+pub struct Version<'a> {
+    pub bundle: &'a Bundle,
+    pub digest: String,
+    /// The model's output for each image. Images repeat, so this is far less than a run's work.
+    pub direct: Vec<Arc<[f32]>>,
+}
+
+impl<'a> Version<'a> {
+    pub fn new(bundle: &'a Bundle, images: &[Bytes]) -> Result<Self> {
+        let direct = on_all_cores(bundle, images, |runtime, image| {
+            Ok(runtime.run(Role::Model, image)?.into())
+        })?;
+        Ok(Self { bundle, digest: bundle.digest().to_string(), direct })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.bundle.manifest().version
+    }
+}
+
+/// Maps `items` in order, giving each thread a runtime of its own.
+pub fn on_all_cores<T: Sync, R: Send>(
+    bundle: &Bundle,
+    items: &[T],
+    work: impl Fn(&mut Runtime, &T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let per_thread =
+        items.len().div_ceil(thread::available_parallelism()?.get()).max(LEAST_PER_THREAD);
+    let work_through = |items: &[T]| -> Result<Vec<R>> {
+        let mut runtime = Runtime::load(bundle)?;
+        items.iter().map(|item| work(&mut runtime, item)).collect()
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> =
+            items.chunks(per_thread).map(|items| scope.spawn(|| work_through(items))).collect();
+        let mut results = Vec::with_capacity(items.len());
+        for thread in threads {
+            results.extend(thread.join().expect("a checker thread panicked")?);
+        }
+        Ok(results)
+    })
+}
+
+/// The scores in a response, or none if its bytes are not whole floats.
+pub fn scores(little_endian: &[u8]) -> Vec<f32> {
+    match little_endian.as_chunks() {
+        (floats, []) => floats.iter().map(|&bytes| f32::from_le_bytes(bytes)).collect(),
+        _ => Vec::new(),
+    }
+}
+
+pub fn same_label(scores: &[f32], expected: &[f32]) -> bool {
+    scores.len() == expected.len() && top_class(scores) == top_class(expected)
+}
+
+/// NaN matches nothing.
+pub fn matches(scores: &[f32], expected: &[f32]) -> bool {
+    same_label(scores, expected)
+        && scores.iter().zip(expected).all(|(a, b)| (a - b).abs() <= TOLERANCE)
+}

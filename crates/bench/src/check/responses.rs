@@ -1,0 +1,185 @@
+//! Promises 1 and 2: one response for each query, and that response marked and right.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tailcut_workload::{Change, Ending, Node};
+
+use super::oracle::{matches, same_label, scores};
+use super::{Checker, Query, Rebuilt, Violation};
+use crate::record::{Entry, QueryId, Response};
+
+/// How long after a fault's end its frontend may still break connections: a restart takes time.
+const RECOVERY: Duration = Duration::from_secs(2);
+
+impl<'a> Checker<'a> {
+    pub(super) fn read(&mut self, entry: Entry<'a>) -> Result<()> {
+        match entry {
+            Entry::Sent { query: id, due, at, image, frontend } => {
+                let queries = self
+                    .queries
+                    .get_mut(id.home as usize)
+                    .filter(|_| (image as usize) < self.images.len());
+                let queries = queries.context("the record does not fit its workload")?;
+                ensure!(
+                    queries.len() == id.number as usize,
+                    "two records hold frontend-{}'s queries",
+                    id.home
+                );
+                queries.push(Query {
+                    due,
+                    image,
+                    frontend,
+                    ended: frontend.is_none(),
+                    version: None,
+                });
+                if self.verdict.tally.measures(due) {
+                    self.verdict.generator_lag.record(at.saturating_sub(due));
+                }
+                if frontend.is_none() {
+                    self.verdict.tally.record(
+                        id.home as usize,
+                        due,
+                        Duration::ZERO,
+                        Ending::Broken,
+                    );
+                }
+            }
+            Entry::Received { query: id, at, response } => {
+                if let Some(query) = self.end(id)? {
+                    let ending = self.judge(id, query, response);
+                    self.count(query, at, ending);
+                }
+            }
+            Entry::Broken { query: id, at } => {
+                if let Some(query) = self.end(id)? {
+                    if !self.was_disturbed(query, at) {
+                        self.flag(Violation::Disconnected, format_args!("query {id}, at {at:?}"));
+                    }
+                    self.count(query, at, Ending::Broken);
+                }
+            }
+            Entry::Stray { frontend, bytes } => {
+                self.flag(
+                    Violation::StrayBytes,
+                    format_args!("frontend-{frontend}: {}", bytes.escape_ascii()),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The runner revives every frozen frontend and waits, so nothing excuses a query left over.
+    pub(super) fn find_dropped(&mut self) {
+        for home in 0..self.queries.len() {
+            for number in 0..self.queries[home].len() {
+                let (id, query) = (
+                    QueryId { home: home as u32, number: number as u32 },
+                    self.queries[home][number],
+                );
+                if !query.ended {
+                    self.flag(
+                        Violation::Dropped,
+                        format_args!("query {id}, due at {:?}", query.due),
+                    );
+                    self.count(query, Duration::MAX, Ending::Unanswered);
+                }
+            }
+        }
+    }
+
+    /// Returns the query, unless it had already ended.
+    fn end(&mut self, id: QueryId) -> Result<Option<Query>> {
+        let query = self.query(id).with_context(|| format!("the record never sends query {id}"))?;
+        if std::mem::replace(&mut query.ended, true) {
+            self.flag(Violation::Doubled, format_args!("query {id}"));
+            return Ok(None);
+        }
+        Ok(Some(*query))
+    }
+
+    fn count(&mut self, query: Query, at: Duration, ending: Ending) {
+        let frontend = query.frontend.expect("only a query that was sent can end later");
+        self.verdict.tally.record(
+            frontend as usize,
+            query.due,
+            at.saturating_sub(query.due),
+            ending,
+        );
+    }
+
+    /// A response that a client could make nothing of counts as broken.
+    fn judge(&mut self, id: QueryId, query: Query, response: Response<'a>) -> Ending {
+        let Response { status, kind, version, reason, .. } = response;
+        // A refusal need not repeat the id, since the connection says whose it is.
+        if (status == 200 || response.id.is_some())
+            && response.id.and_then(QueryId::parse) != Some(id)
+        {
+            self.flag(Violation::WrongId, format_args!("query {id} got {:?}", response.id));
+            return Ending::Broken;
+        }
+        match status {
+            200 => {}
+            429 | 503 | 504 if reason.is_some_and(|reason| !reason.is_empty()) => {
+                return Ending::Refused;
+            }
+            _ => {
+                self.flag(
+                    Violation::UnexplainedRefusal,
+                    format_args!("query {id}: status {status}, reason {reason:?}"),
+                );
+                return Ending::Broken;
+            }
+        }
+
+        let served = self.versions.iter().position(|served| Some(served.name()) == version);
+        let (Some(served), Some(kind @ ("exact" | "reconstructed"))) = (served, kind) else {
+            self.flag(
+                Violation::Unmarked,
+                format_args!("query {id}: kind {kind:?}, version {version:?}"),
+            );
+            return Ending::Broken;
+        };
+        self.query(id).expect("it has just ended").version = Some(served);
+
+        let (got, direct) =
+            (scores(response.scores), &self.versions[served].direct[query.image as usize]);
+        let good = f64::from(same_label(&got, direct));
+        if kind == "reconstructed" {
+            self.rebuilt.push(Rebuilt {
+                id,
+                version: served,
+                group: response.group,
+                scores: response.scores,
+            });
+            return Ending::Reconstructed { good };
+        }
+        if !matches(&got, direct) {
+            self.flag(Violation::WrongExact, format_args!("query {id}: {got:?}, not {direct:?}"));
+        }
+        Ending::Exact { good }
+    }
+
+    /// Whether a fault was on the query's frontend at any time while the query waited.
+    fn was_disturbed(&self, query: Query, until: Duration) -> bool {
+        let frontend = query.frontend.map(|index| Node::Frontend(index as usize));
+        let (mut dead, mut paused, mut cut) = (false, false, false);
+        for event in self
+            .frontend_faults
+            .iter()
+            .filter(|event| Some(event.node) == frontend && event.at <= until)
+        {
+            if event.at + RECOVERY >= query.due {
+                return true;
+            }
+            match event.change {
+                Change::Kill => (dead, paused) = (true, false),
+                Change::Restart { .. } => dead = false,
+                Change::Pause | Change::Resume => paused = event.change == Change::Pause,
+                Change::Cut | Change::Reconnect => cut = event.change == Change::Cut,
+                Change::Slow { .. } => {}
+            }
+        }
+        dead || paused || cut
+    }
+}

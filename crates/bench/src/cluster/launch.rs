@@ -1,0 +1,164 @@
+//! How nodes are started and how they find each other. Nothing else knows their command lines.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde_json::json;
+use tailcut_core::frontend::Policy;
+use tailcut_workload::{Node, Workload};
+
+use super::port::Port;
+use super::process::Process;
+use super::relay::Relay;
+use super::{Setup, tether};
+
+/// Where a node lives. It stays the same through restarts.
+pub struct Home {
+    /// A server's one port, or a frontend's for HTTP.
+    main: Port,
+    pub grpc: Option<Port>,
+    pub relay: Option<Relay>,
+}
+
+impl Home {
+    pub fn reserve(node: Node, will_be_cut: bool) -> Result<Self> {
+        let main = Port::reserve()?;
+        let grpc = matches!(node, Node::Frontend(_)).then(Port::reserve).transpose()?;
+        let relay = will_be_cut.then(|| Relay::start(main.address)).transpose()?;
+        Ok(Self { main, grpc, relay })
+    }
+
+    /// Where others reach it.
+    pub fn address(&self) -> SocketAddr {
+        self.relay.as_ref().map_or(self.main.address, |relay| relay.address)
+    }
+}
+
+pub struct Launcher {
+    workload: Workload,
+    policy: Policy,
+    bundle: PathBuf,
+    dir: PathBuf,
+    audited: bool,
+    /// Servers add a byte for each inference they start, so the count survives SIGKILL. It is in
+    /// memory, where no write waits for a disk.
+    work_log: File,
+    launches: u64,
+}
+
+impl Launcher {
+    pub fn new(setup: &Setup, homes: &BTreeMap<Node, Home>) -> Result<Self> {
+        let launcher = Self {
+            workload: setup.workload.clone(),
+            policy: setup.policy,
+            bundle: setup.bundles[0].dir().into(),
+            dir: std::path::absolute(setup.dir)?,
+            audited: setup.audited,
+            work_log: memfd_create("work-log", MemfdFlags::CLOEXEC)?.into(),
+            launches: 0,
+        };
+        launcher
+            .lay_out(homes)
+            .with_context(|| format!("cannot write to `{}`", setup.dir.display()))?;
+        Ok(launcher)
+    }
+
+    /// Writes the fleet's membership, and empties what an earlier run left in the same folder.
+    fn lay_out(&self, homes: &BTreeMap<Node, Home>) -> Result<()> {
+        fs::create_dir_all(self.dir.join("logs"))?;
+        let (mut servers, mut frontends) = (Vec::new(), Vec::new());
+        for (&node, home) in homes {
+            File::create(self.log(node))?;
+            if let Node::Server(index) = node {
+                let rack = rack_name(&self.workload, index);
+                servers.push(
+                    json!({"name": node.to_string(), "address": home.address(), "rack": rack}),
+                );
+            } else {
+                frontends.push(node.to_string());
+                self.audited.then(|| File::create(self.audit_log(node))).transpose()?;
+            }
+        }
+        Ok(fs::write(
+            self.members_file(),
+            json!({"servers": servers, "frontends": frontends}).to_string(),
+        )?)
+    }
+
+    pub fn launch(&mut self, node: Node, home: &Home) -> Result<Process> {
+        self.launches += 1;
+        let mut command = tether::command(std::env::current_exe()?)?;
+        match (node, &home.grpc) {
+            (Node::Server(_), _) => self.server(&mut command, home),
+            (Node::Frontend(_), Some(grpc)) => self.frontend(&mut command, node, home, grpc),
+            _ => bail!("this fleet has no {node}"),
+        }
+        command.arg("--bundle").arg(&self.bundle);
+        Process::spawn(command, &self.log(node)).with_context(|| format!("cannot start {node}"))
+    }
+
+    fn server(&self, command: &mut Command, home: &Home) {
+        let service = &self.workload.service;
+        command.args([
+            "server".into(),
+            format!("--listen={}", home.main.address),
+            format!("--lanes={}", service.lanes),
+        ]);
+        if self.audited {
+            command.arg(format!(
+                "--work-log=/proc/{}/fd/{}",
+                std::process::id(),
+                self.work_log.as_raw_fd()
+            ));
+        }
+        if service.median_ms > 0.0 {
+            command.args([
+                format!("--inject-median-ms={}", service.median_ms),
+                format!("--inject-sigma={}", service.sigma),
+                format!("--seed={}", self.workload.seed.rotate_left(32) ^ self.launches),
+            ]);
+        }
+    }
+
+    fn frontend(&self, command: &mut Command, node: Node, home: &Home, grpc: &Port) {
+        command.args([
+            "frontend".into(),
+            format!("--name={node}"),
+            format!("--http={}", home.main.address),
+            format!("--grpc={}", grpc.address),
+            format!("--deadline-ms={}", self.workload.deadline_ms),
+            format!("--policy={}", self.policy),
+            format!("--spare={}", self.workload.fleet.spare),
+        ]);
+        command.arg("--fleet").arg(self.members_file());
+        if self.audited {
+            command.arg("--audit-log").arg(self.audit_log(node));
+        }
+    }
+
+    pub fn inferences_started(&self) -> Result<u64> {
+        Ok(self.work_log.metadata()?.len())
+    }
+
+    pub fn audit_log(&self, node: Node) -> PathBuf {
+        self.log(node).with_extension("audit.jsonl")
+    }
+
+    fn log(&self, node: Node) -> PathBuf {
+        self.dir.join("logs").join(format!("{node}.log"))
+    }
+
+    fn members_file(&self) -> PathBuf {
+        self.dir.join("members.json")
+    }
+}
+
+pub fn rack_name(workload: &Workload, server: usize) -> String {
+    format!("rack-{}", workload.fleet.rack_of(server))
+}

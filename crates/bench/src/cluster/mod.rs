@@ -1,0 +1,219 @@
+//! A fleet of real processes on this machine, and the faults that can be done to it.
+
+mod launch;
+mod port;
+mod process;
+mod relay;
+pub mod tether;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde_json::{Value, json};
+use tailcut_bundle::Bundle;
+use tailcut_core::frontend::Policy;
+use tailcut_workload::{Change, FaultEvent, Node, Workload};
+
+use self::launch::{Home, Launcher, rack_name};
+use self::process::{Footprint, Process};
+use crate::record::Usage;
+use crate::{interrupt, load};
+
+const READY_LIMIT: Duration = Duration::from_secs(60);
+
+pub struct Setup<'a> {
+    pub workload: &'a Workload,
+    pub policy: Policy,
+    /// The fleet starts on the first.
+    pub bundles: &'a [Bundle],
+    /// For the nodes' files and logs.
+    pub dir: &'a Path,
+    /// Whether nodes keep the logs that the checker needs, which grow with every query.
+    pub audited: bool,
+}
+
+impl Setup<'_> {
+    /// All model servers that run under this policy.
+    pub fn servers(&self) -> usize {
+        self.policy.server_count(self.workload.fleet.servers, self.workload.fleet.spare)
+    }
+}
+
+/// Every process ends when this is dropped, or when the thread that made it does.
+pub struct Cluster {
+    running: BTreeMap<Node, Process>,
+    /// Reaping waits until the restart, so that killing a rack takes no time.
+    killed: BTreeMap<Node, Process>,
+    /// What each node's earlier processes used.
+    spent: BTreeMap<Node, Footprint>,
+    homes: BTreeMap<Node, Home>,
+    launcher: Launcher,
+}
+
+impl Cluster {
+    /// Returns once every frontend is ready. Nodes that `faults` will cut are put behind relays.
+    pub fn start(setup: &Setup, faults: &[FaultEvent]) -> Result<Self> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+        let servers: Vec<_> = (0..setup.servers()).map(Node::Server).collect();
+        let frontends: Vec<_> = (0..setup.workload.fleet.frontends).map(Node::Frontend).collect();
+        let mut homes = BTreeMap::new();
+        for &node in servers.iter().chain(&frontends) {
+            let will_be_cut =
+                faults.iter().any(|event| event.node == node && event.change == Change::Cut);
+            let home = Home::reserve(node, will_be_cut)
+                .with_context(|| format!("cannot get a port for {node}"));
+            homes.insert(node, home?);
+        }
+
+        let launcher = Launcher::new(setup, &homes)?;
+        let mut cluster = Self {
+            running: BTreeMap::new(),
+            killed: BTreeMap::new(),
+            spent: BTreeMap::new(),
+            homes,
+            launcher,
+        };
+        cluster.start_all(&servers)?;
+        cluster.start_all(&frontends)?;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    fn start_all(&mut self, nodes: &[Node]) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.launch(node))?;
+        for (node, process) in &mut self.running {
+            process.wait_until_listening().with_context(|| format!("{node} did not start"))?;
+        }
+        Ok(())
+    }
+
+    fn launch(&mut self, node: Node) -> Result<()> {
+        self.killed.remove(&node);
+        self.running.insert(node, self.launcher.launch(node, &self.homes[&node])?);
+        Ok(())
+    }
+
+    fn wait_until_ready(&mut self) -> Result<()> {
+        let started = Instant::now();
+        for address in self.frontends() {
+            while !load::is_ready(address) {
+                interrupt::check()?;
+                if let Some(crash) = self.crashes().pop() {
+                    bail!(crash);
+                }
+                ensure!(
+                    started.elapsed() < READY_LIMIT,
+                    "the frontend at {address} is not ready after {READY_LIMIT:?}"
+                );
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        Ok(())
+    }
+
+    /// Each frontend's HTTP address, by index.
+    pub fn frontends(&self) -> Vec<SocketAddr> {
+        self.homes
+            .range(Node::Frontend(0)..Node::Control(0))
+            .map(|(_, home)| home.address())
+            .collect()
+    }
+
+    /// The contents of `fleet.json`.
+    pub fn describe(&self, setup: &Setup) -> Value {
+        let (mut servers, mut frontends) = (Vec::new(), Vec::new());
+        for (node, process) in &self.running {
+            let (pid, home) = (process.pid(), &self.homes[node]);
+            if let &Node::Server(index) = node {
+                servers.push(json!({"pid": pid, "rack": rack_name(setup.workload, index), "address": home.address()}));
+            } else if let Some(grpc) = &home.grpc {
+                frontends.push(json!({"pid": pid, "http": home.address(), "grpc": grpc.address}));
+            }
+        }
+        let bundles: BTreeMap<_, _> =
+            setup.bundles.iter().map(|bundle| (&bundle.manifest().version, bundle.dir())).collect();
+        let model = &setup.bundles[0].manifest().model;
+        json!({"model": model, "bundles": bundles, "frontends": frontends, "servers": servers})
+    }
+
+    pub fn apply(&mut self, node: Node, change: Change) -> Result<()> {
+        match (change, self.running.get_mut(&node)) {
+            (Change::Cut | Change::Reconnect, _) => {
+                let relay =
+                    self.homes[&node].relay.as_ref().context("this cut was not in the schedule")?;
+                relay.set_cut(change == Change::Cut);
+            }
+            // Nodes keep nothing on disk, so there is nothing to wipe.
+            (Change::Restart { wipe: _ }, _) => self.launch(node)?,
+            // It has crashed, and `crashes` has said so.
+            (_, None) => {}
+            (Change::Pause, Some(process)) => {
+                process.pause().with_context(|| format!("cannot pause {node}"))?
+            }
+            (Change::Resume, Some(process)) => process.signal(Signal::CONT)?,
+            (Change::Slow { factor }, Some(process)) => process.tell(&format!("slow {factor}")),
+            (Change::Kill, Some(process)) => {
+                let spent = self.spent.entry(node).or_default();
+                *spent = spent.plus(process.footprint());
+                process.signal(Signal::KILL)?;
+                self.killed.extend(self.running.remove_entry(&node));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports each node that has exited by itself since the last call.
+    pub fn crashes(&mut self) -> Vec<String> {
+        let mut crashes = Vec::new();
+        self.running.retain(|node, process| {
+            let Some(crash) = process.crash() else { return true };
+            crashes.push(format!("{node} ended with {crash}"));
+            false
+        });
+        crashes
+    }
+
+    /// What all nodes have used since the start, killed ones included.
+    pub fn usage(&self) -> Result<Usage> {
+        let inferences = self.launcher.inferences_started()?;
+        let (mut servers, mut frontends) = (Footprint::default(), Footprint::default());
+        let running = self.running.iter().map(|(&node, process)| (node, process.footprint()));
+        for (node, footprint) in running.chain(self.spent.clone()) {
+            match node {
+                Node::Server(_) => servers = servers.plus(footprint),
+                Node::Frontend(_) => frontends = frontends.plus(footprint),
+                Node::Control(_) => {}
+            }
+        }
+        Ok(Usage {
+            inferences,
+            frontend_cpu: frontends.cpu,
+            server_cpu: servers.cpu,
+            frontend_rss_kib: frontends.peak_rss_kib,
+            server_rss_kib: servers.peak_rss_kib,
+        })
+    }
+
+    pub fn audit_logs(&self) -> Result<Vec<String>> {
+        let read = |index| std::fs::read_to_string(self.launcher.audit_log(Node::Frontend(index)));
+        (0..self.frontends().len())
+            .map(read)
+            .collect::<Result<_, _>>()
+            .context("cannot read an audit log")
+    }
+}
+
+impl Drop for Cluster {
+    /// Kills all before each is waited for, so that they die side by side.
+    fn drop(&mut self) {
+        for process in self.running.values().rev() {
+            let _ = process.signal(Signal::KILL);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! `tailcut bench`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tailcut_core::frontend::Policy;
+use tailcut_workload::Workload;
+
+use crate::assets::{self, BundleArgs};
+use crate::cluster::Setup;
+use crate::interrupt;
+use crate::report::Report;
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// A workload file, as described in workloads/README.md.
+    workload: PathBuf,
+    /// How the frontends spend the spare servers.
+    #[arg(long, default_value_t)]
+    policy: Policy,
+    /// Replaces the workload's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    bundles: BundleArgs,
+    /// Images to send: a folder of photos or of IDX files [default: the demo's, or synthetic ones
+    /// if the model takes another size].
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Keeps the nodes' logs here, and the record, which `tailcut check` reads.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Prints the summary as one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    interrupt::catch()?;
+    let (mut workload, text) = Workload::load_with_text(&args.workload)?;
+    workload.seed = args.seed.unwrap_or(workload.seed);
+    let bundles = args.bundles.open(&workload)?;
+    let images = assets::images(&bundles[0], args.data.as_deref(), workload.seed)?;
+
+    let scratch = tempfile::tempdir()?;
+    let dir = args.out.as_deref().unwrap_or(scratch.path());
+    let setup =
+        Setup { workload: &workload, policy: args.policy, bundles: &bundles, dir, audited: true };
+    let record = crate::run::run(&setup, &text, &images)?;
+    if let Some(out) = &args.out {
+        record.save(&out.join("record.bin"))?;
+    }
+
+    eprintln!("checking every response");
+    let report = Report::new(&[record], &bundles)?;
+    report.print(args.json)?;
+    report.conclude()
+}

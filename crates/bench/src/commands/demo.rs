@@ -1,0 +1,89 @@
+//! `tailcut demo`
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tailcut_workload::{Workload, table};
+
+use crate::assets::{self, BundleArgs};
+use crate::cluster::Setup;
+use crate::interrupt;
+use crate::plot::{self, Curve};
+use crate::report::Report;
+
+const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
+const RUNS: [(&str, &str); 2] = [("without parity", "plain"), ("with parity", "auto")];
+const ROWS: [&str; 13] = [
+    "missed",
+    "good",
+    "violations",
+    "p50",
+    "p99",
+    "p99.9",
+    "offered",
+    "exact",
+    "reconstructed",
+    "refused",
+    "late",
+    "inferences per query",
+    "servers",
+];
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// Another workload to compare the two on [default: workloads/demo.toml].
+    workload: Option<PathBuf>,
+    /// Where to save the latency plot.
+    #[arg(long, value_name = "FILE", default_value = "demo-latency.svg")]
+    plot: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    interrupt::catch()?;
+    let (workload, text) = match &args.workload {
+        Some(path) => Workload::load_with_text(path)?,
+        None => (WORKLOAD.parse()?, WORKLOAD.into()),
+    };
+    let bundles = BundleArgs::default().open(&workload)?;
+    let images = assets::images(&bundles[0], None, workload.seed)?;
+    eprintln!(
+        "Inference takes about {} ms, the deadline is {} ms, and servers freeze at random.\n\
+         The same servers get the same queries and the same freezes, twice.",
+        workload.service.median_ms, workload.deadline_ms
+    );
+
+    let mut reports = Vec::new();
+    for (title, policy) in RUNS {
+        eprint!("\n{title}: ");
+        let (dir, policy) = (tempfile::tempdir()?, policy.parse().expect("a known policy"));
+        let setup = Setup {
+            workload: &workload,
+            policy,
+            bundles: &bundles,
+            dir: dir.path(),
+            audited: true,
+        };
+        reports.push((title, Report::new(&[crate::run::run(&setup, &text, &images)?], &bundles)?));
+    }
+
+    let rows = |report: &Report| {
+        report.rows().into_iter().filter(|(label, _)| ROWS.contains(&label.trim())).collect()
+    };
+    let columns: Vec<_> = reports.iter().map(|(title, report)| (*title, rows(report))).collect();
+    let curves: Vec<_> = reports
+        .iter()
+        .map(|(title, report)| Curve {
+            title,
+            answers: report.verdict.tally.answers(),
+            offered: report.summary.counts.offered,
+        })
+        .collect();
+    println!("\n{}\n{}", table(&columns), plot::text(&curves, workload.deadline()));
+    std::fs::write(&args.plot, plot::svg(&curves, workload.deadline()))
+        .with_context(|| format!("cannot write `{}`", args.plot.display()))?;
+    println!(
+        "Every answer was checked against the model. The plot is also in {}",
+        args.plot.display()
+    );
+    reports.iter().try_for_each(|(_, report)| report.conclude())
+}

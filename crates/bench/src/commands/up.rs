@@ -1,0 +1,89 @@
+//! `tailcut up`
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tailcut_core::frontend::Policy;
+use tailcut_workload::Workload;
+
+use crate::assets::BundleArgs;
+use crate::cluster::{Cluster, Setup};
+use crate::interrupt;
+
+/// Enough racks for a group of four and its parity query, and no injected delay.
+const SMALL_FLEET: &str = "
+    duration_s = 1
+    deadline_ms = 60
+    fleet = { servers = 4, spare = 0.25, frontends = 1, racks = 5 }
+    service = { lanes = 4, median_ms = 0, sigma = 0 }
+    traffic = { qps = [[0, 0]] }
+";
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// The workload whose fleet, deadline and injected delay to use. Its traffic and faults are not
+    /// played [default: five servers and a frontend, with no injected delay].
+    workload: Option<PathBuf>,
+    /// The folder for the nodes' logs and for `fleet.json`, which appears once the fleet is ready.
+    #[arg(long, value_name = "DIR")]
+    state: PathBuf,
+    /// How the frontends spend the spare servers.
+    #[arg(long, default_value_t)]
+    policy: Policy,
+    #[command(flatten)]
+    bundles: BundleArgs,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    interrupt::catch()?;
+    let mut workload =
+        args.workload.as_ref().map_or_else(|| SMALL_FLEET.parse(), Workload::load)?;
+    workload.rollouts.clear();
+    let bundles = args.bundles.open(&workload)?;
+    let _lock = lock(&args.state)?;
+    let fleet_file = args.state.join("fleet.json");
+    // One left by a runner that was killed would tell a waiting script that we are ready.
+    let _ = fs::remove_file(&fleet_file);
+
+    let setup = Setup {
+        workload: &workload,
+        policy: args.policy,
+        bundles: &bundles,
+        dir: &args.state,
+        audited: false,
+    };
+    let mut cluster = match Cluster::start(&setup, &[]) {
+        Err(_) if interrupt::requested() => return Ok(()),
+        started => started?,
+    };
+    let draft = fleet_file.with_extension("json.new");
+    fs::write(&draft, format!("{:#}\n", cluster.describe(&setup)))?;
+    fs::rename(draft, &fleet_file)?;
+    eprintln!(
+        "{} servers are ready, and `{}` lists them. Ctrl-C stops the fleet. Try:\n  \
+         curl --data-binary @demo/photo.jpg http://{}/classify",
+        setup.servers(),
+        fleet_file.display(),
+        cluster.frontends()[0],
+    );
+
+    while !interrupt::requested() {
+        cluster.crashes().iter().for_each(|crash| eprintln!("{crash}"));
+        std::thread::sleep(interrupt::POLL_EVERY);
+    }
+    let _ = fs::remove_file(fleet_file);
+    Ok(())
+}
+
+/// Keeps a second fleet out of the folder for as long as the result lives.
+fn lock(dir: &Path) -> Result<File> {
+    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = folder.with_context(|| format!("cannot use `{}` for `--state`", dir.display()))?;
+    ensure!(
+        folder.try_lock().is_ok(),
+        "another `tailcut up` is using `{}`\nhint: stop it, or pass another `--state`",
+        dir.display()
+    );
+    Ok(folder)
+}

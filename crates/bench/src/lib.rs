@@ -1,0 +1,16 @@
+//! Plays a workload on real processes, and checks what came back against the promises.
+//!
+//! A run ([`run`]) starts a [`cluster`], sends it [`load`] through the public protocol and injects
+//! the workload's faults. All it leaves is a [`record`]. The checker ([`check`]) is a pure function
+//! of records, and every figure in the [`report`] comes from it.
+
+pub mod assets;
+pub mod check;
+pub mod cluster;
+pub mod commands;
+mod interrupt;
+pub mod load;
+mod plot;
+pub mod record;
+pub mod report;
+pub mod run;

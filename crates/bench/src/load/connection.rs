@@ -1,0 +1,91 @@
+//! One non-blocking keep-alive connection, which carries one request at a time.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use crate::record::QueryId;
+
+#[derive(Clone, Copy)]
+pub enum Task {
+    /// Remembers its last query, which is whose second answer anything more would be.
+    Idle {
+        last: Option<QueryId>,
+    },
+    Query {
+        query: QueryId,
+        due: Duration,
+        image: u32,
+    },
+    Probe,
+}
+
+pub struct Connection {
+    pub frontend: usize,
+    pub task: Task,
+    /// What has come and is not yet a whole response.
+    pub inbox: Vec<u8>,
+    stream: TcpStream,
+    written: usize,
+}
+
+impl Connection {
+    /// Returns at once. A request can be written before the connection is made.
+    pub fn open(
+        frontend: usize,
+        address: SocketAddr,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let mut stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Self {
+            frontend,
+            task: Task::Idle { last: None },
+            inbox: Vec::with_capacity(512),
+            stream,
+            written: 0,
+        })
+    }
+
+    pub fn begin(&mut self, task: Task) {
+        (self.task, self.written) = (task, 0);
+    }
+
+    /// Writes as much of the rest of the request as the socket takes now.
+    pub fn write(&mut self, head: &[u8], body: &[u8]) -> io::Result<()> {
+        while self.written < head.len() + body.len() {
+            let of_head = self.written.min(head.len());
+            let rest =
+                [IoSlice::new(&head[of_head..]), IoSlice::new(&body[self.written - of_head..])];
+            match self.stream.write_vectored(&rest) {
+                Ok(length) => self.written += length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves what has come into the inbox. Fails at the connection's end, clean or not.
+    pub fn read(&mut self, scratch: &mut [u8], closing: bool) -> io::Result<()> {
+        loop {
+            match self.stream.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(length) => {
+                    self.inbox.extend_from_slice(&scratch[..length]);
+                    // A short read has emptied the socket, which saves asking again.
+                    if length < scratch.len() && !closing {
+                        return Ok(());
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

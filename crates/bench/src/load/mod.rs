@@ -1,0 +1,194 @@
+//! Open-loop load: each query leaves when it is due, whatever became of the ones before it.
+//!
+//! Each thread is one `epoll` loop with a `timerfd`, good to tens of microseconds. It writes only
+//! to sockets and to memory that was set aside beforehand.
+
+mod balancer;
+mod clients;
+mod connection;
+mod http;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustix::process::{Resource, getrlimit};
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tailcut_bundle::Manifest;
+use tailcut_workload::{Arrival, Arrivals, Workload};
+
+use self::clients::Clients;
+pub use self::http::is_ready;
+use crate::interrupt;
+use crate::record::{Log, LogWriter, QueryId};
+
+/// Keeps a thread mostly idle, since whatever it waits for counts against the fleet.
+const QPS_PER_THREAD: f64 = 4000.0;
+/// How long past the last deadline a response may take before it counts as dropped.
+const DRAIN_LIMIT: Duration = Duration::from_secs(10);
+/// How long clients listen for second answers once all is answered.
+const LINGER: Duration = Duration::from_millis(100);
+/// A query's entries in the log, less its scores, with room to spare.
+const LOG_BYTES_PER_QUERY: usize = 100;
+const TIMER: Token = Token(usize::MAX);
+
+pub struct Load<'a> {
+    pub workload: &'a Workload,
+    pub manifest: &'a Manifest,
+    pub images: &'a [Bytes],
+    /// The HTTP address of every frontend in the fleet.
+    pub frontends: Vec<SocketAddr>,
+    pub progress: Progress,
+}
+
+/// Running totals to show while waiting. The figures that count come from the checker.
+#[derive(Default)]
+pub struct Progress {
+    pub sent: AtomicU64,
+    pub missed: AtomicU64,
+    /// Set to end the load early.
+    pub stop: AtomicBool,
+}
+
+impl Load<'_> {
+    /// Connects the clients of the frontends in `homes`, and deals them to players, one a thread.
+    pub fn players(&self, homes: &[usize]) -> io::Result<Vec<Player<'_>>> {
+        let peak_qps: f64 = homes.iter().map(|&home| self.peak_qps(home)).sum();
+        let cores = std::thread::available_parallelism()?.get();
+        let threads =
+            ((peak_qps / QPS_PER_THREAD).ceil() as usize).min(cores / 2).min(homes.len()).max(1);
+
+        let mut hands = vec![(0.0, Vec::new()); threads];
+        for &home in homes {
+            let lightest =
+                hands.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0)).expect("at least one");
+            lightest.0 += self.peak_qps(home);
+            lightest.1.push(home);
+        }
+        hands.iter().map(|(_, homes)| Player::new(self, homes)).collect()
+    }
+
+    fn peak_qps(&self, home: usize) -> f64 {
+        let traffic = &self.workload.traffic;
+        traffic.peak_qps() * traffic.share_of(home, self.frontends.len())
+    }
+
+    /// Enough connections for every query at the peak to take its whole deadline.
+    fn pool_size(&self, home: usize) -> usize {
+        let waiting = self.peak_qps(home) * self.workload.deadline().as_secs_f64();
+        (waiting + 8.0 * self.workload.traffic.burst).min(2000.0) as usize
+    }
+}
+
+struct Stream {
+    arrivals: Arrivals,
+    next: QueryId,
+}
+
+/// Plays the arrivals of some frontends.
+pub struct Player<'a> {
+    load: &'a Load<'a>,
+    poll: Poll,
+    timer: OwnedFd,
+    clients: Clients<'a>,
+    streams: Vec<Stream>,
+    /// Each stream's next arrival, as due time, stream and image.
+    upcoming: BinaryHeap<Reverse<(Duration, usize, u32)>>,
+}
+
+impl<'a> Player<'a> {
+    fn new(load: &'a Load<'a>, homes: &[usize]) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
+        // The kernel takes milliseconds to grow a threaded process's table of files. Have it do so now.
+        let last_file = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16) - 1;
+        rustix::io::fcntl_dupfd_cloexec(&timer, last_file as i32)?;
+
+        let stream = |&home| Stream {
+            arrivals: load.workload.arrivals(home, load.images.len()),
+            next: QueryId { home: home as u32, number: 0 },
+        };
+        let streams: Vec<_> = homes.iter().map(stream).collect();
+        let queries: usize = streams.iter().map(|stream| stream.arrivals.clone().count()).sum();
+        let log = LogWriter::with_room(
+            queries * (LOG_BYTES_PER_QUERY + 4 * load.manifest.output.classes),
+        );
+
+        let mut clients = Clients::new(load, poll.registry().try_clone()?, log);
+        homes.iter().try_for_each(|&home| clients.open_pool(home, load.pool_size(home)))?;
+        let mut player = Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new() };
+        (0..homes.len()).for_each(|stream| player.queue_next(stream));
+        Ok(player)
+    }
+
+    fn queue_next(&mut self, stream: usize) {
+        let next = self.streams[stream].arrivals.next();
+        self.upcoming.extend(next.map(|Arrival { due, image }| Reverse((due, stream, image))));
+    }
+
+    /// Plays to the end of a run that begins at `start`, and waits for the last responses.
+    pub fn play(mut self, start: Instant) -> io::Result<Log> {
+        let give_up = self.load.workload.end() + self.load.workload.deadline() + DRAIN_LIMIT;
+        let mut events = Events::with_capacity(256);
+        let (mut armed_for, mut busy_at) = (None, Duration::ZERO);
+        while !self.load.progress.stop.load(Relaxed) {
+            let now = start.elapsed();
+            let due = self.upcoming.peek().map(|&Reverse((due, ..))| due);
+            if due.is_some() || self.clients.is_waiting() {
+                busy_at = now;
+            }
+            if (due.is_none() && now > give_up) || now > busy_at + LINGER {
+                break;
+            }
+            if let Some(due) = due.filter(|&due| armed_for != Some(due)) {
+                self.wake_at(start + due)?;
+                armed_for = Some(due);
+            }
+
+            match self.poll.poll(&mut events, Some(interrupt::POLL_EVERY)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                polled => polled?,
+            }
+            for event in events.iter().filter(|event| event.token() != TIMER) {
+                self.clients.handle(event, start.elapsed());
+            }
+            self.send_due(start)?;
+        }
+        Ok(self.clients.finish())
+    }
+
+    fn wake_at(&self, moment: Instant) -> io::Result<()> {
+        // A wait of zero would disarm the timer.
+        let wait = moment.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+        Ok(())
+    }
+
+    fn send_due(&mut self, start: Instant) -> io::Result<()> {
+        // What falls due meanwhile waits its turn, so that responses are read however far behind we are.
+        let until = Instant::now();
+        while let Some(&Reverse((due, stream, image))) = self.upcoming.peek()
+            && start + due <= until
+        {
+            self.upcoming.pop();
+            self.clients.send(
+                self.streams[stream].next,
+                Arrival { due, image },
+                start.elapsed(),
+            )?;
+            self.streams[stream].next.number += 1;
+            self.queue_next(stream);
+        }
+        Ok(())
+    }
+}

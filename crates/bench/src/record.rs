@@ -1,0 +1,187 @@
+//! Everything that a run leaves behind. It holds what was seen and passes no judgement.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailcut_workload::{FaultEvent, Workload};
+
+/// A record file is this line, then a [`Record`] in postcard's encoding.
+const MAGIC: &[u8] = b"tailcut record 1\n";
+
+/// One host's part of a run. Its times count from the run's start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// The workload file as written, and the seed that replaced its own.
+    pub workload: String,
+    pub seed: u64,
+    pub policy: String,
+    /// The digests of the bundles that may have answered.
+    pub bundles: Vec<String>,
+    pub images: Vec<Bytes>,
+    /// What the clients saw, one log for each thread of load.
+    pub logs: Vec<Log>,
+    /// What the frontends wrote about their reconstructions.
+    pub audit_logs: Vec<String>,
+    /// The faults, at the times when they really happened.
+    pub faults: Vec<FaultEvent>,
+    /// Nodes that exited though no fault killed them.
+    pub crashes: Vec<String>,
+    pub servers: usize,
+    pub rollouts_finished: usize,
+    /// What the nodes used in the measured time.
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub inferences: u64,
+    pub frontend_cpu: Duration,
+    pub server_cpu: Duration,
+    /// The most that any one process has held.
+    pub frontend_rss_kib: u64,
+    pub server_rss_kib: u64,
+}
+
+impl Usage {
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            inferences: self.inferences - earlier.inferences,
+            frontend_cpu: self.frontend_cpu.saturating_sub(earlier.frontend_cpu),
+            server_cpu: self.server_cpu.saturating_sub(earlier.server_cpu),
+            ..self
+        }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            inferences: self.inferences + other.inferences,
+            frontend_cpu: self.frontend_cpu + other.frontend_cpu,
+            server_cpu: self.server_cpu + other.server_cpu,
+            frontend_rss_kib: self.frontend_rss_kib.max(other.frontend_rss_kib),
+            server_rss_kib: self.server_rss_kib.max(other.server_rss_kib),
+        }
+    }
+}
+
+impl Record {
+    pub fn workload(&self) -> Result<Workload> {
+        Ok(Workload { seed: self.seed, ..self.workload.parse()? })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let write = || -> Result<()> {
+            let mut file = BufWriter::new(File::create(path)?);
+            file.write_all(MAGIC)?;
+            Ok(postcard::to_io(self, file)?.flush()?)
+        };
+        write().with_context(|| format!("cannot write `{}`", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || -> Result<Self> {
+            let file = fs::read(path)?;
+            let body = file
+                .strip_prefix(MAGIC)
+                .context("it is not from this version of `tailcut bench --out`")?;
+            Ok(postcard::from_bytes(body)?)
+        };
+        read().with_context(|| format!("cannot read the record `{}`", path.display()))
+    }
+}
+
+/// The `number`th arrival meant for the frontend `home`, wherever it was sent in the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueryId {
+    pub home: u32,
+    pub number: u32,
+}
+
+impl QueryId {
+    /// The length of every request id, so that all requests share one template.
+    pub const LENGTH: usize = 16;
+
+    pub fn parse(id: &str) -> Option<Self> {
+        let bits = u64::from_str_radix(id, 16).ok().filter(|_| id.len() == Self::LENGTH)?;
+        Some(Self { home: (bits >> 32) as u32, number: bits as u32 })
+    }
+}
+
+impl fmt::Display for QueryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}{:08x}", self.home, self.number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Entry<'a> {
+    /// `frontend` is `None` if the client had nowhere to send it.
+    Sent { query: QueryId, due: Duration, at: Duration, image: u32, frontend: Option<u32> },
+    /// A response, on the connection that last carried `query`.
+    Received {
+        query: QueryId,
+        at: Duration,
+        #[serde(borrow)]
+        response: Response<'a>,
+    },
+    /// The connection failed while `query` waited on it.
+    Broken { query: QueryId, at: Duration },
+    /// The start of some bytes that were no response, or that nobody had asked for.
+    Stray { frontend: u32, bytes: &'a [u8] },
+}
+
+/// What a response said. Anything may be missing, and the checker decides whether that matters.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Response<'a> {
+    pub status: u16,
+    pub id: Option<&'a str>,
+    pub version: Option<&'a str>,
+    pub kind: Option<&'a str>,
+    pub group: Option<&'a str>,
+    pub reason: Option<&'a str>,
+    /// Little-endian FP32.
+    pub scores: &'a [u8],
+}
+
+/// Entries in the order they happened, packed: about 120 bytes for a query of the demo model.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Log(Bytes);
+
+impl Log {
+    pub fn entries(&self) -> impl Iterator<Item = Result<Entry<'_>>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let bytes = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
+            let taken = postcard::take_from_bytes(bytes).context("the record is damaged");
+            Some(taken.map(|(entry, after)| {
+                rest = after;
+                entry
+            }))
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct LogWriter(Vec<u8>);
+
+impl LogWriter {
+    /// Touches the memory now, so that no query's time includes a page fault.
+    pub fn with_room(bytes: usize) -> Self {
+        let mut buffer = std::hint::black_box(vec![1; bytes]);
+        buffer.clear();
+        Self(buffer)
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        postcard::to_io(&entry, &mut self.0).expect("memory takes any write");
+    }
+
+    pub fn finish(self) -> Log {
+        Log(self.0.into())
+    }
+}

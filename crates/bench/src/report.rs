@@ -1,0 +1,84 @@
+//! A run's figures: the summary that the simulator also gives, and what only real processes have.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use tailcut_bundle::Bundle;
+use tailcut_workload::{Row, Summary, table};
+
+use crate::check::{Verdict, check};
+use crate::record::{Record, Usage};
+
+#[derive(Serialize)]
+pub struct Report {
+    pub policy: String,
+    pub seed: u64,
+    #[serde(flatten)]
+    pub summary: Summary,
+    pub frontend_cpu_us: f64,
+    pub server_cpu_us: f64,
+    pub frontend_rss_mb: f64,
+    pub server_rss_mb: f64,
+    pub generator_lag_p999_ms: f64,
+    pub crashes: Vec<String>,
+    #[serde(skip)]
+    pub verdict: Verdict,
+}
+
+impl Report {
+    /// Checks and merges the records of one run.
+    pub fn new(records: &[Record], bundles: &[Bundle]) -> Result<Self> {
+        let verdict = check(records, bundles)?;
+        let usage = records.iter().map(|record| record.usage).fold(Usage::default(), Usage::plus);
+        let summary = Summary {
+            violations: verdict.violations.count(),
+            rollouts_finished: records.iter().map(|record| record.rollouts_finished).sum(),
+            ..verdict
+                .tally
+                .summary(usage.inferences, records.iter().map(|record| record.servers).sum())
+        };
+        let per_query_us = |cpu: Duration| summary.counts.per_query(cpu.as_secs_f64() * 1e6);
+        Ok(Self {
+            policy: records[0].policy.clone(),
+            seed: records[0].seed,
+            frontend_cpu_us: per_query_us(usage.frontend_cpu),
+            server_cpu_us: per_query_us(usage.server_cpu),
+            frontend_rss_mb: usage.frontend_rss_kib as f64 / 1024.0,
+            server_rss_mb: usage.server_rss_kib as f64 / 1024.0,
+            generator_lag_p999_ms: verdict.generator_lag.quantile_ms(0.999).unwrap_or(0.0),
+            crashes: records.iter().flat_map(|record| record.crashes.clone()).collect(),
+            summary,
+            verdict,
+        })
+    }
+
+    pub fn rows(&self) -> Vec<Row> {
+        let mut rows = self.summary.rows();
+        rows.extend([
+            ("frontend CPU per query", format!("{:.0} us", self.frontend_cpu_us)),
+            ("server CPU per query", format!("{:.0} us", self.server_cpu_us)),
+            ("largest frontend", format!("{:.0} MB", self.frontend_rss_mb)),
+            ("largest server", format!("{:.0} MB", self.server_rss_mb)),
+            ("generator lag, p99.9", format!("{:.2} ms", self.generator_lag_p999_ms)),
+        ]);
+        rows
+    }
+
+    pub fn print(&self, json: bool) -> Result<()> {
+        if json {
+            println!("{}", serde_json::to_string(self)?);
+        } else {
+            print!("{}", table(&[(&self.policy, self.rows())]));
+        }
+        Ok(())
+    }
+
+    /// Warns of crashes, and fails if a promise was broken.
+    pub fn conclude(&self) -> Result<()> {
+        self.crashes.iter().for_each(|crash| eprintln!("warning: no fault killed it, yet {crash}"));
+        let violations = &self.verdict.violations;
+        ensure!(violations.count() == 0, "policy {} broke its promises:{violations}", self.policy);
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! One run from start to finish: the load on its threads, and the faults on this one.
+
+use std::collections::BTreeMap;
+use std::io::{self, IsTerminal};
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use tailcut_workload::{Change, FaultEvent, Node, Target};
+
+use crate::cluster::{Cluster, Setup};
+use crate::interrupt;
+use crate::load::{Load, Player, Progress};
+use crate::record::{Record, Usage};
+
+/// Time for the frontends to accept the clients' connections before the first query.
+const SETTLE: Duration = Duration::from_millis(300);
+
+/// `workload_text` is the file that `setup.workload` came from.
+pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Record> {
+    let workload = setup.workload;
+    ensure!(
+        workload.rollouts.is_empty()
+            && workload.faults.iter().all(|fault| fault.target != Some(Target::Control)),
+        "`bench` cannot play rollouts or control faults yet\nhint: `tailcut sim` can"
+    );
+    let faults = workload.fault_schedule(setup.servers(), 0);
+    eprintln!(
+        "starting {} servers and {} frontends, policy {}",
+        setup.servers(),
+        workload.fleet.frontends,
+        setup.policy
+    );
+    let mut cluster = Cluster::start(setup, &faults)?;
+
+    let manifest = setup.bundles[0].manifest();
+    let load = Load {
+        workload,
+        manifest,
+        images,
+        frontends: cluster.frontends(),
+        progress: Progress::default(),
+    };
+    let out_of_sockets =
+        "the clients cannot connect\nhint: if they are out of files, raise `ulimit -n`";
+    let players =
+        load.players(&Vec::from_iter(0..workload.fleet.frontends)).context(out_of_sockets)?;
+    let mut record = Record {
+        workload: workload_text.into(),
+        seed: workload.seed,
+        policy: setup.policy.to_string(),
+        bundles: setup.bundles.iter().map(|bundle| bundle.digest().to_string()).collect(),
+        images: images.to_vec(),
+        servers: setup.servers(),
+        ..Record::default()
+    };
+
+    let (start, stop) = (Instant::now() + SETTLE, &load.progress.stop);
+    thread::scope(|scope| {
+        let play = |player: Player| player.play(start).inspect_err(|_| stop.store(true, Relaxed));
+        let threads: Vec<_> =
+            players.into_iter().map(|player| scope.spawn(move || play(player))).collect();
+        let director = Director {
+            setup,
+            start,
+            cluster: &mut cluster,
+            record: &mut record,
+            progress: &load.progress,
+        };
+        director.direct(&faults).inspect_err(|_| stop.store(true, Relaxed))?;
+        for thread in threads {
+            record
+                .logs
+                .push(thread.join().expect("a load thread panicked").context(out_of_sockets)?);
+        }
+        interrupt::check()
+    })?;
+    record.crashes.extend(cluster.crashes());
+    record.audit_logs = cluster.audit_logs()?;
+    Ok(record)
+}
+
+enum Step {
+    Fault(Node, Change),
+    StartMeasuring,
+    StopMeasuring,
+    ShowProgress,
+}
+
+/// Does what the run's timeline says, on time.
+struct Director<'a> {
+    setup: &'a Setup<'a>,
+    start: Instant,
+    cluster: &'a mut Cluster,
+    record: &'a mut Record,
+    progress: &'a Progress,
+}
+
+impl Director<'_> {
+    fn direct(mut self, faults: &[FaultEvent]) -> Result<()> {
+        let mut before = Usage::default();
+        for (at, step) in self.timeline(faults) {
+            while let Some(wait) = (self.start + at).checked_duration_since(Instant::now()) {
+                interrupt::check()?;
+                thread::sleep(wait.min(interrupt::POLL_EVERY));
+            }
+            if self.progress.stop.load(Relaxed) {
+                break;
+            }
+            match step {
+                Step::Fault(node, change) => self.inject(node, change)?,
+                Step::StartMeasuring => before = self.cluster.usage()?,
+                Step::StopMeasuring => self.record.usage = self.cluster.usage()?.since(before),
+                Step::ShowProgress => self.show_progress(at),
+            }
+        }
+        Ok(())
+    }
+
+    fn timeline(&self, faults: &[FaultEvent]) -> Vec<(Duration, Step)> {
+        let workload = self.setup.workload;
+        let mut steps =
+            vec![(workload.warmup(), Step::StartMeasuring), (workload.end(), Step::StopMeasuring)];
+        let seconds = (1..).map(Duration::from_secs).take_while(|&at| at < workload.end());
+        steps.extend(seconds.chain([workload.end()]).map(|at| (at, Step::ShowProgress)));
+
+        // Once the last deadline has passed, every frontend is woken and reconnected. From then on
+        // none has an excuse for a query that it took and never answered.
+        let last_deadline = workload.end() + workload.deadline();
+        let (mut paused, mut cut) = (BTreeMap::new(), BTreeMap::new());
+        for &FaultEvent { at, node, change } in
+            faults.iter().take_while(|event| event.at < last_deadline)
+        {
+            steps.push((at, Step::Fault(node, change)));
+            match change {
+                Change::Pause => paused.insert(node, Change::Resume),
+                Change::Resume | Change::Kill => paused.remove(&node),
+                Change::Cut => cut.insert(node, Change::Reconnect),
+                Change::Reconnect => cut.remove(&node),
+                Change::Restart { .. } | Change::Slow { .. } => None,
+            };
+        }
+        let cures =
+            paused.into_iter().chain(cut).filter(|(node, _)| matches!(node, Node::Frontend(_)));
+        steps.extend(cures.map(|(node, cure)| (last_deadline, Step::Fault(node, cure))));
+        steps.sort_by_key(|&(at, _)| at);
+        steps
+    }
+
+    fn inject(&mut self, node: Node, change: Change) -> Result<()> {
+        self.record.faults.push(FaultEvent { at: self.start.elapsed(), node, change });
+        self.cluster.apply(node, change)
+    }
+
+    fn show_progress(&mut self, at: Duration) {
+        self.record.crashes.extend(self.cluster.crashes());
+        let workload = self.setup.workload;
+        let (sent, missed) = (self.progress.sent.load(Relaxed), self.progress.missed.load(Relaxed));
+        let filled = (at.div_duration_f64(workload.end()) * 30.0) as usize;
+        let line = format!(
+            "  [{:<30}] {:>3} of {} s, {sent} queries, {missed} missed{}",
+            "#".repeat(filled),
+            at.as_secs(),
+            workload.end().as_secs(),
+            if at <= workload.warmup() { " (warming up)" } else { "" },
+        );
+        let is_last = at == workload.end();
+        if io::stderr().is_terminal() {
+            eprint!("\r{line}\x1b[K{}", if is_last { "\n" } else { "" });
+        } else if is_last || at.as_secs().is_multiple_of(5) {
+            eprintln!("{line}");
+        }
+    }
+}
