@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Conduct {
     Honest,
+    /// Answers after half a second.
+    Slow,
     /// Answers parity queries only.
     Mute,
     Noise,
@@ -84,6 +86,7 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
             match conduct {
                 Conduct::Mute if role == Role::Model => continue,
                 Conduct::Honest | Conduct::Mute => {}
+                Conduct::Slow => std::thread::sleep(Duration::from_millis(500)),
                 Conduct::Noise => link.stream().write_all(&[0xa5; 100])?,
                 Conduct::NotANumber => output[3] = f32::NAN,
                 Conduct::WrongLength => output.push(0.0),
@@ -115,7 +118,8 @@ struct Frontend {
 
 impl Frontend {
     async fn start(policy: Policy, servers: &[Fake], audit_log: Option<&Path>) -> Self {
-        let margin = Duration::from_millis(100);
+        // The core cuts this down to a quarter of each query's time.
+        let margin = PATIENCE;
         let config = Config { name: "front".into(), policy, spare: 0.25, margin, seed: 1 };
         let (dispatcher, _) = Dispatcher::start(config, audit_log).unwrap();
         let frontend = Self { dispatcher, bundle: bundle() };
@@ -198,6 +202,18 @@ async fn garbage_never_reaches_a_client_while_honest_servers_go_on_answering() {
 async fn a_silent_server_ends_in_a_refusal() {
     let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Mute)], None).await;
     assert!(frontend.ask(1, Duration::from_millis(300)).await.is_err());
+}
+
+#[tokio::test]
+async fn an_answer_that_came_during_our_own_pause_beats_the_refusal_that_fell_due() {
+    let servers = [Fake::start(Conduct::Slow)];
+    let frontend = Frontend::start(Policy::Plain, &servers, None).await;
+    let asked = Instant::now();
+    let response = frontend.ask(1, Duration::from_secs(8));
+    until(async || servers[0].seen.jobs.load(SeqCst) > 0).await;
+    // Blocks the runtime's only thread until the refusal is due, two seconds before the deadline.
+    std::thread::sleep(Duration::from_millis(6050).saturating_sub(asked.elapsed()));
+    assert!(is_exact(&response.await, 1));
 }
 
 #[tokio::test]
