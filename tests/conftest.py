@@ -1,0 +1,35 @@
+"""Fixtures for the end-to-end tests, which run real fleets."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from fleets import DEMO_BUNDLE, Oracle, running_fleet, sample_images
+
+
+@pytest.fixture(scope="session")
+def images():
+    """The demo's test images, UINT8 [N, 1, 28, 28]."""
+    return sample_images()
+
+
+@pytest.fixture(scope="session")
+def oracle():
+    """The demo's version 1, run directly."""
+    return Oracle(DEMO_BUNDLE)
+
+
+@pytest.fixture(scope="session")
+def fleet(tmp_path_factory):
+    """A fast fleet whose answers are all exact, shared by the tests that do it no damage."""
+    with running_fleet(tmp_path_factory.mktemp("fleet"), policy="plain") as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def start_fleet(tmp_path_factory):
+    """Starts a fleet for this test alone. Takes the options of `fleets.running_fleet`."""
+    with ExitStack() as stack:
+        yield lambda **options: stack.enter_context(
+            running_fleet(tmp_path_factory.mktemp("fleet"), **options)
+        )

@@ -1,0 +1,299 @@
+"""Bad input gets an error that names the fix, while good queries flow and are checked."""
+
+import gzip
+import hashlib
+import json
+import random
+import shutil
+import socket
+import struct
+import zlib
+from contextlib import ExitStack
+
+import grpc
+import numpy as np
+import onnx
+import pytest
+from tritonclient.grpc import service_pb2
+from tritonclient.utils import InferenceServerException
+
+from clients import (
+    INFER,
+    TRANSPORTS,
+    Triton,
+    connect,
+    good_traffic,
+    json_request,
+    post_head,
+    read_response,
+    request,
+)
+from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, Oracle, running_fleet, wait_until
+
+BLANK = np.zeros((1, 1, 28, 28), np.uint8)
+PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
+MIB = 1 << 20
+BOMB = gzip.compress(bytes(32 * MIB), 1)
+GZIP = {"Content-Encoding": "gzip"}
+
+
+@pytest.fixture(scope="module")
+def coded_fleet(tmp_path_factory):
+    with running_fleet(tmp_path_factory.mktemp("fleet")) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def busy_fleet(coded_fleet, images, oracle):
+    with good_traffic(coded_fleet, images, oracle):
+        yield coded_fleet
+
+
+def tensors(parameters=None, **changes):
+    return INFER, json_request(BLANK, parameters, **changes)
+
+
+def binary(declared: int, sent: int, json_length=None):
+    head = json.dumps(json_request(BLANK, data=None))
+    head = head.replace('"data": null', f'"parameters": {{"binary_data_size": {declared}}}')
+    headers = {"Inference-Header-Content-Length": str(json_length or len(head))}
+    return INFER, head.encode() + bytes(sent), headers
+
+
+def png_claiming(side: int) -> bytes:
+    def chunk(data):
+        return struct.pack(">I", len(data) - 4) + data + struct.pack(">I", zlib.crc32(data))
+
+    header = b"IHDR" + struct.pack(">IIBBBBB", side, side, 8, 2, 0, 0, 0)
+    chunks = [header, b"IDAT" + zlib.compress(bytes(MIB)), b"IEND"]
+    return b"\x89PNG\r\n\x1a\n" + b"".join(map(chunk, chunks))
+
+
+# What is sent, the status, and words of the error that name the fix.
+HTTP_CASES = {
+    "wrong shape": (tensors(shape=[1, 1, 32, 32]), 400, "send [N, 1, 28, 28]"),
+    "no batch dimension": (tensors(shape=[1, 28, 28]), 400, "send [N, 1, 28, 28]"),
+    "no rows": (tensors(shape=[0, 1, 28, 28], data=[]), 400, "N at least 1"),
+    "negative rows": (tensors(shape=[-1, 1, 28, 28]), 400, "N at least 1"),
+    "too many rows": (tensors(shape=[2**62, 1, 28, 28]), 413, "at most 256"),
+    "wrong type": (tensors(datatype="FP32"), 400, "send it as UINT8"),
+    "wrong name": (tensors(name="x" * MIB), 400, "name it `image`"),
+    "too few values": (tensors(data=[0] * 783), 400, "send 784 UINT8 values"),
+    "too many values": (tensors(data=[0] * MIB), 400, "send 784 UINT8 values"),
+    "out of range": (tensors(data=[256] * 784), 400, "from 0 to 255"),
+    "nan": (tensors(data=[float("nan")] * 784), 400, "no NaN or infinity"),
+    "infinity": (tensors(data=[float("inf")] * 784), 400, "no NaN or infinity"),
+    "no data": (tensors(data=None), 400, "either `data`"),
+    "no inputs": ((INFER, {"inputs": []}), 400, "exactly one, named `image`"),
+    "wrong output": ((INFER, tensors()[1] | {"outputs": [{"name": "y"}]}), 400, "ask for `scores`"),
+    "long id": ((INFER, tensors()[1] | {"id": "x" * 257}), 400, "256 bytes"),
+    "truncated json": ((INFER, json.dumps(tensors()[1])[:900]), 400, "send complete JSON"),
+    "endless nesting": (
+        (INFER, json.dumps(tensors(data=7)[1]).replace("7", "[" * MIB + "]" * MIB)),
+        400,
+        "nested too deeply",
+    ),
+    "empty body": ((INFER, b""), 400, "send complete JSON"),
+    "truncated tensor": (binary(784, 700), 400, "700 bytes follow"),
+    "short tensor": (binary(700, 700), 400, "784 bytes"),
+    "wrong json length": (binary(784, 784, 10**6), 400, "set it to the length"),
+    "negative timeout": (tensors({"timeout": -1}), 400, "microseconds from 0 to 60000000"),
+    "absurd timeout": (tensors({"timeout": 2**70}), 400, "microseconds from 0 to 60000000"),
+    "timeout in the wrong unit": (tensors({"timeout": 1}), 504, "it is in microseconds"),
+    "absurd confidence": (tensors({"min_confidence": 90}), 400, "from 0 to 1"),
+    "unclear flag": (tensors({"exact_only": "maybe"}), 400, "true or false"),
+    "huge body": ((INFER, bytes(17 * MIB)), 413, "--max-body-mb"),
+    "huge chunked body": ((INFER, [bytes(MIB)] * 17), 413, "--max-body-mb"),
+    "gzip bomb": ((INFER, BOMB, GZIP), 413, "decompresses to over 16 MiB"),
+    "truncated gzip": ((INFER, BOMB[:1000], GZIP), 400, "send all of it"),
+    "unknown encoding": ((INFER, b"x", {"Content-Encoding": "br"}), 415, "use gzip"),
+    "unknown model": (("/v2/models/cats/infer", tensors()[1]), 404, "one of: fashion"),
+    "unknown version": (("/v2/models/fashion/versions/7/infer", tensors()[1]), 404, "one of: 1"),
+    "unknown path": (("/predict", b""), 404, "/v2/models/MODEL/infer"),
+    "wrong method": ((INFER, None, None, "GET"), 405, "use POST"),
+    "photo as tensors": ((INFER, PHOTO), 400, "photos go to /classify"),
+    "not a photo": (("/classify", b"hello"), 400, "convert it"),
+    "truncated photo": (("/classify", PHOTO[: len(PHOTO) // 2]), 400, "send the whole file"),
+    "photo bomb": (("/classify", png_claiming(60_000)), 413, "shrink it"),
+    "photo in a gzip bomb": (("/classify", BOMB, GZIP), 413, "decompresses to over 16 MiB"),
+    "photo in a form": (
+        ("/classify", PHOTO, {"Content-Type": "multipart/form-data; boundary=x"}),
+        400,
+        "--data-binary",
+    ),
+    "misspelt option": (("/classify?exact=true", PHOTO), 400, "exact_only"),
+}
+
+
+@pytest.mark.parametrize("case", HTTP_CASES)
+def test_http(busy_fleet, case):
+    sent, expected_status, fix = HTTP_CASES[case]
+    status, body = request(busy_fleet, *sent)
+    assert status == expected_status and fix in body["error"], body
+    assert body["error"].startswith(body["reason"] + ": ") and len(body["error"]) < 500
+
+
+def call(raw=bytes(784), model="fashion", version="", timeout=0, **changes) -> bytes:
+    tensor = {"name": "image", "datatype": "UINT8", "shape": BLANK.shape} | changes
+    return service_pb2.ModelInferRequest(
+        model_name=model,
+        model_version=version,
+        parameters={"timeout": {"int64_param": timeout}},
+        inputs=[tensor],
+        raw_input_contents=[raw] if raw else [],
+    ).SerializeToString()
+
+
+GRPC_CASES = {
+    "wrong shape": (call(shape=[1, 784]), "INVALID_ARGUMENT", "send [N, 1, 28, 28]"),
+    "wrong type": (call(datatype="INT8"), "INVALID_ARGUMENT", "send it as UINT8"),
+    "too many rows": (call(shape=[257, 1, 28, 28]), "OUT_OF_RANGE", "at most 256"),
+    "short tensor": (call(bytes(700)), "INVALID_ARGUMENT", "784 bytes"),
+    "no data": (call(None), "INVALID_ARGUMENT", "`raw_input_contents`"),
+    "data twice": (call(contents={"uint_contents": [0] * 784}), "INVALID_ARGUMENT", "either"),
+    "out of range": (
+        call(None, contents={"uint_contents": [256] * 784}),
+        "INVALID_ARGUMENT",
+        "send 0 to 255",
+    ),
+    "truncated message": (call()[:300], "INVALID_ARGUMENT", "send this method's"),
+    "a million tensors": (b"\x2a\x00" * MIB, "INVALID_ARGUMENT", "send one input"),
+    "absurd timeout": (call(timeout=2**62), "INVALID_ARGUMENT", "from 0 to 60000000"),
+    "unknown model": (call(model="cats"), "NOT_FOUND", "one of: fashion"),
+    "unknown version": (call(version="7"), "NOT_FOUND", "one of: 1"),
+    "huge message": (call(bytes(17 * MIB)), "OUT_OF_RANGE", "--max-body-mb"),
+    "gzip bomb": (call(bytes(17 * MIB)), "OUT_OF_RANGE", "decompresses to over 16 MiB"),
+}
+
+
+@pytest.mark.parametrize("case", GRPC_CASES)
+def test_grpc(busy_fleet, case):
+    message, code, fix = GRPC_CASES[case]
+    compression = grpc.Compression.Gzip if "gzip" in case else None
+    with grpc.insecure_channel(busy_fleet.grpc) as channel:
+        infer = channel.unary_unary("/inference.GRPCInferenceService/ModelInfer")
+        with pytest.raises(grpc.RpcError) as raised:
+            infer(message, compression=compression)
+        # The other calls on its connection are not harmed either.
+        infer(call())
+    error = raised.value
+    assert error.code().name == code and fix in error.details(), error
+    assert error.details().startswith(dict(error.trailing_metadata())["reason"] + ": ")
+
+
+def test_clients_that_hang_up_or_talk_nonsense(busy_fleet):
+    body = json.dumps(json_request(BLANK)).encode()
+    whole = post_head(len(body)) + body
+    for address in (busy_fleet.http, busy_fleet.grpc):
+        for sent in (b"", whole[:20], whole[:500], whole, random.Random(1).randbytes(4096)):
+            with connect(address) as connection:
+                connection.sendall(sent)
+    with connect(busy_fleet.http) as connection:
+        connection.sendall(whole[:500])
+        connection.shutdown(socket.SHUT_WR)
+        status, error = read_response(connection)
+    assert status == 400 and "as many bytes as you declared" in error["error"]
+
+
+def test_stalled_clients_are_told_so_and_idle_ones_are_kept(start_fleet, images, oracle):
+    fleet = start_fleet(read_timeout_ms=1500)
+    body = json.dumps(json_request(BLANK)).encode()
+    whole = post_head(len(body)) + body
+    with good_traffic(fleet, images, oracle), ExitStack() as stack:
+        idle, in_head, in_body = (stack.enter_context(connect(fleet.http)) for _ in range(3))
+        idle.sendall(whole)
+        assert read_response(idle)[0] == 200
+        in_head.sendall(whole[:20])
+        in_body.sendall(whole[:500])
+        for stalled in (in_head, in_body):
+            status, error = read_response(stalled)
+            assert (status, error["reason"]) == (408, "stalled")
+            assert stalled.recv(1) == b""
+        idle.sendall(whole)
+        assert read_response(idle)[0] == 200
+
+
+def test_hoarded_bodies_shut_out_only_large_requests(start_fleet, images, oracle):
+    fleet = start_fleet(max_buffered_mb=4, read_timeout_ms=2 * PATIENCE_S * 1000)
+
+    def upload():
+        return request(fleet, INFER, bytes(MIB))
+
+    with good_traffic(fleet, images, oracle):
+        with ExitStack() as hoarders:
+
+            def refusal():
+                hoarders.enter_context(connect(fleet.http)).sendall(post_head(MIB) + bytes(MIB - 1))
+                status, body = upload()
+                return status == 429 and "--max-buffered-mb" in body["error"]
+
+            wait_until(refusal, "large bodies to be refused")
+        wait_until(lambda: upload()[0] == 400, "the memory to be given back")
+
+
+def test_connections_are_capped_and_idle_ones_make_room(start_fleet):
+    fleet = start_fleet(max_connections=8, read_timeout_ms=3000)
+
+    def probe():
+        return request(fleet, "/v2/health/live", method="GET")
+
+    with ExitStack() as stack:
+
+        def refusal():
+            stack.enter_context(connect(fleet.http))
+            status, body = probe()
+            return status == 429 and body
+
+        assert "--max-connections" in wait_until(refusal, "the cap to be reached")["error"]
+        wait_until(lambda: probe()[0] == 200, "idle connections to be closed")
+
+
+@pytest.fixture
+def float_bundle(tmp_path):
+    """The demo's bundle, changed to take floats from 0 to 1."""
+    bundle = shutil.copytree(DEMO_BUNDLE, tmp_path / "bundle")
+    model, parity = onnx.load(bundle / "model.onnx"), onnx.load(bundle / "parity.onnx")
+    for node in model.graph.node:
+        node.input[:] = ["as_bytes" if name == "image" else name for name in node.input]
+    steps = [
+        onnx.helper.make_node("Constant", [], ["white"], value_float=255.0),
+        onnx.helper.make_node("Mul", ["image", "white"], ["scaled"]),
+        onnx.helper.make_node("Round", ["scaled"], ["rounded"]),
+        onnx.helper.make_node("Cast", ["rounded"], ["as_bytes"], to=onnx.TensorProto.UINT8),
+    ]
+    for position, step in enumerate(steps):
+        model.graph.node.insert(position, step)
+    model.graph.input[0].type.tensor_type.elem_type = onnx.TensorProto.FLOAT
+
+    manifest = json.loads((bundle / "manifest.json").read_text())
+
+    def save(graph, name):
+        onnx.save(graph, bundle / name)
+        manifest["files"][name] = hashlib.sha256((bundle / name).read_bytes()).hexdigest()
+
+    save(model, "model.onnx")
+    [trained_for] = (entry for entry in parity.metadata_props if entry.key == "tailcut.trained_for")
+    trained_for.value = manifest["files"]["model.onnx"]
+    save(parity, "parity.onnx")
+    manifest["input"] |= {"datatype": "FP32", "std": [255.0]}
+    (bundle / "manifest.json").write_text(json.dumps(manifest))
+    return bundle
+
+
+def test_floats_must_be_finite_and_near_the_models_range(start_fleet, float_bundle, images):
+    # Under `parm` the first answer wins, so reconstructions are common.
+    fleet, oracle = start_fleet(bundle=float_bundle, policy="parm"), Oracle(float_bundle)
+    floats = images[:100].astype(np.float32) / 255
+    with good_traffic(fleet, floats, oracle):
+        for transport in TRANSPORTS:
+            with Triton(fleet, transport) as triton:
+                for poison in (np.nan, np.inf, -np.inf, 1e30, 255):
+                    batch = floats[:3].copy()
+                    batch[2, 0, 5, 5] = poison
+                    with pytest.raises(InferenceServerException, match="row 2 .* send finite"):
+                        triton.infer(batch)
+
+        status, body = request(fleet, INFER, json_request(floats[:1], {"exact_only": True}))
+        oracle.check_exact(floats[:1], body["outputs"][0]["data"])
+        status, body = request(fleet, INFER, json_request(floats[:1], data=[1e39] * 784))
+        assert status == 400 and "holds inf" in body["error"]

@@ -1,0 +1,185 @@
+"""What a real client sees when servers freeze, fill up or die, and when its frontend stops."""
+
+import io
+import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from PIL import Image
+from tritonclient.utils import InferenceServerException
+
+from clients import (
+    INFER,
+    TRANSPORTS,
+    Triton,
+    connect,
+    json_request,
+    post_head,
+    read_response,
+    request,
+)
+from fleets import frozen, wait_until
+
+# Kestrel's proportions, slowed down so that a busy machine changes nothing. A server that freezes
+# after `TOO_LATE_TO_RESEND_S` leaves no time to run its query again, so only parity can help.
+SLOW_MODEL = {"median_ms": 1600, "deadline_ms": 2400}
+TOO_LATE_TO_RESEND_S = 0.9
+
+
+def while_freezing(pids, ask):
+    """Calls `ask`, and freezes the servers `pids` while they work on it."""
+    with ThreadPoolExecutor() as pool:
+        asking = pool.submit(ask)
+        time.sleep(TOO_LATE_TO_RESEND_S)
+        with frozen(*pids):
+            return asking.result()
+
+
+def first_disturbed(fleet, transport, batch, oracle, **parameters):
+    """Freezes each server in turn until one held a row, and returns that answer and its marks."""
+
+    def ask():
+        with Triton(fleet, transport) as triton:
+            return triton.infer(batch, parameters=parameters)
+
+    for pid in fleet.pids("servers"):
+        answer = while_freezing([pid], ask)
+        kinds = np.array(answer.parameters["row_kinds"].split(","))
+        oracle.check_exact(batch[kinds == "exact"], answer.scores[kinds == "exact"])
+        if answer.parameters["kind"] != "exact":
+            return answer, kinds
+    pytest.fail("no frozen server held a row")
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_frozen_server_gives_a_marked_reconstruction(start_fleet, images, oracle, transport):
+    # Four copies of a clear case, so that any fair code gets the label right.
+    batch = images[[oracle.scores(images[:200]).max(axis=1).argmax()] * 4]
+    answer, kinds = first_disturbed(start_fleet(**SLOW_MODEL), transport, batch, oracle)
+
+    marks = answer.parameters
+    [row] = np.flatnonzero(kinds == "reconstructed")
+    assert (marks["kind"], answer.version) == ("reconstructed", "1")
+    assert marks["group"] and 0 <= marks["confidence"] <= 1
+    assert marks["row_groups"].split(",") == [marks["group"] if i == row else "" for i in range(4)]
+    assert float(marks["row_confidences"].split(",")[row]) == pytest.approx(marks["confidence"])
+    assert answer.scores[row].argmax() == oracle.scores(batch)[row].argmax()
+
+
+def test_a_reconstructed_photo_is_marked(start_fleet, images):
+    fleet, photo = start_fleet(**SLOW_MODEL), io.BytesIO()
+    Image.fromarray(images[0, 0]).save(photo, "PNG")
+
+    def ask():
+        with ThreadPoolExecutor(4) as pool:
+            return list(pool.map(lambda _: request(fleet, "/classify", photo.getvalue()), range(4)))
+
+    answers = (answer for pid in fleet.pids("servers") for answer in while_freezing([pid], ask))
+    status, body = next(answer for answer in answers if answer[1].get("kind") != "exact")
+    assert (status, body["kind"]) == (200, "reconstructed")
+    assert body["group"] and 0 <= body["confidence"] <= 1 and body["labels"]
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_refused_row_is_never_a_guess(start_fleet, images, oracle, transport):
+    fleet, batch = start_fleet(**SLOW_MODEL, lanes=1), images[:4]
+    answer, kinds = first_disturbed(
+        fleet, transport, batch, oracle, exact_only=True, allow_partial=True
+    )
+    assert answer.parameters["kind"] == "partial" and set(kinds) == {"exact", "refused"}
+    assert np.isnan(answer.scores[kinds == "refused"]).all()
+    reasons = np.array(answer.parameters["row_reasons"].split(","))
+    assert ((reasons != "") == (kinds == "refused")).all()
+
+    with pytest.raises(InferenceServerException, match="of 4 rows were refused.*allow_partial"):
+        first_disturbed(fleet, transport, batch, oracle, exact_only=True)
+
+
+def test_min_confidence_turns_a_reconstruction_into_a_refusal(start_fleet, oracle):
+    noise = np.random.default_rng(1).integers(0, 256, (4, 1, 28, 28), np.uint8)
+    fleet = start_fleet(**SLOW_MODEL)
+    _, kinds = first_disturbed(fleet, "http", noise, oracle, min_confidence=1, allow_partial=True)
+    assert set(kinds) == {"exact", "refused"}
+
+
+def test_losing_every_server_gives_refusals(start_fleet, images):
+    fleet = start_fleet(**SLOW_MODEL)
+    servers, query = fleet.pids("servers"), json_request(images[:4])
+    status, body = while_freezing(servers, lambda: request(fleet, INFER, query))
+    assert (status, body["reason"]) == (504, "deadline")
+
+    for pid in servers:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: request(fleet, "/v2/health/ready", method="GET")[0] == 503, "unreadiness")
+    status, body = request(fleet, INFER, query)
+    assert (status, body["reason"]) == (503, "unavailable")
+    with Triton(fleet, "grpc") as triton:
+        assert triton.client.is_server_live() and not triton.client.is_model_ready("fashion")
+        with pytest.raises(InferenceServerException, match="UNAVAILABLE] unavailable: "):
+            triton.infer(images[:1])
+
+
+def test_overload_is_refused(start_fleet, images):
+    fleet = start_fleet(**SLOW_MODEL, lanes=1)
+    status, body = request(fleet, INFER, json_request(images[:64], {"allow_partial": True}))
+    marks, scores = body["parameters"], np.reshape(body["outputs"][0]["data"], (64, 10))
+    assert (status, marks["kind"]) == (200, "partial") and "overloaded" in marks["row_reasons"]
+    refused = [kind == "refused" for kind in marks["row_kinds"].split(",")]
+    assert [set(row) == {None} for row in scores] == refused
+
+    status, body = request(fleet, INFER, json_request(images[:64]))
+    assert (status, body["reason"]) == (429, "overloaded")
+
+
+def test_a_timeout_or_a_grpc_deadline_replaces_the_default(start_fleet, images, oracle):
+    fleet, batch = start_fleet(median_ms=400, deadline_ms=100, policy="plain"), images[:1]
+    with Triton(fleet, "http") as over_http, Triton(fleet, "grpc") as over_grpc:
+        oracle.check_exact(batch, over_http.infer(batch, timeout=20_000_000).scores)
+        oracle.check_exact(batch, over_grpc.infer(batch, client_timeout=20).scores)
+        with pytest.raises(InferenceServerException, match="deadline: |overloaded: "):
+            over_http.infer(batch)
+        with pytest.raises(InferenceServerException, match="deadline: |overloaded: "):
+            over_grpc.infer(batch, client_timeout=20, timeout=100_000)
+
+
+def test_the_deadline_counts_from_the_head(fleet, images):
+    body = json.dumps(json_request(images[:1], {"timeout": 200_000})).encode()
+    with connect(fleet.http) as connection:
+        connection.sendall(post_head(len(body), "Expect: 100-continue"))
+        assert b"100 Continue" in connection.recv(1024)
+        time.sleep(0.3)
+        connection.sendall(body)
+        status, error = read_response(connection)
+    assert (status, error["reason"]) == (504, "deadline")
+
+
+def test_a_stopping_frontend_finishes_what_it_accepted(start_fleet, images, oracle):
+    fleet, batch = start_fleet(median_ms=3000, policy="plain"), images[:1]
+    body = json.dumps(json_request(batch)).encode()
+
+    def refuses_connections():
+        try:
+            connect(fleet.http).close()
+        except ConnectionError:
+            return True
+
+    with (
+        Triton(fleet, "grpc") as triton,
+        ThreadPoolExecutor() as pool,
+        connect(fleet.http) as connection,
+    ):
+        assert triton.client.is_server_live()
+        over_grpc = pool.submit(triton.infer, batch)
+        connection.sendall(post_head(len(body), "Expect: 100-continue"))
+        assert b"100 Continue" in connection.recv(1024)
+        time.sleep(1)
+
+        os.kill(fleet.pids("frontends")[0], signal.SIGTERM)
+        wait_until(refuses_connections, "the frontend to stop accepting")
+        connection.sendall(body)
+        oracle.check_exact(batch, read_response(connection)[1]["outputs"][0]["data"])
+        oracle.check_exact(batch, over_grpc.result().scores)
