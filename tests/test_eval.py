@@ -8,16 +8,14 @@ import sys
 from pathlib import Path
 
 import numpy as np
-import onnxruntime
 import pytest
 from PIL import Image
 
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Oracle
 from linear_bundle import CLASSES, EXPORTS, random_pixels, true_labels
 from tailcut.train.images import read_idx
 
-ROOT = Path(__file__).parent.parent
-TAILCUT = os.environ.get("TAILCUT", ROOT / ".venv/bin/tailcut")
-BUNDLE, IMAGES = ROOT / "demo/bundles/1", ROOT / "demo/images"
+IMAGES = ROOT / "demo/images"
 
 
 def tailcut(*arguments, executable=TAILCUT, env=None) -> subprocess.CompletedProcess:
@@ -40,13 +38,12 @@ def save_photos(folder: Path, count: int, labelled: bool) -> Path:
 
 
 @pytest.mark.parametrize("version", ["1", "2"])
-def test_a_demo_bundle_is_as_good_as_it_says(version):
+def test_a_demo_bundle_is_as_good_as_it_says(images, version):
     bundle = ROOT / "demo/bundles" / version
     summary = evaluate(bundle, IMAGES)
 
-    images = read_idx(IMAGES / "t10k-images-idx3-ubyte.gz")[:, None]
     labels = read_idx(IMAGES / "t10k-labels-idx1-ubyte.gz")
-    (scores,) = onnxruntime.InferenceSession(bundle / "model.onnx").run(None, {"image": images})
+    scores = Oracle(bundle).scores(images)
     assert summary["base_top1"] == (scores.argmax(1) == labels).mean() >= 0.91
 
     # Training measured this with the Python twins of the encoder and decoder, on other images.
@@ -76,13 +73,13 @@ def test_unlabelled_photos_are_measured_and_a_broken_one_is_skipped(tmp_path):
 
 
 def test_too_few_images_are_refused(tmp_path):
-    result = tailcut("eval", BUNDLE, "--data", save_photos(tmp_path, 1, labelled=False))
+    result = tailcut("eval", DEMO_BUNDLE, "--data", save_photos(tmp_path, 1, labelled=False))
     assert (result.returncode, result.stdout) == (1, "")
     assert "fills no group" in result.stderr
 
 
 def test_a_damaged_bundle_is_refused_by_name(tmp_path):
-    bundle = shutil.copytree(BUNDLE, tmp_path / "bundle")
+    bundle = shutil.copytree(DEMO_BUNDLE, tmp_path / "bundle")
     os.truncate(bundle / "parity.onnx", 1000)
     result = tailcut("eval", bundle, "--data", IMAGES, "--json")
     assert (result.returncode, result.stdout) == (1, "")
@@ -98,7 +95,7 @@ def test_a_bare_installation_names_what_it_lacks(tmp_path):
     assert "the `train` extra" in result.stderr
 
     for env in ({}, {"ORT_DYLIB_PATH": str(tmp_path / "missing.so")}):
-        result = tailcut("eval", BUNDLE, "--data", IMAGES, executable=executable, env=env)
+        result = tailcut("eval", DEMO_BUNDLE, "--data", IMAGES, executable=executable, env=env)
         assert result.returncode == 1
         assert "cannot load ONNX Runtime" in result.stderr
         assert "hint:" in result.stderr
