@@ -1,0 +1,157 @@
+"""`tailcut bench`, `up` and `demo`: real processes under every kind of fault."""
+
+import json
+import os
+import signal
+import subprocess
+import uuid
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+
+from fleets import TAILCUT, wait_until
+from linear_bundle import Linear
+
+OUTCOMES = ["exact", "reconstructed", "refused", "late", "broken"]
+FIGURES = """missed good worst_second_missed worst_frontend_missed p50_ms p99_ms p999_ms work
+    servers rollouts_finished frontend_cpu_us server_cpu_us frontend_rss_mb server_rss_mb
+    generator_lag_p999_ms""".split()
+
+EVERY_FAULT = """
+    { kind = "stalls", share = 0.05, median_ms = 200, sigma = 0.8 },
+    { kind = "slow", target = "server", at_s = 0, for_s = 3, factor = 3 },
+    { kind = "kill", target = "server", count = 2, at_s = 0.5, for_s = 1, wipe = true },
+    { kind = "cut", target = "rack", at_s = 1, for_s = 1 },
+    { kind = "pause", target = "rack", at_s = 1.2, for_s = 0.5 },
+    { kind = "kill", target = "frontend", at_s = 2, for_s = 0.5 },
+    { kind = "cut", target = "frontend", at_s = 3.5, for_s = 0.5 },
+    { kind = "kill", target = "rack", at_s = 4 },
+    { kind = "pause", target = "frontend", at_s = 5 },
+"""
+
+
+def workload(folder: Path, faults="", duration_s=6, deadline_ms=180, median_ms=100) -> Path:
+    path = folder / "workload.toml"
+    path.write_text(f"""
+        duration_s = {duration_s}
+        warmup_s = 1
+        deadline_ms = {deadline_ms}
+        fleet = {{ servers = 8, spare = 0.25, frontends = 2, racks = 5 }}
+        service = {{ lanes = 10, median_ms = {median_ms}, sigma = 0.1 }}
+        traffic = {{ qps = [[0, 300]], burst = 1.5 }}
+        faults = [{faults}]
+    """)
+    return path
+
+
+def tailcut(*arguments, cwd="/") -> subprocess.CompletedProcess:
+    return subprocess.run([TAILCUT, *arguments], capture_output=True, text=True, cwd=cwd)
+
+
+def checked(*arguments) -> dict:
+    """The summary of a run that kept every promise."""
+    result = tailcut(*arguments, "--json")
+    assert result.returncode == 0, result.stderr
+    summary = json.loads(result.stdout)
+    assert (summary["violations"], summary["crashes"]) == (0, [])
+    assert summary["offered"] == sum(summary[outcome] for outcome in OUTCOMES) > 0
+    return summary
+
+
+@pytest.mark.parametrize("policy", ["parm", "plain", "auto"])
+def test_no_fault_breaks_a_promise(tmp_path, policy):
+    out = tmp_path / "out"
+    summary = checked("bench", workload(tmp_path, EVERY_FAULT), "--policy", policy, "--out", out)
+    assert set(FIGURES) <= set(summary)
+    assert summary["exact"] > 0
+    assert summary["missed"] > 0, "the faults did nothing"
+    if policy != "auto":
+        assert (summary["reconstructed"] > 0) == (policy == "parm")
+    assert checked("check", out / "record.bin") == summary
+
+
+def test_work_and_cpu_count_servers_that_were_killed(tmp_path):
+    faults = '{ kind = "kill", target = "server", count = "all", at_s = 2.9 }'
+    file = workload(tmp_path, faults, duration_s=3, deadline_ms=20_000, median_ms=1)
+    summary = checked("bench", file, "--policy", "plain")
+    assert 0.6 < summary["work"] < 1.4
+    assert summary["server_cpu_us"] > 0
+    assert summary["server_rss_mb"] > 0
+
+
+def test_clients_leave_a_dead_frontend(tmp_path):
+    faults = '{ kind = "kill", target = "frontend", at_s = 0 }'
+    file = workload(tmp_path, faults, duration_s=3, deadline_ms=20_000, median_ms=1)
+    last_second = checked("bench", file)["seconds"][-1]
+    assert last_second["exact"] + last_second["reconstructed"] == last_second["offered"]
+
+
+def test_a_bundle_with_another_input_gets_synthetic_images(tmp_path):
+    bundle = Linear("FP32", "HWC", "N").write(tmp_path / "bundle")
+    file = workload(tmp_path, duration_s=1, deadline_ms=20_000, median_ms=20)
+    assert checked("bench", file, "--bundle", bundle, "--policy", "parm")["reconstructed"] > 0
+
+
+def test_a_bad_workload_is_refused_by_its_key(tmp_path):
+    result = tailcut("bench", workload(tmp_path, '{ kind = "kill", at_s = 1 }'), "--json")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "faults[0].target" in result.stderr
+
+
+def test_the_demo_ends_with_a_table_and_a_plot(tmp_path):
+    result = tailcut("demo", workload(tmp_path, duration_s=1), cwd=tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert "without parity     with parity" in result.stdout
+    assert len(ElementTree.parse(tmp_path / "demo-latency.svg").findall("{*}polyline")) == 2
+
+
+@contextmanager
+def watched(tmp_path, *arguments):
+    """Runs tailcut. Also gives a function that lists the states of it and all that it started."""
+    mark = uuid.uuid4().hex
+
+    def states() -> list[str]:
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if mark.encode() in (process / "environ").read_bytes():
+                    found.append((process / "stat").read_text().rsplit(") ", 1)[1][0])
+        return found
+
+    environment = os.environ | {"TEST_MARK": mark, "TMPDIR": str(tmp_path)}
+    with subprocess.Popen([TAILCUT, *arguments], env=environment, cwd="/") as runner:
+        try:
+            yield runner, states
+        finally:
+            runner.kill()
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT, signal.SIGTERM])
+def test_no_process_outlives_a_bench(tmp_path, ending):
+    # The frozen server has been restarted, and freezes before it has finished starting.
+    faults = """
+        { kind = "kill", target = "server", count = "all", at_s = 0, for_s = 0.1 },
+        { kind = "pause", target = "server", at_s = 0 },
+    """
+    with watched(tmp_path, "bench", workload(tmp_path, faults, duration_s=300)) as (runner, states):
+        wait_until(lambda: "T" in states(), "a server to freeze")
+        runner.send_signal(ending)
+        assert runner.wait() != 0
+        wait_until(lambda: not states(), "every process to end")
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT, signal.SIGTERM])
+def test_no_process_outlives_up(tmp_path, ending):
+    ready = tmp_path / "fleet.json"
+    with watched(tmp_path, "up", "--state", tmp_path) as (runner, states):
+        wait_until(ready.exists, "the fleet to start")
+        fleet = json.loads(ready.read_text())
+        assert len(states()) == 1 + len(fleet["servers"]) + len(fleet["frontends"])
+        assert "another `tailcut up`" in tailcut("up", "--state", tmp_path).stderr
+
+        os.kill(fleet["servers"][0]["pid"], signal.SIGSTOP)
+        runner.send_signal(ending)
+        assert runner.wait() == (-ending if ending == signal.SIGKILL else 0)
+        wait_until(lambda: not states(), "every process to end")
