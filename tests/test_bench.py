@@ -15,9 +15,9 @@ from fleets import TAILCUT, wait_until
 from linear_bundle import Linear
 
 OUTCOMES = ["exact", "reconstructed", "refused", "late", "broken"]
-FIGURES = """missed good worst_second_missed worst_frontend_missed p50_ms p99_ms p999_ms work
-    servers rollouts_finished frontend_cpu_us server_cpu_us frontend_rss_mb server_rss_mb
-    generator_lag_p999_ms""".split()
+SHARES = ["missed", "good", "worst_second_missed", "worst_frontend_missed"]
+FIGURES = ["p50_ms", "p99_ms", "p999_ms", "work", "servers", "rollouts_finished"]
+COSTS = ["frontend_cpu_us", "server_cpu_us", "frontend_rss_mb", "server_rss_mb"]
 
 EVERY_FAULT = """
     { kind = "stalls", share = 0.05, median_ms = 200, sigma = 0.8 },
@@ -64,7 +64,8 @@ def checked(*arguments) -> dict:
 def test_no_fault_breaks_a_promise(tmp_path, policy):
     out = tmp_path / "out"
     summary = checked("bench", workload(tmp_path, EVERY_FAULT), "--policy", policy, "--out", out)
-    assert set(FIGURES) <= set(summary)
+    assert {*FIGURES, *COSTS, "generator_lag_p999_ms"} <= set(summary)
+    assert all(0 <= summary[share] <= 1 for share in SHARES)
     assert summary["exact"] > 0
     assert summary["missed"] > 0, "the faults did nothing"
     if policy != "auto":

@@ -23,6 +23,10 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tailcut_bundle::Manifest;
 use tailcut_workload::{Arrival, Arrivals, Workload};
+use thread_priority::{
+    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
+    set_thread_priority_and_policy, thread_native_id,
+};
 
 use self::clients::Clients;
 pub use self::http::is_ready;
@@ -87,6 +91,13 @@ impl Load<'_> {
     }
 }
 
+/// Real clients have machines of their own. Here they would wait milliseconds for a core behind the
+/// very nodes that they wake. Without the right to jump that queue, the lag in the summary shows it.
+fn run_before_the_fleet() {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+    let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
+}
+
 struct Stream {
     arrivals: Arrivals,
     next: QueryId,
@@ -136,6 +147,7 @@ impl<'a> Player<'a> {
 
     /// Plays to the end of a run that begins at `start`, and waits for the last responses.
     pub fn play(mut self, start: Instant) -> io::Result<Log> {
+        run_before_the_fleet();
         let give_up = self.load.workload.end() + self.load.workload.deadline() + DRAIN_LIMIT;
         let mut events = Events::with_capacity(256);
         let (mut armed_for, mut busy_at) = (None, Duration::ZERO);
