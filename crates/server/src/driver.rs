@@ -192,7 +192,7 @@ impl Driver {
                 }
             }
         }
-        let wake_by = self.core.next_tick().into_iter().chain(self.delay.next_due()).min();
-        self.links.end_turn(wake_by)
+        let wake_at = self.core.next_tick().into_iter().chain(self.delay.next_due()).min();
+        self.links.end_turn(wake_at)
     }
 }

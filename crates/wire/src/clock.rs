@@ -37,13 +37,10 @@ impl Timer {
         Ok(Self { fd, armed: None })
     }
 
-    /// Fires at `at` or before. Most time-outs keep moving away as messages arrive, and one early
-    /// wake-up costs less than re-arming for each of them.
-    pub fn fire_by(&mut self, at: Option<Time>) -> io::Result<()> {
-        match (self.armed, at) {
-            (None, None) => return Ok(()),
-            (Some(armed), Some(at)) if armed <= at && now() < armed => return Ok(()),
-            _ => {}
+    /// Costs a system call only if the time has changed.
+    pub fn set(&mut self, at: Option<Time>) -> io::Result<()> {
+        if at == self.armed {
+            return Ok(());
         }
         // Zero disarms. The time is absolute, so that a pause just here does not postpone it.
         let nanos = at.map_or(0, |at| at.as_nanos().max(1));

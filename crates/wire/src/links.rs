@@ -102,8 +102,8 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         }
     }
 
-    /// Makes one write to each link with messages queued, and sets the timer to fire by `wake_by`.
-    pub fn end_turn(&mut self, wake_by: Option<Time>) -> io::Result<()> {
+    /// Makes one write to each link with messages queued, and sets the timer for `wake_at`.
+    pub fn end_turn(&mut self, wake_at: Option<Time>) -> io::Result<()> {
         for index in 0..self.unflushed.len() {
             let id = self.unflushed[index];
             if let Some(Err(error)) = self.links.get_mut(&id).map(Link::flush) {
@@ -111,7 +111,7 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
             }
         }
         self.unflushed.clear();
-        self.timer.fire_by(wake_by)
+        self.timer.set(wake_at)
     }
 
     /// Sleeps until a link, the timer or the waker stirs, and reads all that is waiting.
