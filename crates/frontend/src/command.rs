@@ -45,7 +45,7 @@ pub struct Args {
     spare: f64,
     /// The part of each deadline that is kept for the request's way here and the response's way
     /// back. Raise it if clients see late responses.
-    #[arg(long, value_name = "MS", default_value_t = 2.5)]
+    #[arg(long, value_name = "MS", default_value_t = Config::DEFAULT_MARGIN.as_secs_f64() * 1e3)]
     margin_ms: f64,
     /// Appends one JSON line for each reconstruction, before its response leaves.
     #[arg(long, value_name = "FILE")]
