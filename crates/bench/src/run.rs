@@ -28,7 +28,7 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
     );
     let faults = workload.fault_schedule(setup.servers(), 0);
     eprintln!(
-        "starting {} servers and {} frontends, policy {}",
+        "starting a fleet (servers: {}, frontends: {}, policy: {})",
         setup.servers(),
         workload.fleet.frontends,
         setup.policy
