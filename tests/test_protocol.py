@@ -16,6 +16,7 @@ from clients import INFER, TRANSPORTS, Triton, json_request, request
 from fleets import DEMO_BUNDLE, ROOT
 
 LABELS = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["output"]["labels"]
+EXACT = {"kind": "exact", "version": "1"}
 
 
 @pytest.fixture(params=TRANSPORTS)
@@ -50,7 +51,7 @@ def test_metadata(triton, version):
 def test_an_answer_is_exact_and_says_so(triton, images, oracle, version):
     answer = triton.infer(images[:1], model_version=version, request_id='a "quoted" id')
     assert (answer.parameters, answer.version, answer.id) == (
-        {"kind": "exact"},
+        EXACT,
         "1",
         'a "quoted" id',
     )
@@ -60,7 +61,7 @@ def test_an_answer_is_exact_and_says_so(triton, images, oracle, version):
 def test_a_batch_is_marked_row_by_row(triton, images, oracle):
     options = {"exact_only": True, "min_confidence": 0.5}
     answer = triton.infer(images[:64], timeout=30_000_000, parameters=options)
-    assert answer.parameters == {"kind": "exact", "row_kinds": ",".join(["exact"] * 64)}
+    assert answer.parameters == EXACT | {"row_kinds": ",".join(["exact"] * 64)}
     oracle.check_exact(images[:64], answer.scores)
 
 
@@ -108,7 +109,7 @@ def test_the_kserve_client(fleet, images, oracle):
     assert len(answers) == 4
     for answer in answers:
         assert answer["id"] == "from-kserve"
-        assert answer["parameters"] == {"kind": "exact", "row_kinds": "exact,exact,exact"}
+        assert answer["parameters"] == EXACT | {"row_kinds": "exact,exact,exact"}
         oracle.check_exact(images[:3], answer["scores"])
 
 
@@ -142,6 +143,7 @@ def test_a_camera_sized_photo_as_curl_sends_it(fleet):
     small = ROOT / "demo/photo.jpg"
     large = encoded(Image.open(small).convert("RGB").resize((3000, 3000)), "JPEG")
     headers = {"Content-Type": "application/x-www-form-urlencoded", "Expect": "100-continue"}
-    answers = [request(fleet, "/classify", photo, headers) for photo in (small.read_bytes(), large)]
+    path = "/classify?timeout=50000000"
+    answers = [request(fleet, path, photo, headers) for photo in (small.read_bytes(), large)]
     assert [status for status, _ in answers] == [200, 200]
     assert len({body["labels"][0] for _, body in answers}) == 1

@@ -36,6 +36,10 @@ use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
+/// Tensors are parsed against their deadlines, while photos can make do with idle time.
+const TENSOR_NICENESS: i32 = 5;
+const PHOTO_NICENESS: i32 = 19;
+
 /// What every connection shares.
 struct Edge {
     catalog: Catalog,
@@ -62,8 +66,8 @@ pub async fn serve(
         catalog,
         dispatcher,
         memory: body::Memory::new(settings.max_buffered_bytes()),
-        tensor_workers: Workers::start("tensor", settings.decode_threads.into())?,
-        photo_workers: Workers::start("photo", settings.decode_threads.into())?,
+        tensor_workers: Workers::start("tensor", settings.decode_threads.into(), TENSOR_NICENESS)?,
+        photo_workers: Workers::start("photo", settings.decode_threads.into(), PHOTO_NICENESS)?,
         settings,
     });
     let (stop, stopping) = watch::channel(false);

@@ -81,7 +81,11 @@ impl Reply {
     }
 
     pub fn parameters(&self) -> Vec<(&'static str, Parameter<'_>)> {
-        let mut parameters = vec![("kind", Parameter::Text(self.kind().into()))];
+        let mut parameters = vec![
+            ("kind", Parameter::Text(self.kind().into())),
+            // kserve's HTTP client drops the response's own `model_version`.
+            ("version", Parameter::Text(self.bundle.manifest().version.as_str().into())),
+        ];
         if self.rows.len() > 1 || self.kind() != "exact" {
             parameters.push(("row_kinds", self.by_row(|row| Some(row_kind(row)))));
         }

@@ -8,9 +8,6 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::error::Error;
 
-/// How far the workers' priority is below the runtime's, for when they have to share a core.
-const NICENESS: i32 = 5;
-
 pub struct Workers {
     pool: rayon::ThreadPool,
     /// Jobs wait here and not in the pool, so that they can give up.
@@ -18,12 +15,13 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(name: &'static str, threads: usize) -> io::Result<Self> {
+    /// `niceness` is how far their priority is below the runtime's, for when they share a core.
+    pub fn start(name: &'static str, threads: usize, niceness: i32) -> io::Result<Self> {
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(threads)
             .thread_name(move |index| format!("{name}-{index}"))
             // On Linux this affects the calling thread alone.
-            .start_handler(|_| _ = rustix::process::nice(NICENESS))
+            .start_handler(move |_| _ = rustix::process::nice(niceness))
             // Without a handler, a decoder's panic on one odd input would abort the process.
             .panic_handler(move |_| tracing::error!("a {name} worker panicked"))
             .build()
