@@ -1,0 +1,75 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tailcut_bundle::{Bundle, Manifest};
+
+use crate::bundles::{self, BundleStore};
+use crate::files::create_dir_durably;
+use crate::store::{Address, StoreArgs};
+use crate::{Model, Version};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A folder written by `tailcut train`. Its manifest names the model and the version
+    bundle: PathBuf,
+    #[command(flatten)]
+    store: StoreArgs,
+    /// Where nodes fetch the bundle from: `s3://BUCKET/PREFIX` (set up by the usual AWS_*
+    /// variables), or a folder that they all see [default: where the serving version is]
+    #[arg(long, env = "TAILCUT_BUNDLE_STORE", value_name = "LOCATION")]
+    bundle_store: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let bundle = Bundle::open(&args.bundle)?;
+    let model = super::block_on(deploy(&args.store.store, &bundle, args.bundle_store.as_deref()))?;
+    let (name, version) = (&model.name, &bundle.manifest().version);
+    println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
+    if model.current != *version {
+        println!("to serve it, run `tailcut rollout start {version} --model {name}`");
+    }
+    Ok(())
+}
+
+/// Stores the bundle and then records it, so a version that has a name can always be fetched.
+pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>) -> Result<Model> {
+    let (address, store) = (store, store.open()?);
+    let Manifest { model: name, version: version_name, code, .. } = bundle.manifest();
+    let digest = bundle.digest().to_string();
+
+    let models = Model::list(&*store).await?;
+    let own = models.iter().find(|model| model.name == *name);
+    own.map_or(Ok(()), |model| check_unused(model, version_name, &digest))?;
+    let stored_in = match bundle_store {
+        Some(url) if url.contains("://") => Some(url.to_owned()),
+        Some(dir) => Some(std::path::absolute(dir)?.display().to_string()),
+        None => own.or(models.first()).and_then(|model| model.default_version().stored_in.clone()),
+    };
+
+    let location = bundles::location(stored_in.as_deref(), address)?;
+    if !location.contains("://") {
+        create_dir_durably(Path::new(&location))
+            .with_context(|| format!("cannot make the bundle store `{location}`"))?;
+    }
+    BundleStore::open(&location)?.put(bundle).await?;
+
+    let version = Version { digest, stored_in, group_size: code.k };
+    Model::update(&*store, name, |model| {
+        let mut model = model.unwrap_or_else(|| Model::new(name, version_name, version.clone()));
+        check_unused(&model, version_name, &version.digest)?;
+        model.versions.insert(version_name.clone(), version.clone());
+        Ok(model)
+    })
+    .await
+}
+
+fn check_unused(model: &Model, version: &str, digest: &str) -> Result<()> {
+    let taken = model.versions.get(version).map_or(digest, |taken| &taken.digest);
+    ensure!(
+        taken == digest,
+        "version `{version}` of `{}` is already another bundle ({taken:.12}, not {digest:.12}), \
+         and a name is never reused\nhint: give this one a new `version` in its manifest.json",
+        model.name
+    );
+    Ok(())
+}

@@ -1,0 +1,132 @@
+use anyhow::{Context, Result, ensure};
+
+use crate::rollout::{Driver, Plan};
+use crate::status::ModelStatus;
+use crate::store::{Store, StoreArgs};
+use crate::{Kind, Model, Report};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Order,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Order {
+    /// Load a deployed version on every node, try it on a share of the traffic, then promote it
+    Start {
+        version: String,
+        /// The share of queries that the new version gets at first, from 0 to 1
+        #[arg(long, value_name = "SHARE", value_parser = share, default_value_t = Plan::DEFAULT.canary_share)]
+        canary: f64,
+        /// How long the canary runs before the version is promoted. 0 skips it
+        #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.hold_s.unwrap())]
+        hold_s: u64,
+        /// Stay in canary until `rollout promote` or `rollout rollback`
+        #[arg(long, conflicts_with = "hold_s")]
+        manual: bool,
+        /// Roll back if the fleet has not loaded the version by then
+        #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
+        load_timeout_s: u64,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Change the canary's share of the traffic, and hold it there
+    Canary {
+        /// From 0 to 1. At 0, only clients that pin the new version get it
+        #[arg(value_parser = share)]
+        share: f64,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Give the new version all the traffic
+    Promote(Target),
+    /// Abandon the rollout under way, or undo the one that finished last
+    Rollback(Target),
+}
+
+#[derive(Debug, clap::Args)]
+struct Target {
+    /// Needed when the fleet serves several models
+    #[arg(long)]
+    model: Option<String>,
+    #[command(flatten)]
+    store: StoreArgs,
+    /// Return once the order is stored. The fleet carries it out whether or not this waits
+    #[arg(long)]
+    detach: bool,
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("give a share from 0 to 1, such as 0.05 for 5%")
+}
+
+pub fn run(args: Args) -> Result<()> {
+    super::block_on(give(args.order))
+}
+
+async fn give(order: Order) -> Result<()> {
+    let (Order::Start { target, .. }
+    | Order::Canary { target, .. }
+    | Order::Promote(target)
+    | Order::Rollback(target)) = &order;
+    let store = &*target.store.store.open_existing()?;
+    let name = Model::find(store, target.model.as_deref()).await?.name;
+    let fleet = Report::list(store).await?;
+    let servers = fleet.iter().filter(|node| node.member.kind == Kind::Server).count();
+
+    let model = Model::update(store, &name, |model| {
+        let model = model.context("the model has gone from the store")?;
+        match order {
+            Order::Start { ref version, canary, hold_s, manual, load_timeout_s, .. } => {
+                let hold_s = (!manual).then_some(hold_s);
+                model.start(version, Plan { canary_share: canary, hold_s, load_timeout_s }, servers)
+            }
+            Order::Canary { share, .. } => model.canary(share),
+            Order::Promote(_) => model.promote(),
+            Order::Rollback(_) => model.roll_back(servers),
+        }
+    })
+    .await?;
+
+    let goal = match &model.rollout {
+        Some(rollout) if rollout.reverts || !matches!(order, Order::Rollback(_)) => &rollout.to,
+        _ => &model.current,
+    };
+    let mut status = ModelStatus::new(model.clone(), &fleet);
+    if !target.detach {
+        status = follow(store, status).await;
+    }
+    let line = status.rollout_line().unwrap_or_else(|| format!("version {goal} is serving"));
+    let Model { current, rollout, .. } = &status.model;
+    ensure!(rollout.is_some() || current == goal, "{line}\nversion {current} is still serving");
+    println!("{name}: {line}");
+    Ok(())
+}
+
+/// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can
+/// finish in a fleet that has no frontend yet.
+async fn follow(store: &dyn Store, mut status: ModelStatus) -> ModelStatus {
+    let (mut driver, mut shown) = (Driver::default(), String::new());
+    while let Some((rollout, progress)) = status.model.rollout.as_ref().zip(status.progress) {
+        if rollout.is_held() && progress.frontends.all() {
+            break;
+        }
+        let mut line = status.rollout_line().unwrap_or_default();
+        let stepped = async {
+            let fleet = driver.step(store).await?;
+            anyhow::Ok(ModelStatus::new(Model::find(store, Some(&status.model.name)).await?, &fleet))
+        };
+        match stepped.await {
+            Ok(now) => status = now,
+            Err(error) => line = format!("waiting for the store: {error:#}"),
+        }
+        if line != shown {
+            eprintln!("{line}");
+            shown = line;
+        }
+        tokio::time::sleep(driver.rest()).await;
+    }
+    status
+}

@@ -1,0 +1,34 @@
+//! The control plane: who is in the fleet, which versions exist, and which one gets the traffic.
+//!
+//! There is no controller process. All state lives in a [`store`], each server and frontend
+//! follows it as a [`Node`] on a thread of its own, and operators change it with [`commands`].
+//! No query ever waits for any of this, and no answer's correctness rests on it: every job and
+//! every output names its bundle, so a stale view can only cost time.
+
+mod backoff;
+mod bundles;
+pub mod commands;
+mod files;
+mod member;
+mod model;
+mod node;
+pub mod rollout;
+mod status;
+pub mod store;
+
+pub use commands::deploy::deploy;
+pub use member::{Kind, Member, Report};
+pub use model::{Model, Outcome, Version};
+pub use node::{Host, Node, NodeArgs, Served};
+pub use status::Status;
+
+/// Names of nodes and models become keys and file names.
+fn check_name(name: &str) -> anyhow::Result<()> {
+    let allowed = |c: char| c.is_ascii_alphanumeric() || "._-:[]".contains(c);
+    anyhow::ensure!(
+        (1..=200).contains(&name.len()) && !name.starts_with('.') && name.chars().all(allowed),
+        "`{name}` cannot be a name\n\
+         hint: use up to 200 letters, digits, `.`, `_` and `-`, not starting with `.`"
+    );
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! A model's record in the store: its versions, and which of them serve.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+
+use crate::rollout::{Phase, Rollout};
+use crate::store::{Section, Store};
+
+/// One key holds all of it, so every change is a single compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Model {
+    pub name: String,
+    /// Grows with every change, so that nodes can say how far they have followed.
+    pub epoch: u64,
+    /// Every version ever deployed. None is removed, so no name can be used again.
+    pub versions: BTreeMap<String, Version>,
+    /// The version that serves, or that served before the rollout under way.
+    pub current: String,
+    pub rollout: Option<Rollout>,
+    /// How the latest rollout ended.
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    pub digest: String,
+    /// The bundle store that holds it. `None` is the one inside a folder store.
+    pub stored_in: Option<String>,
+    /// The code's k.
+    pub group_size: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum Outcome {
+    Finished { from: String, to: String },
+    RolledBack { version: String, reason: String },
+}
+
+impl Model {
+    /// A model's first version has nothing to take over from, so it serves at once.
+    pub fn new(name: &str, first: &str, version: Version) -> Self {
+        Self {
+            name: name.to_owned(),
+            epoch: 0,
+            versions: [(first.to_owned(), version)].into(),
+            current: first.to_owned(),
+            rollout: None,
+            outcome: None,
+        }
+    }
+
+    /// The versions that every node keeps loaded.
+    pub fn live(&self) -> impl Iterator<Item = &Version> {
+        let next = self.rollout.as_ref().map(|rollout| &rollout.to);
+        [&self.current].into_iter().chain(next).map(|name| &self.versions[name])
+    }
+
+    /// The version that answers a query which names none, unless the canary takes it.
+    pub fn default_version(&self) -> &Version {
+        match &self.rollout {
+            Some(Rollout { to, phase: Phase::Promoting, .. }) => &self.versions[to],
+            _ => &self.versions[&self.current],
+        }
+    }
+
+    pub(crate) fn parse(key: &str, json: &str) -> Result<Self> {
+        let whole = |model: &Self| {
+            let has = |name| model.versions.contains_key(name);
+            has(&model.current) && model.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
+        };
+        serde_json::from_str(json).ok().filter(whole).with_context(|| {
+            format!(
+                "the store's record of model `{key}` is not one that this tailcut can read\n\
+                 hint: use the same release as the rest of the fleet, or restore the store"
+            )
+        })
+    }
+
+    pub async fn list(store: &dyn Store) -> Result<Vec<Self>> {
+        let entries = store.list(Section::Models).await?;
+        entries.iter().map(|(key, json)| Self::parse(key, json)).collect()
+    }
+
+    /// The model called `name`, or the only one there is.
+    pub async fn find(store: &dyn Store, name: Option<&str>) -> Result<Self> {
+        let mut entries = store.list(Section::Models).await?;
+        let all = entries.keys().cloned().collect::<Vec<_>>().join(", ");
+        let key = match name {
+            _ if entries.is_empty() => {
+                bail!("no model is deployed\nhint: run `tailcut deploy BUNDLE` first")
+            }
+            Some(name) => name,
+            None if entries.len() == 1 => &all,
+            None => bail!("there are several models\nhint: pass `--model` with one of: {all}"),
+        };
+        let missing = || format!("there is no model `{key}`\nhint: the models are: {all}");
+        Self::parse(key, &entries.remove(key).with_context(missing)?)
+    }
+
+    /// Stores what `change` makes of the model, and returns it. `change` runs again if anyone else
+    /// wrote first, and may meet its own result when a confirmation is lost.
+    pub async fn update(
+        store: &dyn Store,
+        name: &str,
+        change: impl Fn(Option<Self>) -> Result<Self>,
+    ) -> Result<Self> {
+        loop {
+            let stored = store.list(Section::Models).await?.remove(name);
+            let old = stored.as_deref().map(|json| Self::parse(name, json)).transpose()?;
+            let mut new = change(old.clone())?;
+            // Even an unchanged record is written: whoever wrote it may have died before syncing.
+            new.epoch += u64::from(old.as_ref() != Some(&new));
+            let json = serde_json::to_string(&new)?;
+            if store.swap(Section::Models, name, stored.as_deref(), &json).await? {
+                return Ok(new);
+            }
+        }
+    }
+}

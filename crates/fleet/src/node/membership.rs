@@ -1,0 +1,88 @@
+//! The two jobs that only frontends have: following the members, and driving rollouts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tailcut_core::frontend::{Ring, ServerInfo};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout_at};
+
+use super::Host;
+use super::follower::State;
+use super::roster::Roster;
+use crate::rollout::Driver;
+use crate::store::{Section, Store};
+use crate::{Kind, Member};
+
+/// However fast a starting fleet changes, a frontend rebuilds its ring no more often than this.
+const REBUILD_INTERVAL: Duration = Duration::from_millis(200);
+const FORGET_INTERVAL: Duration = Duration::from_secs(5);
+/// The first few frontends by name drive rollouts. That needs no election, and when they die
+/// their leases end and the next few take over.
+const DRIVERS: usize = 3;
+
+pub async fn follow(
+    store: Arc<dyn Store>,
+    me: Member,
+    host: Arc<dyn Host>,
+    has_ring: watch::Sender<bool>,
+    states: watch::Receiver<State>,
+) {
+    let (is_driver, on_duty) = watch::channel(false);
+    tokio::spawn(drive_rollouts(store.clone(), on_duty, states));
+
+    let mut changes = store.watch(Section::Members);
+    let (mut roster, mut routed) = (Roster::default(), None);
+    let mut rebuilt = Instant::now() - REBUILD_INTERVAL;
+    loop {
+        tokio::select! {
+            Some(change) = changes.recv() => roster.apply(change, Instant::now()),
+            () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
+        }
+        let due = (rebuilt + REBUILD_INTERVAL).into();
+        while let Ok(Some(change)) = timeout_at(due, changes.recv()).await {
+            roster.apply(change, Instant::now());
+        }
+        rebuilt = Instant::now();
+        roster.forget_the_long_gone(rebuilt);
+
+        let ahead = roster.registered(Kind::Frontend).filter(|other| other.name < me.name);
+        is_driver.send_replace(ahead.count() < DRIVERS);
+
+        let frontends = roster.members(Kind::Frontend).chain([&me]);
+        let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
+        let view = (roster.servers(), names);
+        if routed.as_ref() != Some(&view) {
+            let servers = view.0.iter().map(server_info).collect();
+            host.route(Ring::new(servers, view.1.iter().cloned().collect()));
+            has_ring.send_replace(true);
+            routed = Some(view);
+        }
+    }
+}
+
+fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
+    ServerInfo { name: (**name).into(), address: (**address).into(), rack: (**rack).into() }
+}
+
+async fn drive_rollouts(
+    store: Arc<dyn Store>,
+    mut on_duty: watch::Receiver<bool>,
+    mut states: watch::Receiver<State>,
+) {
+    loop {
+        let mut driver = Driver::default();
+        while *on_duty.borrow_and_update() && states.borrow_and_update().rolling_out {
+            if let Err(error) = driver.step(&*store).await {
+                tracing::debug!("cannot move the rollout on: {error:#}");
+            }
+            sleep(driver.rest()).await;
+        }
+        tokio::select! {
+            Ok(()) = on_duty.changed() => {}
+            Ok(()) = states.changed() => {}
+            else => return,
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! A server's or a frontend's side of the control plane.
+//!
+//! It runs on a thread of its own and only ever pushes to its [`Host`]. While the store is out of
+//! reach it pushes nothing, and the node serves on from its last view.
+
+mod follower;
+mod loader;
+mod membership;
+mod registration;
+mod roster;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tailcut_bundle::Bundle;
+use tailcut_core::frontend::Ring;
+use tokio::sync::{oneshot, watch};
+
+use crate::store::StoreArgs;
+use crate::{Kind, Member};
+use follower::Follower;
+use loader::Loader;
+use registration::Standing;
+
+/// How long a node that is leaving tries to say so. Peers also find out from its connections.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeArgs {
+    #[command(flatten)]
+    pub store: StoreArgs,
+    /// Where fetched bundles are kept. It is checked at every start, so it can be shared or lost
+    /// [default: tailcut/bundles in the user's cache folder]
+    #[arg(long, env = "TAILCUT_CACHE", value_name = "DIR")]
+    pub cache: Option<PathBuf>,
+}
+
+impl NodeArgs {
+    fn cache(&self) -> PathBuf {
+        let home = || Some(std::env::home_dir()?.join(".cache"));
+        let base = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home);
+        let default = base.unwrap_or_else(std::env::temp_dir).join("tailcut/bundles");
+        self.cache.clone().unwrap_or(default)
+    }
+}
+
+/// The server or frontend that a [`Node`] keeps up to date.
+pub trait Host: Send + Sync + 'static {
+    /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
+    fn load(&self, bundle: &Arc<Bundle>) -> Result<()>;
+
+    /// What to serve from now on: one entry for each model that has a loaded version.
+    fn serve(&self, models: &[Served]);
+
+    /// The fleet's members, whenever they change. Only frontends are told.
+    fn route(&self, _ring: Ring) {}
+}
+
+/// One model's loaded versions.
+#[derive(Clone, Debug)]
+pub struct Served {
+    /// Answers the queries that name no version, but for the canary's share.
+    pub default: Arc<Bundle>,
+    /// The other end of a rollout. Clients may pin it.
+    pub other: Option<Arc<Bundle>>,
+    /// The share of the queries naming no version that goes to `other`.
+    pub canary_share: f64,
+}
+
+/// Dropping it stops the thread without a word to the store, as a crash would.
+pub struct Node {
+    standing: watch::Receiver<Standing>,
+    leaving: watch::Sender<bool>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Node {
+    pub fn start(args: &NodeArgs, me: Member, host: impl Host) -> Result<Self> {
+        crate::check_name(&me.name)?;
+        let address = args.store.store.clone();
+        let store = address.open()?;
+        let host: Arc<dyn Host> = Arc::new(host);
+        let loader = Loader { store: address, cache: args.cache(), host: host.clone() };
+
+        let (leaving, is_leaving) = watch::channel(false);
+        let (standing_sender, standing) = watch::channel(Standing::Joining);
+        let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
+        let (stop, stopped) = oneshot::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let run = async move {
+            let (follower, states) = Follower::new(me.clone(), loader);
+            if me.kind == Kind::Frontend {
+                tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states.clone()));
+            }
+            tokio::spawn(follower.run(store.clone(), waits_for_ring));
+            tokio::spawn(registration::keep(store, states, is_leaving, standing_sender));
+            let _ = stopped.await;
+        };
+        std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;
+        Ok(Self { standing, leaving, _stop: stop })
+    }
+
+    /// Waits until the node has caught up with the store and is registered there.
+    pub async fn joined(&self) {
+        self.reach(Standing::Joined).await;
+    }
+
+    /// Tells frontends to forget this node now, instead of when they tire of its silence.
+    pub async fn leave(&self) {
+        self.leaving.send_replace(true);
+        let _ = tokio::time::timeout(LEAVE_TIMEOUT, self.reach(Standing::Left)).await;
+    }
+
+    async fn reach(&self, standing: Standing) {
+        let mut changes = self.standing.clone();
+        changes.wait_for(|now| *now == standing).await.expect("the fleet thread has died");
+    }
+}

@@ -1,0 +1,111 @@
+//! Keeps a node's two keys in the store, under one lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::follower::State;
+use crate::Report;
+use crate::backoff::{Backoff, jittered};
+use crate::store::{Lease, Section, Store};
+
+/// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
+const LEASE: Duration = Duration::from_secs(12);
+const RENEW_EVERY: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    Joining,
+    Joined,
+    Left,
+}
+
+/// A lease, and what is known to be stored under it.
+struct Registration {
+    lease: Lease,
+    renew_at: Instant,
+    member: Option<String>,
+    report: Option<String>,
+}
+
+pub async fn keep(
+    store: Arc<dyn Store>,
+    mut states: watch::Receiver<State>,
+    mut leaving: watch::Receiver<bool>,
+    standing: watch::Sender<Standing>,
+) {
+    let (mut registration, mut backoff, mut cut_off) = (None, Backoff::default(), false);
+    loop {
+        let State { mut report, caught_up, .. } = states.borrow_and_update().clone();
+        report.member.leaving = *leaving.borrow_and_update();
+        let renew_at = match write(&*store, &mut registration, &report, caught_up).await {
+            Ok(renew_at) => renew_at,
+            Err(error) => {
+                if !std::mem::replace(&mut cut_off, true) {
+                    tracing::warn!("carrying on without the store until it answers: {error:#}");
+                }
+                sleep(backoff.next()).await;
+                continue;
+            }
+        };
+        if std::mem::take(&mut cut_off) {
+            tracing::info!("the store answers again");
+        }
+        if report.member.leaving {
+            // The keys stay until the lease ends, so that even a slow watcher sees them.
+            standing.send_replace(Standing::Left);
+            return;
+        } else if caught_up {
+            standing.send_replace(Standing::Joined);
+        }
+        tokio::select! {
+            () = sleep_until(renew_at) => {}
+            Ok(()) = states.changed() => {}
+            Ok(()) = leaving.changed() => {}
+        }
+    }
+}
+
+/// Brings the store up to date, and says when the lease is next due.
+async fn write(
+    store: &dyn Store,
+    registration: &mut Option<Registration>,
+    report: &Report,
+    caught_up: bool,
+) -> Result<Instant> {
+    let next_renewal = || Instant::now() + jittered(RENEW_EVERY);
+    if let Some(held) = registration.as_mut().filter(|held| held.renew_at <= Instant::now()) {
+        if store.renew(held.lease).await? {
+            held.renew_at = next_renewal();
+        } else {
+            tracing::warn!("this node's lease expired; registering again");
+            *registration = None;
+        }
+    }
+    let held = match registration {
+        Some(held) => held,
+        None => {
+            let lease = store.grant(LEASE).await?;
+            let renew_at = next_renewal();
+            registration.insert(Registration { lease, renew_at, member: None, report: None })
+        }
+    };
+
+    // The report is there from the start, so that `status` can say why a node has not joined.
+    let member = caught_up.then(|| serde_json::to_string(&report.member)).transpose()?;
+    let writes = [
+        (Section::Reports, &mut held.report, Some(serde_json::to_string(report)?)),
+        (Section::Members, &mut held.member, member),
+    ];
+    for (section, stored, wanted) in writes {
+        if let Some(value) = wanted.filter(|wanted| stored.as_ref() != Some(wanted)) {
+            *stored = None;
+            store.put(section, &report.member.key(), &value, held.lease).await?;
+            *stored = Some(value);
+        }
+    }
+    Ok(held.renew_at)
+}

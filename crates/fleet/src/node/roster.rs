@@ -1,0 +1,142 @@
+//! A frontend's view of who is in the fleet.
+//!
+//! It is quick to add and slow to forget. An expired lease may only mean that the store was out of
+//! reach, and a dead server costs little here, since the frontend sends only to those that answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use crate::store::Change;
+use crate::{Kind, Member};
+
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// When most leases end together, the store or the path to it is the likelier culprit.
+const FORGET_MANY_AFTER: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Roster {
+    /// By key, with the time at which its lease was seen to end.
+    known: BTreeMap<String, (Member, Option<Instant>)>,
+}
+
+impl Roster {
+    pub fn apply(&mut self, change: Change, now: Instant) {
+        match change {
+            Change::Snapshot(entries) => {
+                for (_, expired) in self.known.values_mut() {
+                    expired.get_or_insert(now);
+                }
+                entries.into_iter().for_each(|(key, json)| self.apply(Change::Put(key, json), now));
+            }
+            Change::Put(key, json) => match serde_json::from_str::<Member>(&json) {
+                Ok(member) if member.leaving => drop(self.known.remove(&key)),
+                Ok(member) => drop(self.known.insert(key, (member, None))),
+                Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
+            },
+            Change::Delete(key) => {
+                if let Some((_, expired)) = self.known.get_mut(&key) {
+                    expired.get_or_insert(now);
+                }
+            }
+        }
+    }
+
+    pub fn forget_the_long_gone(&mut self, now: Instant) {
+        for kind in [Kind::Server, Kind::Frontend] {
+            let (registered, known) = (self.registered(kind).count(), self.members(kind).count());
+            let grace = match registered {
+                0 => continue,
+                _ if 2 * registered >= known => FORGET_AFTER,
+                _ => FORGET_MANY_AFTER,
+            };
+            self.known.retain(|_, (member, expired)| {
+                member.kind != kind || expired.is_none_or(|expired| now - expired < grace)
+            });
+        }
+    }
+
+    pub fn has_expired_members(&self) -> bool {
+        self.known.values().any(|(_, expired)| expired.is_some())
+    }
+
+    /// Those with a lease, in order of name.
+    pub fn registered(&self, kind: Kind) -> impl Iterator<Item = &Member> {
+        let live = self.known.values().filter(|(_, expired)| expired.is_none());
+        live.map(|(member, _)| member).filter(move |member| member.kind == kind)
+    }
+
+    /// Those with a lease, and those not yet forgotten, in order of name.
+    pub fn members(&self, kind: Kind) -> impl Iterator<Item = &Member> {
+        self.known.values().map(|(member, _)| member).filter(move |member| member.kind == kind)
+    }
+
+    /// The servers to route to. One that expired gives way to a new one at its address, or that
+    /// server would pass for two, perhaps on two racks.
+    pub fn servers(&self) -> Vec<Member> {
+        let taken: BTreeSet<_> = self.registered(Kind::Server).map(|new| &new.address).collect();
+        let current = self.known.values().filter(|(member, expired)| {
+            member.kind == Kind::Server && (expired.is_none() || !taken.contains(&member.address))
+        });
+        current.map(|(member, _)| member.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::Entries;
+
+    fn put(member: &Member) -> Change {
+        Change::Put(member.key(), serde_json::to_string(member).unwrap())
+    }
+
+    fn server(i: usize) -> Member {
+        Member::server(&format!("s{i}"), &format!("host:{i}"), "rack")
+    }
+
+    fn ten_servers() -> (Roster, Instant) {
+        let (mut roster, now) = (Roster::default(), Instant::now());
+        (0..10).for_each(|i| roster.apply(put(&server(i)), now));
+        (roster, now)
+    }
+
+    fn count_at(roster: &mut Roster, time: Instant) -> usize {
+        roster.forget_the_long_gone(time);
+        roster.servers().len()
+    }
+
+    #[test]
+    fn a_clean_leave_is_immediate_and_an_expiry_is_not() {
+        let (mut roster, now) = ten_servers();
+        roster.apply(put(&Member { leaving: true, ..server(0) }), now);
+        roster.apply(Change::Delete(server(1).key()), now);
+        assert_eq!(count_at(&mut roster, now), 9);
+        assert_eq!(count_at(&mut roster, now + FORGET_AFTER), 8);
+    }
+
+    #[test]
+    fn mass_expiry_does_not_empty_the_fleet() {
+        let (mut roster, now) = ten_servers();
+        roster.apply(Change::Snapshot(Entries::new()), now);
+        assert_eq!(count_at(&mut roster, now + 2 * FORGET_AFTER), 10);
+        roster.apply(put(&server(0)), now);
+        assert_eq!(count_at(&mut roster, now + 3 * FORGET_AFTER), 10);
+        assert_eq!(count_at(&mut roster, now + FORGET_MANY_AFTER), 1);
+    }
+
+    #[test]
+    fn the_last_servers_are_never_forgotten() {
+        let (mut roster, now) = ten_servers();
+        (0..10).for_each(|i| roster.apply(Change::Delete(server(i).key()), now));
+        assert_eq!(count_at(&mut roster, now + 10 * FORGET_MANY_AFTER), 10);
+    }
+
+    #[test]
+    fn a_new_server_replaces_the_expired_one_at_its_address() {
+        let (mut roster, now) = ten_servers();
+        roster.apply(Change::Delete(server(0).key()), now);
+        roster.apply(put(&Member::server("heir", "host:0", "elsewhere")), now);
+        assert_eq!(count_at(&mut roster, now), 10);
+        assert!(!roster.servers().contains(&server(0)));
+    }
+}

@@ -1,0 +1,134 @@
+//! When a rollout takes its next step.
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::orders::ON_REQUEST;
+use super::{Phase, Rollout};
+use crate::{Kind, Model, Outcome, Report};
+
+/// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
+/// by then, and only nodes that are alive but stuck are left behind. That is safe: frontends send
+/// a version only to servers that say they hold it, and servers keep one while it gets queries.
+pub(super) const PATIENCE: Duration = Duration::from_secs(20);
+
+/// How many nodes have done what the rollout's phase asks of them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Progress {
+    pub servers: Count,
+    pub frontends: Count,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Count {
+    pub done: usize,
+    pub of: usize,
+}
+
+impl Count {
+    pub fn all(self) -> bool {
+        self.done == self.of
+    }
+
+    fn nearly_all(self) -> bool {
+        10 * self.done >= 9 * self.of
+    }
+}
+
+impl Progress {
+    pub fn of(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Self {
+        let digest = &match rollout.phase {
+            Phase::RollingBack { .. } => &model.versions[&model.current],
+            _ => &model.versions[&rollout.to],
+        }
+        .digest;
+        let count = |kind, epoch| {
+            let nodes = fleet.iter().filter(|node| node.member.kind == kind);
+            let done = |node: &&Report| {
+                node.loaded.contains(digest) && node.has_seen(&model.name, epoch)
+            };
+            Count { done: nodes.clone().filter(done).count(), of: nodes.count() }
+        };
+        // Servers only have to load. Frontends must also be routing as the latest state says.
+        Self {
+            servers: count(Kind::Server, rollout.began),
+            frontends: count(Kind::Frontend, model.epoch),
+        }
+    }
+}
+
+/// The model's next state, if it is time for one.
+///
+/// `waited` is how long the caller has seen this state, by its own clock. No time is stored, so
+/// machines need not agree on it, and a new caller can only wait longer.
+pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Model> {
+    let rollout = model.rollout.as_ref()?;
+    let Progress { servers, frontends } = Progress::of(model, rollout, fleet);
+    let impatient = waited >= PATIENCE;
+    let ready = |nodes: Count| nodes.all() || impatient && nodes.nearly_all();
+    let loaded = ready(servers) && ready(frontends) && 2 * servers.done > rollout.servers;
+    let switched = frontends.all() || impatient;
+    let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
+    let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
+    let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);
+
+    let enter = |phase| {
+        Some(Model { rollout: Some(Rollout { phase, ..rollout.clone() }), ..model.clone() })
+    };
+    let end = |current: &String, outcome| {
+        let (current, outcome) = (current.clone(), Some(outcome));
+        Some(Model { current, rollout: None, outcome, ..model.clone() })
+    };
+    let (from, to) = (&model.current, &rollout.to);
+    match &rollout.phase {
+        Phase::Loading | Phase::Canary => {
+            if let Some(reason) = failure(model, rollout, fleet) {
+                enter(Phase::RollingBack { reason })
+            } else if loaded && rollout.phase == Phase::Loading && !held_for.is_zero() {
+                enter(Phase::Canary)
+            } else if loaded && waited >= held_for {
+                enter(Phase::Promoting)
+            } else if timed_out {
+                enter(Phase::RollingBack { reason: too_slow(model, rollout, fleet) })
+            } else {
+                None
+            }
+        }
+        Phase::Promoting if switched && rollout.reverts => {
+            end(to, Outcome::RolledBack { version: from.clone(), reason: ON_REQUEST.into() })
+        }
+        Phase::Promoting if switched => {
+            end(to, Outcome::Finished { from: from.clone(), to: to.clone() })
+        }
+        Phase::RollingBack { reason } if switched => {
+            end(from, Outcome::RolledBack { version: to.clone(), reason: reason.clone() })
+        }
+        Phase::Promoting | Phase::RollingBack { .. } => None,
+    }
+}
+
+fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
+    let digest = &model.versions[&rollout.to].digest;
+    fleet.iter().filter(|node| node.has_seen(&model.name, rollout.began)).find_map(|node| {
+        let problem = node.problems.get(digest).filter(|problem| problem.fatal)?;
+        Some(format!("{} could not load it: {}", node.member.name, problem.reason))
+    })
+}
+
+fn too_slow(model: &Model, rollout: &Rollout, fleet: &[Report]) -> String {
+    let Progress { servers, frontends } = Progress::of(model, rollout, fleet);
+    let digest = &model.versions[&rollout.to].digest;
+    let example = fleet.iter().find_map(|node| {
+        Some(format!("; {}: {}", node.member.name, node.problems.get(digest)?.reason))
+    });
+    format!(
+        "after {} s only {} of {} servers and {} of {} frontends had loaded it{}",
+        rollout.plan.load_timeout_s,
+        servers.done,
+        servers.of.max(rollout.servers),
+        frontends.done,
+        frontends.of,
+        example.unwrap_or_default()
+    )
+}

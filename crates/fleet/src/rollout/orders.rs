@@ -1,0 +1,98 @@
+//! What an operator can ask of a rollout. Giving an order twice is the same as giving it once.
+
+use anyhow::{Result, bail, ensure};
+
+use super::{Phase, Plan, Rollout};
+use crate::{Model, Outcome};
+
+pub(super) const ON_REQUEST: &str = "an operator asked for it";
+
+impl Model {
+    /// `servers` is the size of the fleet now.
+    pub fn start(mut self, to: &str, plan: Plan, servers: usize) -> Result<Self> {
+        ensure!(
+            self.versions.contains_key(to),
+            "`{}` has no version `{to}`\n\
+             hint: run `tailcut deploy BUNDLE` first; the deployed versions are: {}",
+            self.name,
+            self.versions.keys().cloned().collect::<Vec<_>>().join(", ")
+        );
+        match &self.rollout {
+            Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => bail!(self.rolling_back()),
+            Some(rollout) if rollout.to == to => {}
+            Some(rollout) => bail!(
+                "`{}` is already rolling out version `{}`\n\
+                 hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`",
+                self.name,
+                rollout.to
+            ),
+            None if self.current == to => {}
+            None => self.begin(to.to_owned(), plan, servers, false),
+        }
+        Ok(self)
+    }
+
+    /// Sets the canary's share, and holds it there until the next order.
+    pub fn canary(mut self, share: f64) -> Result<Self> {
+        match &mut self.rollout {
+            Some(Rollout { phase: Phase::Loading | Phase::Canary, plan, .. }) => {
+                (plan.canary_share, plan.hold_s) = (share, None);
+            }
+            _ => bail!(
+                "`{}` has no rollout that is loading or in canary\n\
+                 hint: begin one with `tailcut rollout start VERSION --manual`",
+                self.name
+            ),
+        }
+        Ok(self)
+    }
+
+    /// Ends the canary. The traffic still waits until the servers have loaded the version.
+    pub fn promote(mut self) -> Result<Self> {
+        match (&mut self.rollout, &self.outcome) {
+            (Some(Rollout { phase: Phase::RollingBack { .. }, .. }), _) => {
+                bail!(self.rolling_back())
+            }
+            (Some(rollout), _) => rollout.plan.hold_s = Some(0),
+            (None, Some(Outcome::Finished { .. })) => {}
+            (None, _) => bail!(
+                "`{}` has no rollout to promote\n\
+                 hint: `tailcut status` shows how the last one ended; `tailcut rollout start` begins one",
+                self.name
+            ),
+        }
+        Ok(self)
+    }
+
+    /// Abandons the rollout under way, or else undoes the one that finished last.
+    pub fn roll_back(mut self, servers: usize) -> Result<Self> {
+        match (&mut self.rollout, &self.outcome) {
+            (Some(Rollout { phase: Phase::RollingBack { .. }, .. }), _) => {}
+            (Some(rollout), _) if rollout.reverts => rollout.plan.hold_s = Some(0),
+            (Some(rollout), _) => rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() },
+            // The servers may have dropped the old version, so going back is a rollout too.
+            (None, Some(Outcome::Finished { from, .. })) => {
+                self.begin(from.clone(), Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, true);
+            }
+            (None, Some(Outcome::RolledBack { .. })) => {}
+            (None, None) => bail!(
+                "`{}` has never been rolled out, so there is nothing to go back to\n\
+                 hint: `tailcut rollout start VERSION` moves to any deployed version",
+                self.name
+            ),
+        }
+        Ok(self)
+    }
+
+    fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {
+        let began = self.epoch + 1;
+        self.rollout = Some(Rollout { to, phase: Phase::Loading, plan, began, servers, reverts });
+    }
+
+    fn rolling_back(&self) -> String {
+        format!(
+            "`{}` is rolling back\nhint: wait until `tailcut status` shows that it has ended",
+            self.name
+        )
+    }
+}

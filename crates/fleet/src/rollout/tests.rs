@@ -1,0 +1,160 @@
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+
+use super::advance::PATIENCE;
+use super::{Phase, Plan, advance};
+use crate::member::Problem;
+use crate::{Member, Model, Outcome, Report, Version};
+
+const NOW: Duration = Duration::ZERO;
+const HOLD: Duration = Duration::from_secs(10);
+const AGES: Duration = Duration::from_secs(1000);
+
+fn deployed() -> Model {
+    let version = |name: &str| Version { digest: name.into(), stored_in: None, group_size: 4 };
+    let mut model = Model::new("m", "1", version("1"));
+    model.versions.extend(["2", "3"].map(|name| (name.to_owned(), version(name))));
+    model
+}
+
+/// What the store does to a changed model.
+fn stored(model: Model) -> Model {
+    Model { epoch: model.epoch + 1, ..model }
+}
+
+fn started() -> Model {
+    stored(deployed().start("2", Plan::DEFAULT, 10).unwrap())
+}
+
+/// Ten servers and then two frontends, all up to date.
+fn fleet(model: &Model) -> Vec<Report> {
+    let servers = (0..10).map(|i| Member::server(&format!("s{i}"), "", ""));
+    let frontends = (0..2).map(|i| Member::frontend(&format!("f{i}"), ""));
+    let report = |member| Report {
+        member,
+        epochs: [(model.name.clone(), model.epoch)].into(),
+        loaded: model.live().map(|version| version.digest.clone()).collect(),
+        problems: [].into(),
+    };
+    servers.chain(frontends).map(report).collect()
+}
+
+fn phase_after(model: &Model, fleet: &[Report], waited: Duration) -> Option<Phase> {
+    Some(advance(model, fleet, waited)?.rollout?.phase)
+}
+
+fn run_to_end(mut model: Model) -> Model {
+    while let Some(next) = advance(&model, &fleet(&model), AGES) {
+        model = stored(next);
+    }
+    model
+}
+
+#[test]
+fn it_loads_then_tries_a_canary_then_promotes() {
+    let loading = started();
+    assert_eq!(loading.default_version().digest, "1");
+    let canary = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
+    assert_eq!(advance(&canary, &fleet(&canary), HOLD / 2), None);
+    let promoting = stored(advance(&canary, &fleet(&canary), HOLD).unwrap());
+    assert_eq!((&*promoting.default_version().digest, promoting.live().count()), ("2", 2));
+
+    assert_eq!(advance(&promoting, &fleet(&canary), NOW), None, "frontends still use version 1");
+    let done = advance(&promoting, &fleet(&promoting), NOW).unwrap();
+    assert_eq!((&*done.current, done.live().count()), ("2", 1));
+}
+
+#[test]
+fn it_waits_for_a_straggler_but_not_for_ever() {
+    let model = started();
+    let mut fleet = fleet(&model);
+    fleet[0].loaded.remove("2");
+    assert_eq!(phase_after(&model, &fleet, PATIENCE / 2), None);
+    assert_eq!(phase_after(&model, &fleet, PATIENCE), Some(Phase::Canary));
+
+    fleet[1].loaded.remove("2");
+    assert_eq!(phase_after(&model, &fleet, PATIENCE), None);
+    let reason = "after 300 s only 8 of 10 servers and 2 of 2 frontends had loaded it".into();
+    assert_eq!(phase_after(&model, &fleet, AGES), Some(Phase::RollingBack { reason }));
+}
+
+#[test]
+fn lapsed_leases_do_not_pass_for_a_ready_fleet() {
+    let model = started();
+    assert_eq!(phase_after(&model, &[], PATIENCE), None);
+    assert_eq!(phase_after(&model, &fleet(&model)[5..], PATIENCE), None);
+    assert_eq!(phase_after(&model, &fleet(&model)[4..], NOW), Some(Phase::Canary));
+}
+
+#[test]
+fn only_a_fresh_and_fatal_failure_stops_it() {
+    let model = started();
+    let failing = |fatal, epoch| {
+        let mut fleet = fleet(&model);
+        fleet[3].loaded.remove("2");
+        fleet[3].problems.insert("2".into(), Problem { reason: "bad op".into(), fatal });
+        fleet[3].epochs.insert("m".into(), epoch);
+        phase_after(&model, &fleet, NOW)
+    };
+    let reason = "s3 could not load it: bad op".into();
+    assert_eq!(failing(true, model.epoch), Some(Phase::RollingBack { reason }));
+    assert_eq!(failing(false, model.epoch), None);
+    assert_eq!(failing(true, model.epoch - 1), None);
+}
+
+#[test]
+fn a_held_canary_waits_for_an_order() {
+    let held = run_to_end(started().canary(0.5).unwrap());
+    assert!(held.rollout.as_ref().unwrap().is_held());
+    assert_eq!(run_to_end(held.clone().promote().unwrap()).current, "2");
+    assert_eq!(run_to_end(held.roll_back(10).unwrap()).current, "1");
+}
+
+#[test]
+fn promoting_early_still_waits_for_the_servers() {
+    let model = stored(started().promote().unwrap());
+    assert_eq!(phase_after(&model, &fleet(&deployed()), NOW), None);
+    assert_eq!(phase_after(&model, &fleet(&model), NOW), Some(Phase::Promoting));
+}
+
+#[test]
+fn a_second_rollback_does_not_roll_forward() {
+    let undone = run_to_end(stored(run_to_end(started()).roll_back(10).unwrap()));
+    assert_eq!(undone.current, "1");
+    assert!(matches!(undone.outcome, Some(Outcome::RolledBack { .. })));
+    assert_eq!(undone.clone().roll_back(10).unwrap(), undone);
+}
+
+#[test]
+fn any_mix_of_orders_and_steps_is_safe_and_comes_to_rest() {
+    for seed in 0..500 {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+        let mut model = deployed();
+        for _ in 0..40 {
+            let (choice, to) = (rng.random_range(0..8), rng.random_range(1..=3).to_string());
+            let order = |model: Model| match choice {
+                0 => model.start(&to, Plan::DEFAULT, 10).ok(),
+                1 => model.canary(0.3).ok(),
+                2 => model.promote().ok(),
+                3 => model.roll_back(10).ok(),
+                _ => None,
+            };
+            let mut reports = fleet(&model);
+            reports.retain(|_| rng.random_bool(0.8));
+            let waited = [NOW, HOLD, PATIENCE, AGES][rng.random_range(0..4)];
+            let next = match order(model.clone()) {
+                Some(once) => {
+                    assert_eq!(order(once.clone()).as_ref(), Some(&once), "seed {seed}");
+                    once
+                }
+                None => advance(&model, &reports, waited).unwrap_or(model.clone()),
+            };
+            // Traffic only ever moves between versions that were loaded before and stay loaded.
+            assert!(model.live().any(|live| live == next.default_version()), "seed {seed}");
+            assert!(next.live().any(|live| live == model.default_version()), "seed {seed}");
+            model = stored(next);
+        }
+        assert!(run_to_end(model).rollout.is_none_or(|rollout| rollout.is_held()), "seed {seed}");
+    }
+}

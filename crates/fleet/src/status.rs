@@ -1,0 +1,158 @@
+//! What `tailcut status` shows.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::rollout::{Phase, Progress, Rollout};
+use crate::store::Store;
+use crate::{Kind, Model, Outcome, Report};
+
+#[derive(Debug, Serialize)]
+pub struct Status {
+    pub servers: usize,
+    pub frontends: usize,
+    /// The number of servers on each rack.
+    pub racks: BTreeMap<String, usize>,
+    pub models: Vec<ModelStatus>,
+    pub warnings: Vec<String>,
+    pub nodes: Vec<Report>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ModelStatus {
+    #[serde(flatten)]
+    pub model: Model,
+    /// For each live version, the servers that have it loaded.
+    pub loaded_on: BTreeMap<String, usize>,
+    /// Of the rollout's phase.
+    pub progress: Option<Progress>,
+}
+
+impl Status {
+    pub async fn read(store: &dyn Store) -> Result<Self> {
+        Ok(Self::new(Model::list(store).await?, Report::list(store).await?))
+    }
+
+    fn new(models: Vec<Model>, nodes: Vec<Report>) -> Self {
+        let mut racks = BTreeMap::<String, usize>::new();
+        for server in nodes.iter().filter(|node| node.member.kind == Kind::Server) {
+            *racks.entry(server.member.rack.clone()).or_default() += 1;
+        }
+        let servers = racks.values().sum();
+        let mut warnings = Vec::new();
+        for model in &models {
+            warnings.extend(placement_warning(model, servers, racks.len()));
+            warnings.extend(loading_warnings(model, &nodes));
+        }
+        let models = models.into_iter().map(|model| ModelStatus::new(model, &nodes)).collect();
+        Self { servers, frontends: nodes.len() - servers, racks, models, warnings, nodes }
+    }
+}
+
+impl ModelStatus {
+    pub fn new(model: Model, nodes: &[Report]) -> Self {
+        let servers = nodes.iter().filter(|node| node.member.kind == Kind::Server);
+        let live = model.versions.iter().filter(|(_, version)| model.live().any(|v| v == *version));
+        let loaded_on = live.map(|(name, version)| {
+            let holders = servers.clone().filter(|node| node.loaded.contains(&version.digest));
+            (name.clone(), holders.count())
+        });
+        let progress = model.rollout.as_ref().map(|rollout| Progress::of(&model, rollout, nodes));
+        Self { loaded_on: loaded_on.collect(), progress, model }
+    }
+
+    /// One line on the rollout under way, or on how the last one ended.
+    pub fn rollout_line(&self) -> Option<String> {
+        let Model { current, rollout, outcome, .. } = &self.model;
+        let Some((Rollout { to, phase, plan, .. }, progress)) = rollout.as_ref().zip(self.progress)
+        else {
+            return Some(match outcome.as_ref()? {
+                Outcome::Finished { from, to } => format!("rolled out {from} -> {to}"),
+                Outcome::RolledBack { version, reason } => {
+                    format!("rolled back {version} -> {current}: {reason}")
+                }
+            });
+        };
+        let percent = (plan.canary_share * 1e4).round() / 1e2;
+        let doing = match (phase, plan.hold_s) {
+            (Phase::Loading, _) => "loading".to_owned(),
+            (Phase::Canary, Some(seconds)) => format!("canary at {percent}% for {seconds} s"),
+            (Phase::Canary, None) => format!("canary at {percent}% until `rollout promote`"),
+            (Phase::Promoting, _) => "promoting".to_owned(),
+            (Phase::RollingBack { .. }, _) => "rolling back".to_owned(),
+        };
+        let Progress { servers, frontends } = progress;
+        let mut line = format!(
+            "rollout {current} -> {to}: {doing} (servers {}/{}, frontends {}/{})",
+            servers.done, servers.of, frontends.done, frontends.of
+        );
+        if let Phase::RollingBack { reason } = phase {
+            line += &format!(": {reason}");
+        }
+        Some(line)
+    }
+}
+
+/// A group's k members and its parity query should all be on different racks.
+fn placement_warning(model: &Model, servers: usize, racks: usize) -> Option<String> {
+    let jobs = model.live().map(|version| version.group_size).max()? + 1;
+    let name = &model.name;
+    if servers == 0 {
+        Some(format!("no server is registered to run `{name}`; start one with `tailcut server`"))
+    } else if servers < jobs {
+        Some(format!(
+            "a group of `{name}` and its parity query need {jobs} servers on {jobs} racks, and \
+             the fleet has {servers} on {racks}: groups are smaller, and cost more"
+        ))
+    } else if racks < jobs {
+        Some(format!(
+            "a group of `{name}` and its parity query need {jobs} racks, and the fleet has \
+             {racks}: they go to different servers, over as many racks as there are, so losing a \
+             rack can cost a group more than its parity covers; see `tailcut server --rack`"
+        ))
+    } else {
+        None
+    }
+}
+
+fn loading_warnings(model: &Model, nodes: &[Report]) -> impl Iterator<Item = String> {
+    model.versions.iter().filter_map(move |(name, version)| {
+        let mut troubled = nodes.iter().filter(|node| node.problems.contains_key(&version.digest));
+        let first = troubled.next()?;
+        Some(format!(
+            "version {name} of `{}` does not load on {} of the nodes; {} says: {}",
+            model.name,
+            1 + troubled.count(),
+            first.member.name,
+            first.problems[&version.digest].reason
+        ))
+    })
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { servers, frontends, racks, .. } = self;
+        writeln!(f, "servers {servers}, racks {}, frontends {frontends}", racks.len())?;
+        if self.models.is_empty() {
+            writeln!(f, "\nno model is deployed; run `tailcut deploy BUNDLE`")?;
+        }
+        for status @ ModelStatus { model, loaded_on, .. } in &self.models {
+            writeln!(f, "\n{}", model.name)?;
+            for (name, version) in &model.versions {
+                let role = if version == model.default_version() { "serving" } else { "live" };
+                let state = match loaded_on.get(name) {
+                    Some(count) => format!("{role}, loaded on {count}/{servers} servers"),
+                    None => "stored".to_owned(),
+                };
+                writeln!(f, "  version {name}  {:.12}  {state}", version.digest)?;
+            }
+            if let Some(line) = status.rollout_line() {
+                writeln!(f, "  {line}")?;
+            }
+        }
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "\nwarning: {warning}"))
+    }
+}

@@ -1,0 +1,93 @@
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+
+use super::Store;
+use super::etcd::Etcd;
+use super::folder::Folder;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct StoreArgs {
+    /// Where the fleet's state lives: `etcd://HOST:PORT,HOST:PORT[/CLUSTER]`, or a folder when
+    /// every node is on this machine
+    #[arg(long, env = "TAILCUT_STORE", value_name = "ADDRESS")]
+    pub store: Address,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Address {
+    Folder(PathBuf),
+    /// Clusters with different names can share one etcd.
+    Etcd {
+        endpoints: Vec<String>,
+        cluster: String,
+    },
+}
+
+impl Address {
+    /// Opens the store, making its folder if need be. etcd is not contacted until the first call.
+    pub fn open(&self) -> Result<Arc<dyn Store>> {
+        Ok(match self {
+            Self::Folder(dir) => Arc::new(Folder::open(dir)?),
+            Self::Etcd { endpoints, cluster } => Arc::new(Etcd::new(endpoints, cluster)),
+        })
+    }
+
+    /// Like [`Address::open`], but a mistyped folder is an error instead of an empty fleet.
+    pub fn open_existing(&self) -> Result<Arc<dyn Store>> {
+        if let Self::Folder(dir) = self {
+            ensure!(
+                Folder::exists(dir),
+                "there is no fleet in `{}`\n\
+                 hint: pass the `--store` that the nodes use; after `tailcut up` it is `store` in fleet.json",
+                dir.display()
+            );
+        }
+        self.open()
+    }
+}
+
+impl FromStr for Address {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let Some((scheme, rest)) = text.split_once("://") else {
+            ensure!(!text.is_empty(), "give a folder or `etcd://HOST:PORT`");
+            return Ok(Self::Folder(text.into()));
+        };
+        if scheme != "etcd" {
+            bail!("`{scheme}://` is not a kind of store; give a folder or `etcd://HOST:PORT`");
+        }
+        let (hosts, cluster) = rest.split_once('/').unwrap_or((rest, ""));
+        let endpoints: Vec<_> = hosts.split(',').map(str::to_owned).collect();
+        for endpoint in &endpoints {
+            let parts = endpoint.rsplit_once(':');
+            ensure!(
+                parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
+                "`{endpoint}` is not HOST:PORT; write it like `etcd://10.0.0.1:2379,10.0.0.2:2379`"
+            );
+        }
+        let cluster = match cluster.trim_matches('/') {
+            "" => "tailcut",
+            name => name,
+        };
+        Ok(Self::Etcd {
+            endpoints,
+            cluster: cluster.to_owned(),
+        })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(dir) => write!(f, "{}", dir.display()),
+            Self::Etcd { endpoints, cluster } => {
+                write!(f, "etcd://{}/{cluster}", endpoints.join(","))
+            }
+        }
+    }
+}

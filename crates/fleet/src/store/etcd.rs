@@ -1,0 +1,239 @@
+//! The store for a fleet of many machines.
+//!
+//! A node talks to one member at a time and moves to the next when a call fails. The client
+//! library's own balancer would keep sending a share of the calls to a frozen member.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use async_trait::async_trait;
+use etcd_client::{
+    Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions, KeyValue, PutOptions,
+    Txn, TxnOp, WatchOptions,
+};
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use super::{Change, Entries, Lease, Section, Store, WATCH_BUFFER};
+use crate::backoff::Backoff;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A section of ten thousand nodes is over gRPC's default of 4 MB.
+const LARGEST_REPLY: usize = 64 << 20;
+
+#[derive(Clone)]
+pub struct Etcd(Arc<Shared>);
+
+struct Shared {
+    endpoints: Vec<String>,
+    cluster: String,
+    /// Counts moves from member to member. Watches follow it, which is how they leave a member
+    /// that went silent without closing the connection.
+    turn: watch::Sender<usize>,
+    client: Mutex<Option<(usize, Client)>>,
+}
+
+impl Etcd {
+    pub fn new(endpoints: &[String], cluster: &str) -> Self {
+        Self(Arc::new(Shared {
+            endpoints: endpoints.to_vec(),
+            cluster: cluster.to_owned(),
+            turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
+            client: Mutex::default(),
+        }))
+    }
+
+    fn prefix(&self, section: Section) -> String {
+        format!("/{}/{}/", self.0.cluster, section.name())
+    }
+
+    async fn client(&self) -> Result<(usize, Client)> {
+        let mut cached = self.0.client.lock().await;
+        let turn = *self.0.turn.borrow();
+        if let Some(current) = cached.as_ref().filter(|(made_in, _)| *made_in == turn) {
+            return Ok(current.clone());
+        }
+        let options = ConnectOptions::new()
+            .with_connect_timeout(CALL_TIMEOUT)
+            .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT)
+            // Otherwise a member cut off from its peers keeps a watch open and never feeds it.
+            .with_require_leader(true);
+        let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
+        let client = Client::connect([endpoint], Some(options)).await?;
+        Ok(cached.insert((turn, client)).clone())
+    }
+
+    /// Moves on to the next member, unless another failed call already has.
+    fn give_up_on(&self, failed: usize) {
+        self.0.turn.send_if_modified(|turn| {
+            let current = *turn == failed;
+            *turn += usize::from(current);
+            current
+        });
+    }
+
+    /// Tries each member once.
+    async fn call<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut problem = String::new();
+        for _ in &self.0.endpoints {
+            let (turn, client) = self.client().await?;
+            problem = match timeout(CALL_TIMEOUT, request(client)).await {
+                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "no answer in time".to_owned(),
+            };
+            self.give_up_on(turn);
+        }
+        Err(anyhow!(
+            "cannot use etcd at {}: {problem}\n\
+             hint: check `--store`, and that most of etcd's members are up",
+            self.0.endpoints.join(",")
+        ))
+    }
+
+    /// The keys under `prefix`, and the revision they were read at.
+    async fn snapshot(&self, prefix: &str) -> Result<(Entries, i64)> {
+        let reply = self
+            .call(|client| async move {
+                let mut keys = client.kv_client().max_decoding_message_size(LARGEST_REPLY);
+                keys.get(prefix, Some(GetOptions::new().with_prefix())).await
+            })
+            .await?;
+        let entries = reply.kvs().iter().map(|pair| entry(prefix, pair)).collect();
+        Ok((entries, reply.header().context("no header")?.revision()))
+    }
+
+    /// Sends on the changes after revision `seen`, or everything if that is `None`, until the
+    /// connection fails or the node moves to another member.
+    async fn follow(
+        &self,
+        prefix: &str,
+        seen: &mut Option<i64>,
+        changes: &mpsc::Sender<Change>,
+    ) -> Result<()> {
+        let from = match *seen {
+            Some(revision) => revision,
+            None => {
+                let (entries, revision) = self.snapshot(prefix).await?;
+                changes.send(Change::Snapshot(entries)).await?;
+                *seen.insert(revision)
+            }
+        };
+        let options = WatchOptions::new()
+            .with_prefix()
+            .with_start_revision(from + 1);
+        let options = &options;
+        let mut turns = self.0.turn.subscribe();
+        let mut stream = self
+            .call(|client| async move {
+                let mut watches = client.watch_client().max_decoding_message_size(LARGEST_REPLY);
+                watches.watch(prefix, Some(options.clone())).await
+            })
+            .await?;
+        turns.mark_unchanged();
+        loop {
+            let reply = tokio::select! {
+                reply = stream.message() => reply?.context("etcd ended the watch")?,
+                _ = turns.changed() => return Ok(()),
+            };
+            // Our place in history was compacted away, or etcd was restored from an older backup.
+            let rewound = reply.created() && reply.header().is_some_and(|h| h.revision() < from);
+            if reply.canceled() || rewound {
+                *seen = None;
+                bail!("the watch must start afresh");
+            }
+            for event in reply.events() {
+                let pair = event.kv().context("an event without a key")?;
+                let (key, value) = entry(prefix, pair);
+                let change = match event.event_type() {
+                    EventType::Put => Change::Put(key, value),
+                    EventType::Delete => Change::Delete(key),
+                };
+                changes.send(change).await?;
+                *seen = Some(pair.mod_revision());
+            }
+        }
+    }
+}
+
+fn entry(prefix: &str, pair: &KeyValue) -> (String, String) {
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    (text(&pair.key()[prefix.len()..]), text(pair.value()))
+}
+
+#[async_trait]
+impl Store for Etcd {
+    async fn list(&self, section: Section) -> Result<Entries> {
+        Ok(self.snapshot(&self.prefix(section)).await?.0)
+    }
+
+    async fn swap(
+        &self,
+        section: Section,
+        key: &str,
+        old: Option<&str>,
+        new: &str,
+    ) -> Result<bool> {
+        let key = self.prefix(section) + key;
+        let unchanged = match old {
+            Some(old) => Compare::value(&*key, CompareOp::Equal, old),
+            None => Compare::version(&*key, CompareOp::Equal, 0),
+        };
+        let write = &Txn::new()
+            .when([unchanged])
+            .and_then([TxnOp::put(key, new, None)]);
+        let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
+        Ok(reply.await?.succeeded())
+    }
+
+    async fn grant(&self, ttl: Duration) -> Result<Lease> {
+        let seconds = ttl.as_secs().try_into()?;
+        let reply = self.call(|mut client| async move { client.lease_grant(seconds, None).await });
+        Ok(Lease(reply.await?.id()))
+    }
+
+    async fn put(&self, section: Section, key: &str, value: &str, lease: Lease) -> Result<()> {
+        let key = &*(self.prefix(section) + key);
+        self.call(|mut client| async move {
+            let options = PutOptions::new().with_lease(lease.0);
+            client.put(key, value, Some(options)).await.map(drop)
+        })
+        .await
+    }
+
+    async fn renew(&self, lease: Lease) -> Result<bool> {
+        self.call(|mut client| async move {
+            match client.lease_keep_alive(lease.0).await {
+                Ok(_) => Ok(true),
+                Err(Error::LeaseKeepAliveError(_)) => Ok(false),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+
+    fn watch(&self, section: Section) -> mpsc::Receiver<Change> {
+        let (changes, receiver) = mpsc::channel(WATCH_BUFFER);
+        let (etcd, prefix) = (self.clone(), self.prefix(section));
+        tokio::spawn(async move {
+            let mut seen = None;
+            let mut backoff = Backoff::default();
+            loop {
+                let ended = tokio::select! {
+                    ended = etcd.follow(&prefix, &mut seen, &changes) => ended,
+                    () = changes.closed() => return,
+                };
+                if let Err(error) = ended {
+                    tracing::debug!("watching {prefix} again: {error:#}");
+                }
+                sleep(backoff.next()).await;
+            }
+        });
+        receiver
+    }
+}

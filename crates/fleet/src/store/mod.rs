@@ -1,0 +1,87 @@
+//! The little that the fleet asks of a store, and the two stores that provide it.
+
+mod address;
+mod etcd;
+mod folder;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use tokio::sync::mpsc;
+
+pub use address::{Address, StoreArgs};
+
+/// Keys are grouped by who needs them, so that each node watches as little as it can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Section {
+    /// Versions and rollouts. Durable, and watched by every node.
+    Models,
+    /// Who is in the fleet. Leased, and watched by frontends only.
+    Members,
+    /// What each node has loaded. Leased, and watched by nobody, since every step of a rollout
+    /// changes all of them.
+    Reports,
+}
+
+impl Section {
+    const ALL: [Self; 3] = [Self::Models, Self::Members, Self::Reports];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Models => "models",
+            Self::Members => "members",
+            Self::Reports => "reports",
+        }
+    }
+}
+
+/// A section's keys and their values.
+pub type Entries = BTreeMap<String, String>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// Everything in the section. It comes first, and again when single changes were missed.
+    Snapshot(Entries),
+    Put(String, String),
+    Delete(String),
+}
+
+impl Change {
+    pub fn apply_to(self, entries: &mut Entries) {
+        match self {
+            Self::Snapshot(all) => *entries = all,
+            Self::Put(key, value) => drop(entries.insert(key, value)),
+            Self::Delete(key) => drop(entries.remove(&key)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lease(i64);
+
+/// Every call but [`Store::watch`] ends within seconds. A write that fails may still have happened.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Never older than a write that was confirmed before the call.
+    async fn list(&self, section: Section) -> Result<Entries>;
+
+    /// Durably writes `new` if the key still holds `old`, and says whether it did.
+    async fn swap(&self, section: Section, key: &str, old: Option<&str>, new: &str)
+    -> Result<bool>;
+
+    async fn grant(&self, ttl: Duration) -> Result<Lease>;
+
+    /// Writes a key that lasts as long as `lease`.
+    async fn put(&self, section: Section, key: &str, value: &str, lease: Lease) -> Result<()>;
+
+    /// False if the lease has expired: its holder must get a new one and write its keys again.
+    async fn renew(&self, lease: Lease) -> Result<bool>;
+
+    /// Follows a section through any outage, until the receiver is dropped.
+    fn watch(&self, section: Section) -> mpsc::Receiver<Change>;
+}
+
+/// How far a watch may run ahead of its reader.
+const WATCH_BUFFER: usize = 256;
