@@ -9,6 +9,8 @@ use super::Store;
 use super::etcd::Etcd;
 use super::folder::Folder;
 
+const DEFAULT_CLUSTER: &str = "tailcut";
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreArgs {
     /// Where the fleet's state lives: `etcd://HOST:PORT,HOST:PORT[/CLUSTER]`, or a folder when
@@ -28,6 +30,10 @@ pub enum Address {
 }
 
 impl Address {
+    pub fn etcd(endpoints: Vec<String>) -> Self {
+        Self::Etcd { endpoints, cluster: DEFAULT_CLUSTER.to_owned() }
+    }
+
     /// Opens the store, making its folder if need be. etcd is not contacted until the first call.
     pub fn open(&self) -> Result<Arc<dyn Store>> {
         Ok(match self {
@@ -71,7 +77,7 @@ impl FromStr for Address {
             );
         }
         let cluster = match cluster.trim_matches('/') {
-            "" => "tailcut",
+            "" => DEFAULT_CLUSTER,
             name => name,
         };
         Ok(Self::Etcd {

@@ -3,6 +3,7 @@
 mod address;
 mod etcd;
 mod folder;
+mod local_etcd;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use async_trait::async_trait;
 use tokio::sync::mpsc;
 
 pub use address::{Address, StoreArgs};
+pub use local_etcd::LocalEtcd;
 
 /// Keys are grouped by who needs them, so that each node watches as little as it can.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,0 +1,115 @@
+//! etcd losing members, history and data.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tailcut_fleet::Status;
+use tailcut_fleet::store::Section::Models;
+use tailcut_fleet::store::{Address, Entries, LocalEtcd};
+
+use crate::harness::{Harness, demo, until};
+use crate::store::Mirror;
+
+async fn write(fleet: &Harness, key: &str) {
+    until("a write", async || fleet.store.swap(Models, key, None, "yes").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_watch_outlives_each_member() {
+    let mut fleet = Harness::etcd().await;
+    let mut mirror = Mirror(fleet.address.open().unwrap().watch(Models), Entries::new());
+    for member in 0..LocalEtcd::MEMBERS {
+        let key = format!("without-{member}");
+        fleet.etcd.as_mut().unwrap().kill(member);
+        write(&fleet, &key).await;
+        mirror.shows(&key, Some("yes")).await;
+        fleet.etcd.as_mut().unwrap().restart(member);
+    }
+}
+
+#[tokio::test]
+async fn a_watch_catches_up_when_what_it_missed_was_compacted() {
+    let mut fleet = Harness::etcd().await;
+    let local = &fleet.etcd.as_ref().unwrap().local;
+    let (watched, other) = (local.endpoint(0), local.endpoint(1));
+    let mut mirror =
+        Mirror(Address::etcd(vec![watched]).open().unwrap().watch(Models), Entries::new());
+    write(&fleet, "before").await;
+    mirror.shows("before", Some("yes")).await;
+
+    // A full buffer holds the watch still, so that it cannot follow the member as it catches up.
+    for filler in 0..300 {
+        write(&fleet, &format!("filler-{filler}")).await;
+    }
+    fleet.etcd.as_mut().unwrap().kill(0);
+    write(&fleet, "missed").await;
+    write(&fleet, "last").await;
+    let mut client = etcd_client::Client::connect([other], None).await.unwrap();
+    let deleted = client.delete("/tailcut/models/before", None).await.unwrap();
+    client.compact(deleted.header().unwrap().revision(), None).await.unwrap();
+    fleet.etcd.as_mut().unwrap().restart(0);
+    let returned = Address::etcd(vec![fleet.etcd.as_ref().unwrap().local.endpoint(0)]);
+    let returned = returned.open().unwrap();
+    until("the member is back", async || returned.list(Models).await.is_ok()).await;
+
+    mirror.shows("missed", Some("yes")).await;
+    mirror.shows("before", None).await;
+    write(&fleet, "after").await;
+    mirror.shows("after", Some("yes")).await;
+}
+
+#[tokio::test]
+async fn nodes_leave_a_frozen_member_for_another() {
+    let fleet = Harness::etcd().await;
+    fleet.deploy(&demo("1")).await.unwrap();
+    fleet.deploy(&demo("2")).await.unwrap();
+    let mut nodes = vec![fleet.frontend("f").await];
+    for index in 0..8 {
+        nodes.push(fleet.server(&format!("s{index}")).await);
+    }
+    fleet.etcd.as_ref().unwrap().signal(0, Signal::STOP);
+    write(&fleet, "quorum").await;
+    fleet.start("2").await;
+    for node in &nodes {
+        node.serves("fashion:1+2@0.1").await;
+    }
+}
+
+#[tokio::test]
+async fn what_was_confirmed_survives_killing_all_of_etcd() {
+    let mut fleet = Harness::etcd().await;
+    fleet.deploy(&demo("1")).await.unwrap();
+    let (server, frontend) = (fleet.server("s").await, fleet.frontend("f").await);
+    fleet.deploy(&demo("2")).await.unwrap();
+    fleet.start("2").await;
+    (0..3).for_each(|member| fleet.etcd.as_mut().unwrap().kill(member));
+    (0..3).for_each(|member| fleet.etcd.as_mut().unwrap().restart(member));
+    fleet.wait_for_store().await;
+    fleet.order(|model| model.promote()).await;
+    assert_eq!(fleet.rollout_ends().await.current, "2");
+    server.serves("fashion:2").await;
+    frontend.serves("fashion:2").await;
+}
+
+#[tokio::test]
+async fn nodes_serve_on_and_register_again_when_etcd_loses_everything() {
+    let mut fleet = Harness::etcd().await;
+    fleet.deploy(&demo("1")).await.unwrap();
+    let (server, frontend) = (fleet.server("s").await, fleet.frontend("f").await);
+    let etcd = fleet.etcd.as_mut().unwrap();
+    for member in 0..LocalEtcd::MEMBERS {
+        etcd.kill(member);
+        std::fs::remove_dir_all(etcd.local.data_dir(member)).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    (0..LocalEtcd::MEMBERS).for_each(|member| etcd.restart(member));
+
+    until("both register again", async || {
+        assert!(frontend.routes_to("s"));
+        assert_eq!([server.serving(), frontend.serving()], ["fashion:1"; 2]);
+        Status::read(&*fleet.store).await.is_ok_and(|status| status.nodes.len() == 2)
+    })
+    .await;
+    let _newcomer = fleet.server("newcomer").await;
+    until("the watch works again", async || frontend.routes_to("newcomer")).await;
+}
