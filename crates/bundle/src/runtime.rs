@@ -39,6 +39,11 @@ pub enum RuntimeError {
 }
 
 impl Runtime {
+    /// Fails if ONNX Runtime is not there to load any bundle with.
+    pub fn check_library() -> Result<(), RuntimeError> {
+        library::environment().map(drop)
+    }
+
     /// Loads both models, checks them against the manifest, and runs each, so that the first query
     /// does not pay for their first allocations.
     pub fn load(bundle: &Bundle) -> Result<Self, RuntimeError> {

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use tailcut_bench::cluster::tether;
 use tailcut_bench::commands::{bench, check, demo, up};
+use tailcut_fleet::commands;
 use tracing_subscriber::EnvFilter;
 
 /// Prediction serving that holds its deadline while servers stall.
@@ -32,6 +33,12 @@ enum Command {
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
     Eval(tailcut_bundle::eval::Args),
+    /// Stores a bundle durably, as a version that the fleet can serve.
+    Deploy(commands::deploy::Args),
+    /// Moves a model's traffic to another version, or back.
+    Rollout(commands::rollout::Args),
+    /// Shows the fleet's members, versions and rollouts.
+    Status(commands::status::Args),
     /// Runs a model server.
     Server(tailcut_server::Args),
     /// Runs a frontend, which answers clients over HTTP and gRPC.
@@ -49,6 +56,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Tether(args) => tether::run(args),
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
+        Command::Deploy(args) => commands::deploy::run(args),
+        Command::Rollout(args) => commands::rollout::run(args),
+        Command::Status(args) => commands::status::run(args),
         Command::Server(args) => tailcut_server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),
     }

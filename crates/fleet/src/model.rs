@@ -30,6 +30,8 @@ pub struct Version {
     pub stored_in: Option<String>,
     /// The code's k.
     pub group_size: usize,
+    /// What clients send and get, in words, such as `image UINT8 [1, 28, 28] -> scores [10]`.
+    pub tensors: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
+use tailcut_fleet::Served;
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
 /// request never sees half of a change.
@@ -14,15 +17,16 @@ pub struct Catalog {
 }
 
 /// The versions of one model.
-#[derive(Clone)]
-pub struct Model {
-    default: Arc<Bundle>,
+struct Model {
+    served: Served,
     versions: BTreeMap<String, Arc<Bundle>>,
+    /// Counts the requests that named no version while there was a canary.
+    turn: AtomicU64,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum NotFound {
-    #[error("this frontend has no model yet; retry later, or publish one")]
+    #[error("this frontend has no model yet; retry later, or run `tailcut deploy`")]
     Empty,
     #[error("there is no model `{model:.64}`; ask for one of: {known}")]
     Model { model: String, known: String },
@@ -33,29 +37,40 @@ pub enum NotFound {
 }
 
 impl Model {
-    /// `default` answers requests that name no version. `others` may include it.
-    pub fn new(default: Arc<Bundle>, others: impl IntoIterator<Item = Arc<Bundle>>) -> Self {
-        let versions = others
-            .into_iter()
-            .chain([default.clone()])
-            .map(|bundle| (bundle.manifest().version.clone(), bundle))
+    fn new(served: &Served) -> Self {
+        let versions = (served.other.iter().chain([&served.default]))
+            .map(|bundle| (bundle.manifest().version.clone(), bundle.clone()))
             .collect();
-        Self { default, versions }
+        // From anywhere, or a small canary would reach no query on a quiet frontend for a long time.
+        Self {
+            served: served.clone(),
+            versions,
+            turn: AtomicU64::new(rand::random::<u32>().into()),
+        }
+    }
+
+    /// The canary gets its share in runs of k requests. One here and one there would each end up
+    /// in a group of its own, at twice the work.
+    fn choose(&self) -> &Arc<Bundle> {
+        let Served { default, other: Some(canary), canary_share } = &self.served else {
+            return &self.served.default;
+        };
+        let run = self.turn.fetch_add(1, Relaxed)
+            / if std::env::var_os("NO_RUNS").is_some() {
+                1
+            } else {
+                canary.manifest().code.k as u64
+            };
+        let owed = |runs: u64| (runs as f64 * canary_share) as u64;
+        if owed(run + 1) > owed(run) { canary } else { default }
     }
 }
 
 impl Catalog {
-    /// A catalog of one model in one version.
-    pub fn single(bundle: Arc<Bundle>) -> Self {
-        let catalog = Self::default();
-        catalog.replace([Model::new(bundle, [])]);
-        catalog
-    }
-
     /// Requests under way keep the bundle that they were given.
-    pub fn replace(&self, models: impl IntoIterator<Item = Model>) {
-        let named = |model: Model| (model.default.manifest().model.clone(), model);
-        self.models.store(Arc::new(models.into_iter().map(named).collect()));
+    pub fn replace(&self, models: &[Served]) {
+        let named = |served: &Served| (served.default.manifest().model.clone(), Model::new(served));
+        self.models.store(Arc::new(models.iter().map(named).collect()));
     }
 
     /// The bundle for one request, all of its rows included.
@@ -67,7 +82,7 @@ impl Catalog {
         let Some(entry) = models.get(model) else {
             return Err(NotFound::Model { model: model.into(), known: names(&models) });
         };
-        let Some(version) = version else { return Ok(entry.default.clone()) };
+        let Some(version) = version else { return Ok(entry.choose().clone()) };
         entry.versions.get(version).cloned().ok_or_else(|| NotFound::Version {
             model: model.into(),
             version: version.into(),
@@ -77,7 +92,7 @@ impl Catalog {
 
     /// The default version of every model.
     pub fn defaults(&self) -> Vec<Arc<Bundle>> {
-        self.models.load().values().map(|model| model.default.clone()).collect()
+        self.models.load().values().map(|model| model.served.default.clone()).collect()
     }
 
     pub fn versions(&self, model: &str) -> Vec<String> {
@@ -88,4 +103,26 @@ impl Catalog {
 
 fn names<T>(map: &BTreeMap<String, T>) -> String {
     map.keys().map(String::as_str).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_canary_gets_its_share_in_whole_groups_and_a_pin_overrides_it() {
+        let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
+        let [default, canary] =
+            [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
+        let (k, catalog) = (canary.manifest().code.k, Catalog::default());
+        let version = |pin| catalog.resolve("fashion", pin).unwrap().manifest().version.clone();
+        for (canary_share, expected) in [(0.0, 0), (0.25, 250 * k), (1.0, 1000 * k)] {
+            let (default, other) = (default.clone(), Some(canary.clone()));
+            catalog.replace(&[Served { default, other, canary_share }]);
+            let drawn: String = (0..1000 * k).map(|_| version(None)).collect();
+            assert_eq!(drawn.matches('2').count(), expected);
+            assert!(drawn.trim_matches('2').split('1').all(|run| run.len() % k == 0));
+            assert_eq!([version(Some("1")), version(Some("2"))], ["1", "2"]);
+        }
+    }
 }

@@ -1,15 +1,13 @@
 //! `tailcut frontend`.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use serde::Deserialize;
-use tailcut_bundle::Bundle;
-use tailcut_core::Digest;
-use tailcut_core::frontend::{Config, Policy, Ring, ServerInfo};
+use tailcut_core::frontend::{Config, Policy, Ring};
+use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::catalog::Catalog;
@@ -21,21 +19,18 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// This frontend's name in the fleet, which decides the servers that it keeps to.
-    #[arg(long, default_value = "frontend-0")]
-    name: String,
+    /// Unique among the frontends. It decides the servers that this one keeps to [default: the
+    /// host's name and the HTTP port].
+    #[arg(long, env = "TAILCUT_NAME")]
+    name: Option<String>,
     /// Where HTTP clients connect. Port 0 picks a free one, which the ready line on stdout names.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8000")]
     http: SocketAddr,
     /// Where gRPC clients connect.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8001")]
     grpc: SocketAddr,
-    /// The bundle to answer with. The servers must hold the same one.
-    #[arg(long, value_name = "DIR")]
-    bundle: PathBuf,
-    /// The fleet, as JSON: {"servers": [{"name", "address", "rack"}], "frontends": [names]}.
-    #[arg(long, value_name = "FILE")]
-    fleet: PathBuf,
+    #[command(flatten)]
+    node: NodeArgs,
     /// How to cope with slow and lost servers.
     #[arg(long, default_value_t)]
     policy: Policy,
@@ -55,13 +50,12 @@ pub struct Args {
 }
 
 impl Args {
-    fn config(&self) -> anyhow::Result<Config> {
+    fn config(&self, name: &str) -> anyhow::Result<Config> {
         let Self { spare, margin_ms, .. } = *self;
         ensure!(spare.is_finite() && spare >= 0.0, "`--spare` is {spare}; pass 0 or more");
         let margin = Duration::try_from_secs_f64(margin_ms / 1e3)
             .map_err(|_| anyhow!("`--margin-ms` is {margin_ms}; pass 0 or more"))?;
-        let name = self.name.as_str().into();
-        Ok(Config { name, policy: self.policy, spare, margin, seed: rand::random() })
+        Ok(Config { name: name.into(), policy: self.policy, spare, margin, seed: rand::random() })
     }
 }
 
@@ -72,12 +66,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
-    let bundle = Arc::new(Bundle::open(&args.bundle)?);
-    let ring = read_fleet(&args.fleet, &args.name)
-        .with_context(|| format!("cannot use the fleet file `{}`", args.fleet.display()))?;
-    let (dispatcher, dispatching) = Dispatcher::start(args.config()?, args.audit_log.as_deref())?;
-    dispatcher.set_fleet(Arc::new(ring));
-
     let listen = |address, flag| {
         edge::listen(address).with_context(|| {
             format!("cannot listen on {address}; pass another address to `{flag}`")
@@ -85,30 +73,67 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     };
     let (http, grpc) = (listen(args.http, "--http")?, listen(args.grpc, "--grpc")?);
     let ready = serde_json::json!({ "http": http.local_addr()?, "grpc": grpc.local_addr()? });
-    let shutdown = shutdown_signal()?;
-    wait_for_servers(&dispatcher, bundle.digest()).await;
-    println!("{ready}");
+    let address = http.local_addr()?;
+    let name = args.name.clone().unwrap_or_else(|| {
+        format!("{}-{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
+    });
+    let (dispatcher, dispatching) =
+        Dispatcher::start(args.config(&name)?, args.audit_log.as_deref())?;
+    let signalled = shutdown_signal()?;
+    let view = View { catalog: Catalog::default(), dispatcher };
+    let node = Node::start(&args.node, Member::frontend(&name, &address.to_string()), view.clone())?;
 
+    // Until the node has caught up, the catalog is empty and the edge refuses every query.
+    let announce = async {
+        node.joined().await;
+        view.wait_for_servers().await;
+        println!("{ready}");
+        std::future::pending().await
+    };
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
-    let catalog = Catalog::single(bundle);
+    let View { catalog, dispatcher } = view.clone();
     tokio::select! {
-        served = edge::serve(http, grpc, catalog, dispatcher.clone(), args.edge, shutdown) => served?,
+        served = edge::serve(http, grpc, catalog, dispatcher, args.edge, signalled) => served?,
         dispatched = dispatching => dispatched?.context("dispatching failed")?,
+        () = announce => {}
     }
+    // Only now, since a rollout must wait for a frontend for as long as it answers queries.
+    node.leave().await;
     Ok(())
 }
 
-async fn wait_for_servers(dispatcher: &Dispatcher, bundle: Digest) {
-    let reachable = async {
-        while !dispatcher.can_serve(bundle).await {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+/// The two places where the control plane's news lands. Neither makes a query wait.
+#[derive(Clone)]
+struct View {
+    catalog: Catalog,
+    dispatcher: Dispatcher,
+}
+
+impl Host for View {
+    fn serve(&self, models: &[Served]) {
+        self.catalog.replace(models);
+    }
+
+    fn route(&self, ring: Ring) {
+        self.dispatcher.set_fleet(Arc::new(ring));
+    }
+}
+
+impl View {
+    async fn wait_for_servers(&self) {
+        let reachable = async {
+            for bundle in self.catalog.defaults() {
+                while !self.dispatcher.can_serve(bundle.digest()).await {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            }
+        };
+        if tokio::time::timeout(PATIENCE, reachable).await.is_err() {
+            tracing::warn!(
+                "a model has no server in reach, so its queries are refused until it has; \
+                 see `tailcut status`"
+            );
         }
-    };
-    if tokio::time::timeout(PATIENCE, reachable).await.is_err() {
-        tracing::warn!(
-            "no server with this bundle is reachable, so queries are refused until one is; \
-             check the servers' addresses and their `--bundle`"
-        );
     }
 }
 
@@ -121,35 +146,4 @@ fn shutdown_signal() -> std::io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
-}
-
-fn read_fleet(path: &Path, own_name: &str) -> anyhow::Result<Ring> {
-    #[derive(Deserialize)]
-    struct Fleet {
-        servers: Vec<Server>,
-        frontends: Vec<String>,
-    }
-    #[derive(Deserialize)]
-    struct Server {
-        name: String,
-        address: String,
-        rack: String,
-    }
-
-    let Fleet { servers, frontends } = serde_json::from_slice(&std::fs::read(path)?)?;
-    ensure!(
-        frontends.iter().any(|name| name == own_name),
-        "`{own_name}` is not among its `frontends`; add it, or pass one of them to `--name`"
-    );
-    let servers = servers.into_iter().map(|Server { name, address, rack }| {
-        ensure!(
-            address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()),
-            "server `{name}` has the address `{address}`; write it as `host:port`"
-        );
-        Ok(ServerInfo { name: name.into(), address: address.into(), rack: rack.into() })
-    });
-    Ok(Ring::new(
-        servers.collect::<Result<_, _>>()?,
-        frontends.into_iter().map(Arc::from).collect(),
-    ))
 }

@@ -1,24 +1,38 @@
 //! `tailcut server`.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Context;
-use tailcut_bundle::Bundle;
+use anyhow::{Context, ensure};
+use tailcut_bundle::Runtime;
+use tailcut_fleet::{Member, Node, NodeArgs};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::shelf::Shelf;
 use crate::{Handle, Settings};
+
+/// How long after saying that it drains a server still takes jobs: many round trips.
+const DRAIN: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Where frontends connect. Port 0 picks a free one, which the ready line on stdout names.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
     listen: SocketAddr,
-    /// A bundle to serve. Repeat it to serve several.
-    #[arg(long = "bundle", value_name = "DIR", required = true)]
-    bundles: Vec<PathBuf>,
+    /// Where frontends should connect, if that is not the `--listen` address.
+    #[arg(long, env = "TAILCUT_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Unique among the servers. Keep it across restarts, and the server keeps its frontends
+    /// [default: the advertised address].
+    #[arg(long, env = "TAILCUT_NAME")]
+    name: Option<String>,
+    /// Names what fails together with this server: a rack, a zone or a machine. A group's queries
+    /// go to different ones [default: the advertised host].
+    #[arg(long, env = "TAILCUT_RACK")]
+    rack: Option<String>,
+    #[command(flatten)]
+    node: NodeArgs,
     #[command(flatten)]
     settings: Settings,
 }
@@ -30,10 +44,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
-    let bundles = args.bundles.iter().map(|dir| Bundle::open(dir).map(Arc::new));
-    let bundles = bundles.collect::<Result<Vec<_>, _>>()?;
+    // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
+    Runtime::check_library()?;
     let (server, stopped) = crate::start(&args.settings)?;
-    server.serve(&bundles)?;
     if args.settings.inject_median_ms > 0.0 {
         let server = server.clone();
         std::thread::spawn(move || obey_stdin(&server));
@@ -44,17 +57,44 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     })?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    println!("{}", serde_json::json!({ "address": listener.local_addr()? }));
+    let address = listener.local_addr()?;
+    let shelf = Shelf::new(server.clone());
+    let node = Node::start(&args.node, args.member(address)?, shelf.clone())?;
 
+    let work = async {
+        let announce = async {
+            node.joined().await;
+            println!("{}", serde_json::json!({ "address": address }));
+        };
+        tokio::join!(server.accept(listener), shelf.tidy(), announce)
+    };
     tokio::pin!(stopped);
     tokio::select! {
         result = &mut stopped => return result,
-        () = server.accept(listener) => {}
+        _ = work => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
     server.drain();
+    tokio::join!(node.leave(), tokio::time::sleep(DRAIN));
+    server.stop();
     stopped.await
+}
+
+impl Args {
+    fn member(&self, bound: SocketAddr) -> anyhow::Result<Member> {
+        ensure!(
+            self.advertise.is_some() || !bound.ip().is_unspecified(),
+            "frontends cannot connect to {bound}\n\
+             hint: pass `--advertise HOST:PORT` with an address that they can reach"
+        );
+        let address = self.advertise.clone().unwrap_or_else(|| bound.to_string());
+        let (host, _) = (address.rsplit_once(':'))
+            .filter(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+            .with_context(|| format!("`--advertise` is `{address}`; write it as HOST:PORT"))?;
+        let (name, rack) = (self.name.as_deref(), self.rack.as_deref());
+        Ok(Member::server(name.unwrap_or(&address), &address, rack.unwrap_or(host)))
+    }
 }
 
 /// Lets a benchmark make this server slow without the frontends being told.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
-use tailcut_core::protocol::{Job, ToServer};
+use tailcut_core::protocol::{Job, News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_wire::{Heard, LinkError, Links, Waker, now};
 
@@ -23,6 +23,7 @@ pub enum Command {
     Ran(Outcome),
     Slow(f64),
     Drain,
+    Stop,
 }
 
 #[derive(Clone)]
@@ -64,6 +65,7 @@ pub struct Driver {
     work_log: Option<File>,
     peers_seen: u64,
     draining: bool,
+    stopping: bool,
 }
 
 impl Driver {
@@ -86,11 +88,12 @@ impl Driver {
             work_log,
             peers_seen: 0,
             draining: false,
+            stopping: false,
         }
     }
 
     pub fn run(mut self) -> io::Result<()> {
-        while !(self.draining && self.core.is_idle()) {
+        while !(self.stopping && self.core.is_idle()) {
             // One at a time, so that a burst delays no message by more than one inference.
             match self.inline.pop_front() {
                 Some(inference) => {
@@ -141,12 +144,16 @@ impl Driver {
                 self.links.insert(self.peers_seen, socket);
                 self.core.handle(Event::Connected(PeerId(self.peers_seen)), now());
             }
-            Command::Serve(_) if self.draining => {}
+            Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
             Command::Ran(outcome) => self.delay.hold(outcome, now()),
             Command::Slow(factor) => self.delay.factor = factor,
             Command::Drain => {
                 self.draining = true;
+                self.serve(self.models.clone());
+            }
+            Command::Stop => {
+                self.stopping = true;
                 self.serve(Vec::new());
             }
         }
@@ -175,7 +182,15 @@ impl Driver {
         }
         while let Some(action) = self.core.poll_action(now()) {
             match action {
-                Action::Send { peer, message } => self.links.send(peer.0, &message),
+                Action::Send { peer, mut message } => {
+                    // While draining we offer nothing, yet the core still takes what comes.
+                    if let (News::Serving { bundles, .. }, true) =
+                        (&mut message.news, self.draining)
+                    {
+                        bundles.clear();
+                    }
+                    self.links.send(peer.0, &message);
+                }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
                     if let Some(log) = &mut self.work_log {
                         log.write_all(b".")?;

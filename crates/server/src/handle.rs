@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ pub struct Settings {
     pub work_log: Option<PathBuf>,
 }
 
-/// Starts a server with no bundles and no connections. The future ends once it has drained.
+/// Starts a server with no bundles and no connections. The future ends once it has stopped.
 pub fn start(
     settings: &Settings,
 ) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<>)> {
@@ -66,7 +66,7 @@ pub fn start(
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
     let inline_below = Duration::from_micros(settings.inline_below_us);
-    let handle = Handle { mailbox, threads, inline_below, loaded: Arc::default() };
+    let handle = Handle { mailbox, threads, inline_below };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -75,24 +75,17 @@ pub struct Handle {
     mailbox: Mailbox,
     threads: usize,
     inline_below: Duration,
-    loaded: Arc<Mutex<Vec<Arc<Model>>>>,
 }
 
 impl Handle {
-    /// Replaces the bundles served. It blocks the caller, but not the server, while new ones load
-    /// and warm up. If one fails, nothing changes. Jobs already held keep their own bundle.
-    pub fn serve(&self, bundles: &[Arc<Bundle>]) -> anyhow::Result<()> {
-        let mut loaded = self.loaded.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut models = Vec::new();
-        for bundle in bundles {
-            models.push(match loaded.iter().find(|model| model.digest() == bundle.digest()) {
-                Some(model) => Arc::clone(model),
-                None => Arc::new(Model::load(bundle, self.threads, self.inline_below)?),
-            });
-        }
-        self.mailbox.post(Command::Serve(models.clone()));
-        *loaded = models;
-        Ok(())
+    /// Loads and warms a bundle. It blocks the caller, but not the server.
+    pub fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<Arc<Model>> {
+        Model::load(bundle, self.threads, self.inline_below).map(Arc::new)
+    }
+
+    /// Replaces the bundles served. Jobs already held keep their own.
+    pub fn offer(&self, models: Vec<Arc<Model>>) {
+        self.mailbox.post(Command::Serve(models));
     }
 
     /// Takes frontends' connections until it is dropped.
@@ -118,8 +111,13 @@ impl Handle {
         self.mailbox.post(Command::Slow(factor));
     }
 
-    /// Tells the frontends to send no more, finishes the jobs held, and stops.
+    /// Tells the frontends to send no more. Jobs that are already on their way still run.
     pub fn drain(&self) {
         self.mailbox.post(Command::Drain);
+    }
+
+    /// Finishes the jobs held, takes no more, and stops.
+    pub fn stop(&self) {
+        self.mailbox.post(Command::Stop);
     }
 }

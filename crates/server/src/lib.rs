@@ -3,14 +3,16 @@
 //! One thread runs the serving loop (`driver`), which owns every link and never blocks. A job goes
 //! from there to its `model`, on the loop itself or on one of the `workers`, and then waits out any
 //! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
-//! reaches the loop through a [`Handle`].
+//! reaches the loop through a [`Handle`]. The `shelf` holds the bundles that the fleet wants.
 
 mod command;
 mod delay;
 mod driver;
 mod handle;
 mod model;
+mod shelf;
 mod workers;
 
 pub use command::{Args, run};
 pub use handle::{Handle, Settings, start};
+pub use model::Model;

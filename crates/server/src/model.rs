@@ -1,5 +1,7 @@
 //! A bundle that is loaded and warm, and one inference on it.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,6 +15,7 @@ const TIMED_RUNS: usize = 5;
 pub struct Model {
     bundle: Arc<Bundle>,
     inline: bool,
+    used: AtomicBool,
     /// One for each thread that may run this model, so no lock is ever contended.
     runtimes: Vec<Mutex<Runtime>>,
 }
@@ -32,7 +35,7 @@ impl Model {
             runtimes.push(Mutex::new(Runtime::load(bundle)?));
         }
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, inline, "loaded");
-        Ok(Self { bundle: Arc::clone(bundle), inline, runtimes })
+        Ok(Self { bundle: Arc::clone(bundle), inline, used: AtomicBool::new(false), runtimes })
     }
 
     pub fn digest(&self) -> Digest {
@@ -44,7 +47,13 @@ impl Model {
         self.inline
     }
 
+    /// Whether it has run a job since the last call.
+    pub fn take_used(&self) -> bool {
+        self.used.swap(false, Relaxed)
+    }
+
     fn run(&self, thread: usize, role: Role, input: &[u8]) -> anyhow::Result<Arc<[f32]>> {
+        self.used.store(true, Relaxed);
         let mut runtime = self.runtimes[thread].lock().map_err(|_| anyhow!("it has crashed"))?;
         let output = runtime.run(role, input)?.into();
         // A frontend would take this for a broken server, so one odd query could cut off many.

@@ -50,7 +50,7 @@ impl Server {
             .build()
             .unwrap();
         let (handle, stopped) = tailcut_server::start(settings).unwrap();
-        handle.serve(&[bundle(1)]).unwrap();
+        handle.offer(vec![handle.load(&bundle(1)).unwrap()]);
         let listener = tokio.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
         let acceptor = handle.clone();
@@ -235,7 +235,7 @@ fn held_jobs_keep_their_bundle_when_it_is_replaced() {
     let (server, old, new) = (Server::start(&one_lane(500.0)), bundle(1), bundle(2));
     let mut frontend = server.connect();
     let held = fill(&mut frontend, &old);
-    server.handle.serve(std::slice::from_ref(&new)).unwrap();
+    server.handle.offer(vec![server.handle.load(&new).unwrap()]);
     hear_change(&mut frontend, &held, &[new.digest()]);
 
     let fresh = job(4, &new, Role::Model);
@@ -245,11 +245,22 @@ fn held_jobs_keep_their_bundle_when_it_is_replaced() {
 }
 
 #[test]
-fn draining_finishes_what_is_held_and_then_stops() {
+fn a_draining_server_still_runs_jobs_that_were_on_their_way() {
+    let (server, bundle) = (Server::start(&one_lane(0.0)), bundle(1));
+    let mut frontend = server.connect();
+    server.handle.drain();
+    assert_eq!(frontend.hear_bundles(), []);
+    let late = job(1, &bundle, Role::Model);
+    frontend.run([late.clone()]);
+    frontend.hear_done(&late, &mut Runtime::load(&bundle).unwrap());
+}
+
+#[test]
+fn stopping_finishes_what_is_held_first() {
     let server = Server::start(&one_lane(500.0));
     let mut frontend = server.connect();
     let held = fill(&mut frontend, &bundle(1));
-    server.handle.drain();
+    server.handle.stop();
     hear_change(&mut frontend, &held, &[]);
     server.tokio.block_on(server.stopped).unwrap().unwrap();
 }

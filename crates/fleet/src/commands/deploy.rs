@@ -34,7 +34,8 @@ pub fn run(args: Args) -> Result<()> {
 /// Stores the bundle and then records it, so a version that has a name can always be fetched.
 pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>) -> Result<Model> {
     let (address, store) = (store, store.open()?);
-    let Manifest { model: name, version: version_name, code, .. } = bundle.manifest();
+    let Manifest { model: name, version: version_name, code, input, output, .. } =
+        bundle.manifest();
     let digest = bundle.digest().to_string();
 
     let models = Model::list(&*store).await?;
@@ -53,7 +54,11 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
     }
     BundleStore::open(&location)?.put(bundle).await?;
 
-    let version = Version { digest, stored_in, group_size: code.k };
+    let tensors = format!(
+        "{} {} {:?} -> {} [{}]",
+        input.name, input.datatype, input.shape, output.name, output.classes
+    );
+    let version = Version { digest, stored_in, group_size: code.k, tensors };
     Model::update(&*store, name, |model| {
         let mut model = model.unwrap_or_else(|| Model::new(name, version_name, version.clone()));
         check_unused(&model, version_name, &version.digest)?;

@@ -28,6 +28,9 @@ enum Order {
         /// Roll back if the fleet has not loaded the version by then
         #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
         load_timeout_s: u64,
+        /// Go ahead though the version takes or gives other tensors, as when clients send photos
+        #[arg(long)]
+        new_tensors: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -79,7 +82,18 @@ async fn give(order: Order) -> Result<()> {
     let model = Model::update(store, &name, |model| {
         let model = model.context("the model has gone from the store")?;
         match order {
-            Order::Start { ref version, canary, hold_s, manual, load_timeout_s, .. } => {
+            Order::Start {
+                ref version,
+                canary,
+                hold_s,
+                manual,
+                load_timeout_s,
+                new_tensors,
+                ..
+            } => {
+                if !new_tensors {
+                    check_same_tensors(&model, version)?;
+                }
                 let hold_s = (!manual).then_some(hold_s);
                 model.start(version, Plan { canary_share: canary, hold_s, load_timeout_s }, servers)
             }
@@ -105,6 +119,18 @@ async fn give(order: Order) -> Result<()> {
     Ok(())
 }
 
+/// Clients that name no version cannot tell which one they will get, so both must fit them.
+fn check_same_tensors(model: &Model, version: &str) -> Result<()> {
+    let old = &model.versions[&model.current].tensors;
+    let new = model.versions.get(version).map_or(old, |version| &version.tensors);
+    ensure!(
+        new == old,
+        "version `{version}` has the tensors `{new}`, and clients now use `{old}`\n\
+         hint: deploy it under another model name, or pass `--new-tensors` if no client minds"
+    );
+    Ok(())
+}
+
 /// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can
 /// finish in a fleet that has no frontend yet.
 async fn follow(store: &dyn Store, mut status: ModelStatus) -> ModelStatus {
@@ -116,7 +142,10 @@ async fn follow(store: &dyn Store, mut status: ModelStatus) -> ModelStatus {
         let mut line = status.rollout_line().unwrap_or_default();
         let stepped = async {
             let fleet = driver.step(store).await?;
-            anyhow::Ok(ModelStatus::new(Model::find(store, Some(&status.model.name)).await?, &fleet))
+            anyhow::Ok(ModelStatus::new(
+                Model::find(store, Some(&status.model.name)).await?,
+                &fleet,
+            ))
         };
         match stepped.await {
             Ok(now) => status = now,

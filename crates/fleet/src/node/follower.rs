@@ -52,7 +52,8 @@ impl Follower {
     pub fn new(member: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
         let (epochs, loaded, problems) = Default::default();
         let report = Report { member, epochs, loaded, problems };
-        let (state, states) = watch::channel(State { report, caught_up: false, rolling_out: false });
+        let (state, states) =
+            watch::channel(State { report, caught_up: false, rolling_out: false });
         let (models, slots, served) = Default::default();
         (Self { loader: Arc::new(loader), models, slots, served, state }, states)
     }
@@ -90,8 +91,10 @@ impl Follower {
                 self.models.insert(name.clone(), model);
             }
         }
+        let live = || self.models.values().flat_map(Model::live);
+        self.loader.host.keep(live().map(|version| version.digest.clone()).collect());
         let mut old = std::mem::take(&mut self.slots);
-        for version in self.models.values().flat_map(Model::live) {
+        for version in live() {
             let slot = old.remove(&version.digest).unwrap_or_else(|| {
                 let (sender, attempts) = watch::channel(None);
                 let task = tokio::spawn(self.loader.clone().load(version.clone(), sender));
@@ -127,9 +130,12 @@ impl Follower {
     fn publish(&mut self) {
         let chosen = |model: &Model| Some((model.name.clone(), self.choose(model)?));
         self.served = self.models.values().filter_map(chosen).collect();
-        self.loader.host.serve(&self.served.values().cloned().collect::<Vec<_>>());
-
         let mut state = self.state.borrow().clone();
+        state.caught_up |= self.is_caught_up();
+        if state.caught_up {
+            self.loader.host.serve(&self.served.values().cloned().collect::<Vec<_>>());
+        }
+
         let Report { epochs, loaded, problems, .. } = &mut state.report;
         *epochs = self.models.values().map(|model| (model.name.clone(), model.epoch)).collect();
         (*loaded, *problems) = Default::default();
@@ -140,7 +146,6 @@ impl Follower {
                 None => {}
             }
         }
-        state.caught_up |= self.is_caught_up();
         state.rolling_out = self.models.values().any(|model| model.rollout.is_some());
         self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);
     }

@@ -9,6 +9,7 @@ mod membership;
 mod registration;
 mod roster;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,15 +47,21 @@ impl NodeArgs {
     }
 }
 
-/// The server or frontend that a [`Node`] keeps up to date.
+/// The server or frontend that a [`Node`] keeps up to date. A server needs the first two methods,
+/// and a frontend the others.
 pub trait Host: Send + Sync + 'static {
+    /// The digests of the bundles that the fleet wants. None is loaded before it is listed here.
+    fn keep(&self, _digests: BTreeSet<String>) {}
+
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
-    fn load(&self, bundle: &Arc<Bundle>) -> Result<()>;
+    fn load(&self, _bundle: &Arc<Bundle>) -> Result<()> {
+        Ok(())
+    }
 
     /// What to serve from now on: one entry for each model that has a loaded version.
-    fn serve(&self, models: &[Served]);
+    fn serve(&self, _models: &[Served]) {}
 
-    /// The fleet's members, whenever they change. Only frontends are told.
+    /// The fleet's members, whenever they change.
     fn route(&self, _ring: Ring) {}
 }
 
@@ -76,6 +83,14 @@ pub struct Node {
     _stop: oneshot::Sender<()>,
 }
 
+/// Every server loads a new version at the same moment, on the cores that it serves with. On Linux
+/// this lowers the priority of the calling thread only.
+fn yield_to_queries() {
+    if std::env::var_os("NO_NICE").is_none() {
+        let _ = rustix::process::nice(10);
+    }
+}
+
 impl Node {
     pub fn start(args: &NodeArgs, me: Member, host: impl Host) -> Result<Self> {
         crate::check_name(&me.name)?;
@@ -88,7 +103,10 @@ impl Node {
         let (standing_sender, standing) = watch::channel(Standing::Joining);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
         let (stop, stopped) = oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .on_thread_start(yield_to_queries)
+            .build()?;
         let run = async move {
             let (follower, states) = Follower::new(me.clone(), loader);
             if me.kind == Kind::Frontend {

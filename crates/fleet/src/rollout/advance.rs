@@ -45,9 +45,8 @@ impl Progress {
         .digest;
         let count = |kind, epoch| {
             let nodes = fleet.iter().filter(|node| node.member.kind == kind);
-            let done = |node: &&Report| {
-                node.loaded.contains(digest) && node.has_seen(&model.name, epoch)
-            };
+            let done =
+                |node: &&Report| node.loaded.contains(digest) && node.has_seen(&model.name, epoch);
             Count { done: nodes.clone().filter(done).count(), of: nodes.count() }
         };
         // Servers only have to load. Frontends must also be routing as the latest state says.

@@ -12,7 +12,12 @@ const HOLD: Duration = Duration::from_secs(10);
 const AGES: Duration = Duration::from_secs(1000);
 
 fn deployed() -> Model {
-    let version = |name: &str| Version { digest: name.into(), stored_in: None, group_size: 4 };
+    let version = |name: &str| Version {
+        digest: name.into(),
+        stored_in: None,
+        group_size: 4,
+        tensors: String::new(),
+    };
     let mut model = Model::new("m", "1", version("1"));
     model.versions.extend(["2", "3"].map(|name| (name.to_owned(), version(name))));
     model

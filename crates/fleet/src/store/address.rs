@@ -80,10 +80,7 @@ impl FromStr for Address {
             "" => DEFAULT_CLUSTER,
             name => name,
         };
-        Ok(Self::Etcd {
-            endpoints,
-            cluster: cluster.to_owned(),
-        })
+        Ok(Self::Etcd { endpoints, cluster: cluster.to_owned() })
     }
 }
 

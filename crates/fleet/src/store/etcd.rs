@@ -124,9 +124,7 @@ impl Etcd {
                 *seen.insert(revision)
             }
         };
-        let options = WatchOptions::new()
-            .with_prefix()
-            .with_start_revision(from + 1);
+        let options = WatchOptions::new().with_prefix().with_start_revision(from + 1);
         let options = &options;
         let mut turns = self.0.turn.subscribe();
         let mut stream = self
@@ -184,9 +182,7 @@ impl Store for Etcd {
             Some(old) => Compare::value(&*key, CompareOp::Equal, old),
             None => Compare::version(&*key, CompareOp::Equal, 0),
         };
-        let write = &Txn::new()
-            .when([unchanged])
-            .and_then([TxnOp::put(key, new, None)]);
+        let write = &Txn::new().when([unchanged]).and_then([TxnOp::put(key, new, None)]);
         let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
         Ok(reply.await?.succeeded())
     }

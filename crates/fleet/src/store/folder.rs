@@ -73,10 +73,7 @@ impl Folder {
             create_dir_durably(&dir.join(section.name()))
                 .with_context(|| format!("cannot keep the fleet's state in `{}`", dir.display()))?;
         }
-        Ok(Self {
-            dir: dir.to_owned(),
-            leases: Arc::default(),
-        })
+        Ok(Self { dir: dir.to_owned(), leases: Arc::default() })
     }
 
     fn path(&self, section: Section, key: &str) -> Result<PathBuf> {

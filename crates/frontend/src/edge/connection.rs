@@ -5,8 +5,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -139,7 +141,11 @@ impl Acceptor {
             let (arrived, busy) = (Instant::now(), activity.start_request());
             async move {
                 let _busy = busy;
-                Ok::<_, Infallible>(http::handle(&self.edge, request, arrived).await)
+                let mut response = http::handle(&self.edge, request, arrived).await;
+                if self.edge.draining.load(Relaxed) {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                Ok::<_, Infallible>(response)
             }
         });
         let connection = http1::Builder::new()

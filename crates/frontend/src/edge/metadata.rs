@@ -1,6 +1,8 @@
 //! What a frontend says about itself and its models. The answers are the gRPC messages, which the
 //! protocol's JSON mirrors field by field.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tailcut_bundle::{Bundle, Manifest};
 
 use super::Edge;
@@ -34,14 +36,18 @@ impl Edge {
         }
     }
 
-    /// Whether a server can be reached for the default version of every model.
+    /// Whether any model can be served. If it took all of them, deploying one bad model would make
+    /// load balancers drop every frontend. Each model has a readiness of its own.
     pub(super) async fn is_ready(&self) -> bool {
-        let bundles = self.catalog.defaults();
-        for bundle in &bundles {
-            if !self.dispatcher.can_serve(bundle.digest()).await {
-                return false;
+        for bundle in self.catalog.defaults() {
+            if self.can_serve(&bundle).await {
+                return true;
             }
         }
-        !bundles.is_empty()
+        false
+    }
+
+    pub(super) async fn can_serve(&self, bundle: &Bundle) -> bool {
+        !self.draining.load(Relaxed) && self.dispatcher.can_serve(bundle.digest()).await
     }
 }

@@ -25,6 +25,9 @@ mod workers;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 pub use connection::listen;
 pub use settings::Settings;
@@ -45,14 +48,16 @@ struct Edge {
     catalog: Catalog,
     dispatcher: Dispatcher,
     settings: Settings,
+    /// Still answering, but telling everyone to go elsewhere.
+    draining: AtomicBool,
     memory: body::Memory,
     // Two pools, so that a large tensor never waits behind a photo.
     tensor_workers: Workers,
     photo_workers: Workers,
 }
 
-/// Serves until `shutdown`, then stops accepting, and returns once all that was accepted has had
-/// its response. The dispatcher must keep running until then.
+/// Serves until `shutdown` and through the drain after it. Then it stops accepting, and returns
+/// once all that was accepted has had its response. The dispatcher must keep running until then.
 pub async fn serve(
     http: TcpListener,
     grpc: TcpListener,
@@ -65,17 +70,24 @@ pub async fn serve(
     let edge = Arc::new(Edge {
         catalog,
         dispatcher,
+        draining: AtomicBool::new(false),
         memory: body::Memory::new(settings.max_buffered_bytes()),
         tensor_workers: Workers::start("tensor", settings.decode_threads.into(), TENSOR_NICENESS)?,
         photo_workers: Workers::start("photo", settings.decode_threads.into(), PHOTO_NICENESS)?,
         settings,
     });
     let (stop, stopping) = watch::channel(false);
-    let acceptor = Acceptor::new(edge, connections, stopping);
+    let acceptor = Acceptor::new(edge.clone(), connections, stopping);
+    // Closing an idle connection at once would break a request that is already on its way.
+    let drain = async {
+        shutdown.await;
+        edge.draining.store(true, Relaxed);
+        tokio::time::sleep(Duration::from_millis(edge.settings.drain_ms.into())).await;
+    };
     tokio::select! {
         () = acceptor.run(http, Protocol::Http) => {}
         () = acceptor.run(grpc, Protocol::Grpc) => {}
-        () = shutdown => {}
+        () = drain => {}
     }
     drop(acceptor);
     stop.send_replace(true);

@@ -37,6 +37,10 @@ pub struct Settings {
     #[arg(default_value_t = 10_000, value_parser = value_parser!(u32).range(10..))]
     pub read_timeout_ms: u32,
 
+    /// After SIGTERM, how long to keep answering while clients and load balancers move elsewhere
+    #[arg(long, env = "TAILCUT_DRAIN_MS", default_value_t = 1000)]
+    pub drain_ms: u32,
+
     /// Threads that decode photos, and as many again that parse large tensors
     #[arg(long, env = "TAILCUT_DECODE_THREADS")]
     #[arg(default_value_t = 2, value_parser = value_parser!(u16).range(1..=256))]

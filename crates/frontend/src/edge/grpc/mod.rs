@@ -70,7 +70,7 @@ async fn respond(
         "ModelReady" => {
             let asked: proto::ModelReadyRequest = frame.parse(edge, decode).await?;
             let ready = match edge.catalog.resolve(&asked.name, version(&asked.version)) {
-                Ok(bundle) => edge.dispatcher.can_serve(bundle.digest()).await,
+                Ok(bundle) => edge.can_serve(&bundle).await,
                 Err(_) => false,
             };
             Ok(ok(proto::ModelReadyResponse { ready }))

@@ -126,7 +126,7 @@ async fn respond(
         Action::Infer => infer(edge, bundle, request).await,
         Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
         Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
-        Action::Ready => Ok(readiness(edge.dispatcher.can_serve(bundle.digest()).await)),
+        Action::Ready => Ok(readiness(edge.can_serve(&bundle).await)),
     }
 }
 

@@ -1,0 +1,106 @@
+//! Which bundles a server holds: those that the fleet wants, and any that still get jobs.
+//!
+//! A frontend that is cut off from the store never hears that a rollout has ended. Keeping its
+//! version for as long as it asks for it turns that from an outage into a late switch.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tailcut_bundle::Bundle;
+use tailcut_fleet::Host;
+
+use crate::Handle;
+use crate::model::Model;
+
+/// An unwanted bundle goes once it has had no job for this long, or at most twice as long.
+const LINGER: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Shelf {
+    server: Handle,
+    held: Arc<Mutex<Held>>,
+}
+
+#[derive(Default)]
+struct Held {
+    models: Vec<Arc<Model>>,
+    wanted: BTreeSet<String>,
+}
+
+impl Shelf {
+    pub fn new(server: Handle) -> Self {
+        Self { server, held: Arc::default() }
+    }
+
+    /// Runs until it is dropped.
+    pub async fn tidy(&self) {
+        let mut _removed = Vec::new();
+        loop {
+            tokio::time::sleep(LINGER).await;
+            // Held for one more round, so that freeing them falls to us and not the serving loop.
+            _removed = self.remove_unused();
+        }
+    }
+
+    /// Stops serving the unwanted bundles that have had no job since the last call.
+    fn remove_unused(&self) -> Vec<Arc<Model>> {
+        let Held { models, wanted } = &mut *self.held.lock().unwrap();
+        let unused = |model: &mut Arc<Model>| {
+            !model.take_used() && !wanted.contains(&model.digest().to_string())
+        };
+        let removed: Vec<_> = models.extract_if(.., unused).collect();
+        if !removed.is_empty() {
+            self.server.offer(models.clone());
+        }
+        removed
+    }
+}
+
+impl Host for Shelf {
+    fn keep(&self, digests: BTreeSet<String>) {
+        self.held.lock().unwrap().wanted = digests;
+    }
+
+    fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
+        let lacks = |held: &Held| held.models.iter().all(|model| model.digest() != bundle.digest());
+        if lacks(&self.held.lock().unwrap()) {
+            let model = self.server.load(bundle)?;
+            let mut held = self.held.lock().unwrap();
+            if lacks(&held) {
+                held.models.push(model);
+                self.server.offer(held.models.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailcut_core::Role;
+
+    use super::*;
+    use crate::Settings;
+    use crate::model::Inference;
+
+    #[test]
+    fn an_old_version_stays_for_as_long_as_it_gets_jobs() {
+        let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
+        let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
+        let shelf = Shelf::new(crate::start(&settings.unwrap()).unwrap().0);
+        let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
+        let [old, new] = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
+        shelf.load(&old).unwrap();
+        shelf.load(&new).unwrap();
+        shelf.keep([new.digest().to_string()].into());
+
+        let model = shelf.held.lock().unwrap().models[0].clone();
+        let input = vec![0; old.input_bytes(Role::Model)].into();
+        Inference { lane: 0, model, role: Role::Model, input }.run(0);
+        assert!(shelf.remove_unused().is_empty());
+        let removed = shelf.remove_unused();
+        assert_eq!(Vec::from_iter(removed.iter().map(|model| model.digest())), [old.digest()]);
+        assert!(shelf.remove_unused().is_empty());
+    }
+}
