@@ -14,9 +14,44 @@ use tailcut_bundle::Bundle;
 use tailcut_core::Role;
 use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
 use tailcut_wire::{Link, now};
+use tempfile::TempDir;
 
 const BUNDLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1");
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A store that holds the demo's version 1.
+struct Fleet(TempDir);
+
+impl Fleet {
+    fn new() -> Self {
+        let fleet = Self(tempfile::tempdir().unwrap());
+        assert!(fleet.command(&["deploy", BUNDLE]).output().unwrap().status.success());
+        fleet
+    }
+
+    fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tailcut"));
+        command.args(args).env("TAILCUT_STORE", self.0.path());
+        command.env("TAILCUT_CACHE", self.0.path().join("cache"));
+        command
+    }
+
+    fn start(&self, args: &[&str]) -> Node {
+        let process = self.command(args).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut node = Node { process: process.unwrap(), ready: Value::Null };
+        let mut lines = BufReader::new(node.process.stdout.take().unwrap()).lines();
+        node.ready = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        node
+    }
+
+    fn server(&self, args: &[&str]) -> Node {
+        self.start(&[&["server", "--listen=127.0.0.1:0", "--lanes=1"], args].concat())
+    }
+
+    fn frontend(&self) -> Node {
+        self.start(&["frontend", "--deadline-ms=60000", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0"])
+    }
+}
 
 struct Node {
     process: Child,
@@ -24,28 +59,6 @@ struct Node {
 }
 
 impl Node {
-    fn start(args: &[&str]) -> Self {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tailcut"));
-        command.args(args).args(["--bundle", BUNDLE]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut node = Self { process: command.spawn().unwrap(), ready: Value::Null };
-        let mut lines = BufReader::new(node.process.stdout.take().unwrap()).lines();
-        node.ready = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
-        node
-    }
-
-    fn server(args: &[&str]) -> Self {
-        Self::start(&[&["server", "--listen=127.0.0.1:0", "--lanes=1"], args].concat())
-    }
-
-    fn frontend(server: &Value) -> Self {
-        let servers = [json!({ "name": "s", "address": server, "rack": "r" })];
-        let mut fleet = tempfile::NamedTempFile::new().unwrap();
-        write!(fleet, "{}", json!({ "servers": servers, "frontends": ["f"] })).unwrap();
-        let fleet = format!("--fleet={}", fleet.path().display());
-        let listen = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"];
-        Self::start(&["frontend", "--name=f", "--deadline-ms=60000", &fleet, listen[0], listen[1]])
-    }
-
     fn connect(&self, address: &str) -> TcpStream {
         let socket = TcpStream::connect(self.ready[address].as_str().unwrap()).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -57,12 +70,15 @@ impl Node {
         kill_process(Pid::from_child(&self.process), signal).unwrap();
     }
 
-    /// The lines of each thread's status that contain `word`.
+    /// The lines of each thread's status that contain `word`, but for the control plane's thread,
+    /// which has a lease to renew.
     fn status(&self, word: &str) -> Vec<String> {
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.process.id())).unwrap();
         let read =
             |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("status"));
-        let text: String = threads.flatten().flat_map(read).collect();
+        let text: String = (threads.flatten().flat_map(read))
+            .filter(|status| !status.starts_with("Name:\tfleet\n"))
+            .collect();
         text.lines().filter(|line| line.contains(word)).map(String::from).collect()
     }
 
@@ -129,7 +145,8 @@ fn hear(link: &mut Link<TcpStream>) -> News<Arc<[f32]>> {
 
 #[test]
 fn a_thawed_server_drops_what_expired_or_was_cancelled_meanwhile() {
-    let server = Node::server(&[]);
+    let fleet = Fleet::new();
+    let server = fleet.server(&[]);
     let mut link = Link::new(server.connect("address"));
     let start = Instant::now();
     send(&mut link, ToServer::Run(job(0, PATIENCE)));
@@ -153,7 +170,8 @@ fn a_thawed_server_drops_what_expired_or_was_cancelled_meanwhile() {
 
 #[test]
 fn a_server_told_to_stop_finishes_its_job_first() {
-    let mut server = Node::server(&["--inject-median-ms=300"]);
+    let fleet = Fleet::new();
+    let mut server = fleet.server(&["--inject-median-ms=300"]);
     let mut link = Link::new(server.connect("address"));
     let pulse = Some(Duration::from_millis(1));
     send(&mut link, ToServer::Run(Job { pulse, ..job(1, PATIENCE) }));
@@ -184,9 +202,10 @@ fn read_response(mut socket: TcpStream) -> String {
 }
 
 #[test]
-fn idle_nodes_never_wake() {
-    let server = Node::server(&["--inject-median-ms=3"]);
-    let frontend = Node::frontend(&server.ready["address"]);
+fn the_serving_threads_of_idle_nodes_never_wake() {
+    let fleet = Fleet::new();
+    let server = fleet.server(&["--inject-median-ms=3"]);
+    let frontend = fleet.frontend();
     until(|| read_response(send_query(&frontend)).contains("exact"));
     server.wait_until_it_never_wakes();
     frontend.wait_until_it_never_wakes();
@@ -196,7 +215,8 @@ fn idle_nodes_never_wake() {
 fn a_frontend_told_to_stop_answers_its_query_first() {
     // We play the server, to know for sure that the query is under way.
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = json!(listener.local_addr().unwrap());
+    let fleet = Fleet::new();
+    let _registered = fleet.server(&[&format!("--advertise={}", listener.local_addr().unwrap())]);
     let say = |link: &mut Link<TcpStream>, news: News<Vec<f32>>| {
         link.send(&ToFrontend { load: Default::default(), news }).unwrap();
         link.flush().unwrap();
@@ -213,7 +233,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
             }
         }
     });
-    let mut frontend = Node::frontend(&address);
+    let mut frontend = fleet.frontend();
     until(|| {
         let mut socket = frontend.connect("http");
         write!(socket, "GET /v2/health/ready HTTP/1.0\r\n\r\n").unwrap();

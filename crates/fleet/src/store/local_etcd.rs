@@ -2,9 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
+use etcd_client::Client;
+use tokio::time::timeout;
 
 use super::Address;
 
@@ -42,14 +45,36 @@ impl LocalEtcd {
         self.dir.join(format!("etcd-{member}"))
     }
 
+    /// Empties a dead member's disk. etcd lets it back only as a new member, so while the others
+    /// have a quorum this replaces it, and returns what to add to its next [`Self::command`].
+    pub async fn wipe(&self, member: usize) -> Result<[&'static str; 2]> {
+        fs::remove_dir_all(self.data_dir(member))?;
+        let replace = async {
+            let other = self.endpoint((member + 1) % Self::MEMBERS);
+            let mut client = Client::connect([other], None).await?;
+            let (members, url) = (client.member_list().await?, self.peer_url(member));
+            for old in members.members().iter().filter(|old| old.peer_urls().contains(&url)) {
+                client.member_remove(old.id()).await?;
+            }
+            client.member_add([url], None).await
+        };
+        let replaced = matches!(timeout(Duration::from_secs(3), replace).await, Ok(Ok(_)));
+        Ok(["--initial-cluster-state", if replaced { "existing" } else { "new" }])
+    }
+
+    fn peer_url(&self, member: usize) -> String {
+        format!("http://{}:{}", self.host, 23800 + member)
+    }
+
     /// Starts a member, for the first time or again.
     pub fn command(&self, member: usize) -> Command {
-        let peer = |member| format!("http://{}:{}", self.host, 23800 + member);
+        let peer = |member| self.peer_url(member);
         let peers: Vec<_> = (0..Self::MEMBERS).map(|i| format!("m{i}={}", peer(i))).collect();
         let client = format!("http://{}", self.endpoint(member));
         let mut command = Command::new(&self.program);
         command
             .args(["--name", &format!("m{member}"), "--log-level", "error"])
+            .arg("--strict-reconfig-check=false")
             .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
             .args(["--listen-peer-urls", &peer(member)])
             .args(["--initial-advertise-peer-urls", &peer(member)])
