@@ -13,4 +13,5 @@ pub mod load;
 mod plot;
 pub mod record;
 pub mod report;
+mod rollouts;
 pub mod run;

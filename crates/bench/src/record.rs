@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tailcut_workload::{FaultEvent, Workload};
 
 /// A record file is this line, then a [`Record`] in postcard's encoding.
-const MAGIC: &[u8] = b"tailcut record 1\n";
+const MAGIC: &[u8] = b"tailcut record 2\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,7 +33,8 @@ pub struct Record {
     /// Nodes that exited though no fault killed them.
     pub crashes: Vec<String>,
     pub servers: usize,
-    pub rollouts_finished: usize,
+    /// How long each rollout that finished took.
+    pub rollouts: Vec<Duration>,
     /// What the nodes used in the measured time.
     pub usage: Usage,
 }

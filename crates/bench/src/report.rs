@@ -21,6 +21,8 @@ pub struct Report {
     pub frontend_rss_mb: f64,
     pub server_rss_mb: f64,
     pub generator_lag_p999_ms: f64,
+    /// For each rollout that finished, the time from its order to its end.
+    pub rollout_s: Vec<f64>,
     pub crashes: Vec<String>,
     #[serde(skip)]
     pub verdict: Verdict,
@@ -31,9 +33,11 @@ impl Report {
     pub fn new(records: &[Record], bundles: &[Bundle]) -> Result<Self> {
         let verdict = check(records, bundles)?;
         let usage = records.iter().map(|record| record.usage).fold(Usage::default(), Usage::plus);
+        let rollouts = records.iter().flat_map(|record| &record.rollouts);
+        let rollout_s: Vec<_> = rollouts.map(Duration::as_secs_f64).collect();
         let summary = Summary {
             violations: verdict.violations.count(),
-            rollouts_finished: records.iter().map(|record| record.rollouts_finished).sum(),
+            rollouts_finished: rollout_s.len(),
             ..verdict
                 .tally
                 .summary(usage.inferences, records.iter().map(|record| record.servers).sum())
@@ -47,6 +51,7 @@ impl Report {
             frontend_rss_mb: usage.frontend_rss_kib as f64 / 1024.0,
             server_rss_mb: usage.server_rss_kib as f64 / 1024.0,
             generator_lag_p999_ms: verdict.generator_lag.quantile_ms(0.999).unwrap_or(0.0),
+            rollout_s,
             crashes: records.iter().flat_map(|record| record.crashes.clone()).collect(),
             summary,
             verdict,
@@ -55,7 +60,9 @@ impl Report {
 
     pub fn rows(&self) -> Vec<Row> {
         let mut rows = self.summary.rows();
+        let slowest = self.rollout_s.iter().copied().reduce(f64::max);
         rows.extend([
+            ("slowest rollout", slowest.map_or("-".into(), |seconds| format!("{seconds:.1} s"))),
             ("frontend CPU per query", format!("{:.0} us", self.frontend_cpu_us)),
             ("server CPU per query", format!("{:.0} us", self.server_cpu_us)),
             ("largest frontend", format!("{:.0} MB", self.frontend_rss_mb)),

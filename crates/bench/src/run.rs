@@ -6,14 +6,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use tailcut_workload::{Change, FaultEvent, Node, Target};
+use tailcut_fleet::store::LocalEtcd;
+use tailcut_workload::{Change, FaultEvent, Node};
 
 use crate::cluster::{Cluster, Setup};
 use crate::interrupt;
 use crate::load::{Load, Player, Progress};
 use crate::record::{Record, Usage};
+use crate::rollouts::Operator;
 
 /// Time for the frontends to accept the clients' connections before the first query.
 const SETTLE: Duration = Duration::from_millis(300);
@@ -21,12 +23,7 @@ const SETTLE: Duration = Duration::from_millis(300);
 /// `workload_text` is the file that `setup.workload` came from.
 pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Record> {
     let workload = setup.workload;
-    ensure!(
-        workload.rollouts.is_empty()
-            && workload.faults.iter().all(|fault| fault.target != Some(Target::Control)),
-        "`bench` cannot play rollouts or control faults yet\nhint: `tailcut sim` can"
-    );
-    let faults = workload.fault_schedule(setup.servers(), 0);
+    let faults = workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
     eprintln!(
         "starting a fleet (servers: {}, frontends: {}, policy: {})",
         setup.servers(),
@@ -57,11 +54,15 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
         ..Record::default()
     };
 
+    let store = cluster.store().clone();
+    let operator = Operator { workload, store, model: &manifest.model, servers: setup.servers() };
+
     let (start, stop) = (Instant::now() + SETTLE, &load.progress.stop);
     thread::scope(|scope| {
         let play = |player: Player| player.play(start).inspect_err(|_| stop.store(true, Relaxed));
         let threads: Vec<_> =
             players.into_iter().map(|player| scope.spawn(move || play(player))).collect();
+        let rollouts = scope.spawn(|| operator.play(start, stop));
         let director = Director {
             setup,
             start,
@@ -75,6 +76,7 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
                 .logs
                 .push(thread.join().expect("a load thread panicked").context(out_of_sockets)?);
         }
+        record.rollouts = rollouts.join().expect("the operator's thread panicked")?;
         interrupt::check()
     })?;
     record.crashes.extend(cluster.crashes());
@@ -84,6 +86,7 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
 
 enum Step {
     Fault(Node, Change),
+    Drain(Node),
     StartMeasuring,
     StopMeasuring,
     ShowProgress,
@@ -104,6 +107,7 @@ impl Director<'_> {
         for (at, step) in self.timeline(faults) {
             while let Some(wait) = (self.start + at).checked_duration_since(Instant::now()) {
                 interrupt::check()?;
+                self.cluster.relaunch_drained()?;
                 thread::sleep(wait.min(interrupt::POLL_EVERY));
             }
             if self.progress.stop.load(Relaxed) {
@@ -111,6 +115,7 @@ impl Director<'_> {
             }
             match step {
                 Step::Fault(node, change) => self.inject(node, change)?,
+                Step::Drain(node) => self.cluster.drain(node)?,
                 Step::StartMeasuring => before = self.cluster.usage()?,
                 Step::StopMeasuring => self.record.usage = self.cluster.usage()?.since(before),
                 Step::ShowProgress => self.show_progress(at),
@@ -125,6 +130,17 @@ impl Director<'_> {
             vec![(workload.warmup(), Step::StartMeasuring), (workload.end(), Step::StopMeasuring)];
         let seconds = (1..).map(Duration::from_secs).take_while(|&at| at < workload.end());
         steps.extend(seconds.chain([workload.end()]).map(|at| (at, Step::ShowProgress)));
+
+        if self.setup.rolling_restart {
+            let servers = (0..self.setup.servers()).map(Node::Server).collect();
+            let frontends = (0..workload.fleet.frontends).map(Node::Frontend).collect();
+            for nodes in [servers, frontends] as [Vec<_>; 2] {
+                let gap_s = workload.duration_s / nodes.len() as f64;
+                let turn =
+                    |(index, node)| (workload.moment(index as f64 * gap_s), Step::Drain(node));
+                steps.extend(nodes.into_iter().enumerate().map(turn));
+            }
+        }
 
         // Once the last deadline has passed, every frontend is woken and reconnected. From then on
         // none has an excuse for a query that it took and never answered.

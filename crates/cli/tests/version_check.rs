@@ -74,7 +74,7 @@ fn bench_with_impostor(mark: Digest) -> (bool, Value, String) {
         .stderr(Stdio::piped())
         .spawn()
         .unwrap();
-    let store = Address::Folder(dir.path().join("run/store"));
+    let store = Address::Folder(dir.path().join(".fleet/store"));
     while store.open_existing().is_err() && bench.try_wait().unwrap().is_none() {
         thread::sleep(Duration::from_millis(10));
     }
@@ -86,7 +86,9 @@ fn bench_with_impostor(mark: Digest) -> (bool, Value, String) {
     let jobs = Arc::new(AtomicUsize::new(0));
     let counter = jobs.clone();
     thread::spawn(move || {
-        listener.incoming().for_each(|socket| answer(socket.unwrap(), &mut runtime, mark, &counter));
+        listener
+            .incoming()
+            .for_each(|socket| answer(socket.unwrap(), &mut runtime, mark, &counter));
     });
 
     let output = bench.wait_with_output().unwrap();
@@ -107,5 +109,8 @@ fn outputs_of_another_version_reach_no_answer() {
 fn without_the_version_check_the_checker_fails_the_run() {
     let (passed, summary, said) = bench_with_impostor(demo(1).digest());
     assert!(!passed && summary["violations"].as_u64().unwrap() > 0);
-    assert!(said.contains("XXX") && said.contains("YYY"), "{said}");
+    assert!(
+        said.contains("an exact answer differs") && said.contains("a reconstruction differs"),
+        "{said}"
+    );
 }

@@ -81,7 +81,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         Dispatcher::start(args.config(&name)?, args.audit_log.as_deref())?;
     let signalled = shutdown_signal()?;
     let view = View { catalog: Catalog::default(), dispatcher };
-    let node = Node::start(&args.node, Member::frontend(&name, &address.to_string()), view.clone())?;
+    let node =
+        Node::start(&args.node, Member::frontend(&name, &address.to_string()), view.clone())?;
 
     // Until the node has caught up, the catalog is empty and the edge refuses every query.
     let announce = async {

@@ -1,7 +1,7 @@
 //! How nodes are started and how they find each other. Nothing else knows their command lines.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
@@ -9,10 +9,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{MemfdFlags, memfd_create};
-use serde_json::json;
 use tailcut_core::frontend::Policy;
+use tailcut_fleet::store::Address;
 use tailcut_workload::{Node, Workload};
 
+use super::control::ControlPlane;
 use super::port::Port;
 use super::process::Process;
 use super::relay::Relay;
@@ -23,15 +24,33 @@ pub struct Home {
     /// A server's one port, or a frontend's for HTTP.
     main: Port,
     pub grpc: Option<Port>,
-    pub relay: Option<Relay>,
+    /// In front of `main`, for a node that will be cut off.
+    relay: Option<Relay>,
+    /// Between such a node and each member of etcd.
+    store_relays: Vec<Relay>,
+    store: Address,
+    pub disk: PathBuf,
 }
 
 impl Home {
-    pub fn reserve(node: Node, will_be_cut: bool) -> Result<Self> {
+    pub fn reserve(node: Node, will_be_cut: bool, control: &ControlPlane) -> Result<Self> {
         let main = Port::reserve()?;
         let grpc = matches!(node, Node::Frontend(_)).then(Port::reserve).transpose()?;
-        let relay = will_be_cut.then(|| Relay::start(main.address)).transpose()?;
-        Ok(Self { main, grpc, relay })
+        let (store, disk) = (control.address.clone(), control.disk(node));
+        let mut home = Self { main, grpc, relay: None, store_relays: Vec::new(), store, disk };
+        if will_be_cut {
+            home.relay = Some(Relay::start(home.main.address)?);
+            home.store_relays = control.relays()?;
+            let endpoints = home.store_relays.iter().map(|relay| relay.address.to_string());
+            home.store = Address::etcd(endpoints.collect());
+        }
+        Ok(home)
+    }
+
+    pub fn set_cut(&self, cut: bool) -> Result<()> {
+        let relay = self.relay.as_ref().context("this cut was not in the schedule")?;
+        self.store_relays.iter().chain([relay]).for_each(|relay| relay.set_cut(cut));
+        Ok(())
     }
 
     /// Where others reach it.
@@ -43,7 +62,6 @@ impl Home {
 pub struct Launcher {
     workload: Workload,
     policy: Policy,
-    bundle: PathBuf,
     dir: PathBuf,
     audited: bool,
     /// Servers add a byte for each inference they start, so the count survives SIGKILL. It is in
@@ -57,7 +75,6 @@ impl Launcher {
         let launcher = Self {
             workload: setup.workload.clone(),
             policy: setup.policy,
-            bundle: setup.bundles[0].dir().into(),
             dir: std::path::absolute(setup.dir)?,
             audited: setup.audited,
             work_log: memfd_create("work-log", MemfdFlags::CLOEXEC)?.into(),
@@ -69,45 +86,37 @@ impl Launcher {
         Ok(launcher)
     }
 
-    /// Writes the fleet's membership, and empties what an earlier run left in the same folder.
+    /// Empties the logs that an earlier run left in the same folder.
     fn lay_out(&self, homes: &BTreeMap<Node, Home>) -> Result<()> {
-        fs::create_dir_all(self.dir.join("logs"))?;
-        let (mut servers, mut frontends) = (Vec::new(), Vec::new());
-        for (&node, home) in homes {
+        for &node in homes.keys() {
             File::create(self.log(node))?;
-            if let Node::Server(index) = node {
-                let rack = rack_name(&self.workload, index);
-                servers.push(
-                    json!({"name": node.to_string(), "address": home.address(), "rack": rack}),
-                );
-            } else {
-                frontends.push(node.to_string());
-                self.audited.then(|| File::create(self.audit_log(node))).transpose()?;
+            if self.audited && matches!(node, Node::Frontend(_)) {
+                File::create(self.audit_log(node))?;
             }
         }
-        Ok(fs::write(
-            self.members_file(),
-            json!({"servers": servers, "frontends": frontends}).to_string(),
-        )?)
+        Ok(())
     }
 
     pub fn launch(&mut self, node: Node, home: &Home) -> Result<Process> {
         self.launches += 1;
         let mut command = tether::command(std::env::current_exe()?)?;
         match (node, &home.grpc) {
-            (Node::Server(_), _) => self.server(&mut command, home),
+            (Node::Server(index), _) => self.server(&mut command, index, home),
             (Node::Frontend(_), Some(grpc)) => self.frontend(&mut command, node, home, grpc),
             _ => bail!("this fleet has no {node}"),
         }
-        command.arg("--bundle").arg(&self.bundle);
+        command.args([format!("--name={node}"), format!("--store={}", home.store)]);
+        command.arg("--cache").arg(&home.disk);
         Process::spawn(command, &self.log(node)).with_context(|| format!("cannot start {node}"))
     }
 
-    fn server(&self, command: &mut Command, home: &Home) {
+    fn server(&self, command: &mut Command, index: usize, home: &Home) {
         let service = &self.workload.service;
         command.args([
             "server".into(),
             format!("--listen={}", home.main.address),
+            format!("--advertise={}", home.address()),
+            format!("--rack={}", rack_name(&self.workload, index)),
             format!("--lanes={}", service.lanes),
         ]);
         if self.audited {
@@ -129,14 +138,12 @@ impl Launcher {
     fn frontend(&self, command: &mut Command, node: Node, home: &Home, grpc: &Port) {
         command.args([
             "frontend".into(),
-            format!("--name={node}"),
             format!("--http={}", home.main.address),
             format!("--grpc={}", grpc.address),
             format!("--deadline-ms={}", self.workload.deadline_ms),
             format!("--policy={}", self.policy),
             format!("--spare={}", self.workload.fleet.spare),
         ]);
-        command.arg("--fleet").arg(self.members_file());
         if self.audited {
             command.arg("--audit-log").arg(self.audit_log(node));
         }
@@ -152,10 +159,6 @@ impl Launcher {
 
     fn log(&self, node: Node) -> PathBuf {
         self.dir.join("logs").join(format!("{node}.log"))
-    }
-
-    fn members_file(&self) -> PathBuf {
-        self.dir.join("members.json")
     }
 }
 

@@ -1,12 +1,13 @@
 //! A fleet of real processes on this machine, and the faults that can be done to it.
 
+mod control;
 mod launch;
 mod port;
 mod process;
 mod relay;
 pub mod tether;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -16,8 +17,10 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::{Value, json};
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Policy;
+use tailcut_fleet::store::Address;
 use tailcut_workload::{Change, FaultEvent, Node, Workload};
 
+use self::control::ControlPlane;
 use self::launch::{Home, Launcher, rack_name};
 use self::process::{Footprint, Process};
 use crate::record::Usage;
@@ -34,6 +37,8 @@ pub struct Setup<'a> {
     pub dir: &'a Path,
     /// Whether nodes keep the logs that the checker needs, which grow with every query.
     pub audited: bool,
+    /// Whether each node is drained and started again, in turn, during the measured time.
+    pub rolling_restart: bool,
 }
 
 impl Setup<'_> {
@@ -48,10 +53,13 @@ pub struct Cluster {
     running: BTreeMap<Node, Process>,
     /// Reaping waits until the restart, so that killing a rack takes no time.
     killed: BTreeMap<Node, Process>,
+    /// Told to drain, and started again once they have.
+    restarting: BTreeSet<Node>,
     /// What each node's earlier processes used.
     spent: BTreeMap<Node, Footprint>,
     homes: BTreeMap<Node, Home>,
     launcher: Launcher,
+    control: ControlPlane,
 }
 
 impl Cluster {
@@ -62,11 +70,12 @@ impl Cluster {
 
         let servers: Vec<_> = (0..setup.servers()).map(Node::Server).collect();
         let frontends: Vec<_> = (0..setup.workload.fleet.frontends).map(Node::Frontend).collect();
+        let control = ControlPlane::start(setup, faults)?;
         let mut homes = BTreeMap::new();
         for &node in servers.iter().chain(&frontends) {
             let will_be_cut =
                 faults.iter().any(|event| event.node == node && event.change == Change::Cut);
-            let home = Home::reserve(node, will_be_cut)
+            let home = Home::reserve(node, will_be_cut, &control)
                 .with_context(|| format!("cannot get a port for {node}"));
             homes.insert(node, home?);
         }
@@ -75,9 +84,11 @@ impl Cluster {
         let mut cluster = Self {
             running: BTreeMap::new(),
             killed: BTreeMap::new(),
+            restarting: BTreeSet::new(),
             spent: BTreeMap::new(),
             homes,
             launcher,
+            control,
         };
         cluster.start_all(&servers)?;
         cluster.start_all(&frontends)?;
@@ -94,7 +105,6 @@ impl Cluster {
     }
 
     fn launch(&mut self, node: Node) -> Result<()> {
-        self.killed.remove(&node);
         self.running.insert(node, self.launcher.launch(node, &self.homes[&node])?);
         Ok(())
     }
@@ -115,6 +125,10 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    pub fn store(&self) -> &Address {
+        &self.control.address
     }
 
     /// Each frontend's HTTP address, by index.
@@ -139,18 +153,25 @@ impl Cluster {
         let bundles: BTreeMap<_, _> =
             setup.bundles.iter().map(|bundle| (&bundle.manifest().version, bundle.dir())).collect();
         let model = &setup.bundles[0].manifest().model;
-        json!({"model": model, "bundles": bundles, "frontends": frontends, "servers": servers})
+        let store = self.store().to_string();
+        json!({"model": model, "store": store, "bundles": bundles, "frontends": frontends, "servers": servers})
     }
 
     pub fn apply(&mut self, node: Node, change: Change) -> Result<()> {
+        if let Node::Control(member) = node {
+            return self.control.apply(member, change);
+        }
         match (change, self.running.get_mut(&node)) {
             (Change::Cut | Change::Reconnect, _) => {
-                let relay =
-                    self.homes[&node].relay.as_ref().context("this cut was not in the schedule")?;
-                relay.set_cut(change == Change::Cut);
+                self.homes[&node].set_cut(change == Change::Cut)?
             }
-            // Nodes keep nothing on disk, so there is nothing to wipe.
-            (Change::Restart { wipe: _ }, _) => self.launch(node)?,
+            (Change::Restart { wipe }, _) => {
+                self.killed.remove(&node);
+                if wipe && self.homes[&node].disk.exists() {
+                    std::fs::remove_dir_all(&self.homes[&node].disk)?;
+                }
+                self.launch(node)?;
+            }
             // It has crashed, and `crashes` has said so.
             (_, None) => {}
             (Change::Pause, Some(process)) => {
@@ -162,7 +183,30 @@ impl Cluster {
                 let spent = self.spent.entry(node).or_default();
                 *spent = spent.plus(process.footprint());
                 process.signal(Signal::KILL)?;
+                self.restarting.remove(&node);
                 self.killed.extend(self.running.remove_entry(&node));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends SIGTERM. [`Self::relaunch_drained`] starts the node again.
+    pub fn drain(&mut self, node: Node) -> Result<()> {
+        let Some(process) = self.running.get(&node) else { return Ok(()) };
+        self.restarting.insert(node);
+        process.signal(Signal::TERM)
+    }
+
+    pub fn relaunch_drained(&mut self) -> Result<()> {
+        for node in self.restarting.clone() {
+            let process = self.running.get_mut(&node).expect("a draining node is running");
+            let footprint = process.footprint();
+            if let Some(status) = process.exit_status() {
+                ensure!(status.success(), "{node} did not drain cleanly: {status}");
+                let spent = self.spent.entry(node).or_default();
+                *spent = spent.plus(footprint);
+                self.restarting.remove(&node);
+                self.launch(node)?;
             }
         }
         Ok(())
@@ -170,8 +214,11 @@ impl Cluster {
 
     /// Reports each node that has exited by itself since the last call.
     pub fn crashes(&mut self) -> Vec<String> {
-        let mut crashes = Vec::new();
+        let mut crashes = self.control.crashes();
         self.running.retain(|node, process| {
+            if self.restarting.contains(node) {
+                return true;
+            }
             let Some(crash) = process.crash() else { return true };
             crashes.push(format!("{node} ended with {crash}"));
             false

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::marker::PhantomData;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -93,8 +93,13 @@ impl Process {
     }
 
     /// How it ended, if it has. It must not be signalled after that, since its pid is free again.
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().ok()?
+    }
+
+    /// The same, with the end of its log.
     pub fn crash(&mut self) -> Option<String> {
-        let status = self.child.try_wait().ok()??;
+        let status = self.exit_status()?;
         Some(format!("{status}\n{}", self.last_words()).trim_end().to_owned())
     }
 

@@ -30,6 +30,9 @@ pub struct Args {
     /// Keeps the nodes' logs here, and the record, which `tailcut check` reads.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    /// Also restarts every server and every frontend with SIGTERM, evenly spaced over the run.
+    #[arg(long)]
+    rolling_restart: bool,
     /// Prints the summary as one JSON object.
     #[arg(long)]
     json: bool,
@@ -44,8 +47,14 @@ pub fn run(args: Args) -> Result<()> {
 
     let scratch = tempfile::tempdir()?;
     let dir = args.out.as_deref().unwrap_or(scratch.path());
-    let setup =
-        Setup { workload: &workload, policy: args.policy, bundles: &bundles, dir, audited: true };
+    let setup = Setup {
+        workload: &workload,
+        policy: args.policy,
+        bundles: &bundles,
+        dir,
+        audited: true,
+        rolling_restart: args.rolling_restart,
+    };
     let record = crate::run::run(&setup, &text, &images)?;
     if let Some(out) = &args.out {
         record.save(&out.join("record.bin"))?;

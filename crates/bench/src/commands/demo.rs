@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
             bundles: &bundles,
             dir: dir.path(),
             audited: true,
+            rolling_restart: false,
         };
         reports.push((title, Report::new(&[crate::run::run(&setup, &text, &images)?], &bundles)?));
     }

@@ -25,7 +25,7 @@ pub struct Args {
     /// The workload whose fleet, deadline and injected delay to use. Its traffic and faults are not
     /// played [default: five servers and a frontend, with no injected delay].
     workload: Option<PathBuf>,
-    /// The folder for the nodes' logs and for `fleet.json`, which appears once the fleet is ready.
+    /// The folder for the fleet's store, for its logs, and for `fleet.json`, which appears once the fleet is ready.
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
     /// How the frontends spend the spare servers.
@@ -52,6 +52,7 @@ pub fn run(args: Args) -> Result<()> {
         bundles: &bundles,
         dir: &args.state,
         audited: false,
+        rolling_restart: false,
     };
     let mut cluster = match Cluster::start(&setup, &[]) {
         Err(_) if interrupt::requested() => return Ok(()),
@@ -62,10 +63,12 @@ pub fn run(args: Args) -> Result<()> {
     fs::rename(draft, &fleet_file)?;
     eprintln!(
         "{} servers are ready, and `{}` lists them. Ctrl-C stops the fleet. Try:\n  \
-         curl --data-binary @demo/photo.jpg http://{}/classify",
+         curl --data-binary @demo/photo.jpg http://{}/classify\n  \
+         tailcut status --store {}",
         setup.servers(),
         fleet_file.display(),
         cluster.frontends()[0],
+        cluster.store(),
     );
 
     while !interrupt::requested() {

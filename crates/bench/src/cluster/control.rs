@@ -1,0 +1,142 @@
+//! The fleet's store: a folder, or a real etcd when a fault has to reach it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use tailcut_fleet::Model;
+use tailcut_fleet::store::{Address, LocalEtcd};
+use tailcut_workload::{Change, FaultEvent, Node};
+use tokio::runtime::Runtime;
+
+use super::process::Process;
+use super::relay::Relay;
+use super::{READY_LIMIT, Setup, tether};
+use crate::interrupt;
+
+pub struct ControlPlane {
+    pub address: Address,
+    /// Holds the store, the deployed bundles and each node's disk.
+    dir: PathBuf,
+    logs: PathBuf,
+    etcd: Option<LocalEtcd>,
+    members: BTreeMap<usize, Process>,
+    paused: BTreeSet<usize>,
+    cut: BTreeSet<usize>,
+    runtime: Runtime,
+}
+
+impl ControlPlane {
+    /// Returns with the bundles deployed, and the first of each model serving.
+    pub fn start(setup: &Setup, faults: &[FaultEvent]) -> Result<Self> {
+        let base = std::path::absolute(setup.dir)?;
+        // `up` finds what was deployed to it before, and a measured run always starts afresh.
+        let dir = if setup.audited { base.join(".fleet") } else { base.clone() };
+        if setup.audited && dir.exists() {
+            fs::remove_dir_all(&dir)?;
+        }
+        let logs = base.join("logs");
+        fs::create_dir_all(&logs)
+            .with_context(|| format!("cannot write to `{}`", base.display()))?;
+
+        // No relay can cut a node off from a folder.
+        let needs_etcd = |event: &FaultEvent| {
+            matches!(event.node, Node::Control(_)) || event.change == Change::Cut
+        };
+        let etcd = faults.iter().any(needs_etcd).then(|| LocalEtcd::new(&dir)).transpose()?;
+        let address = etcd.as_ref().map_or(Address::Folder(dir.join("store")), LocalEtcd::address);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (members, paused, cut) = Default::default();
+        let mut control = Self { address, dir, logs, etcd, members, paused, cut, runtime };
+        if control.etcd.is_some() {
+            (0..LocalEtcd::MEMBERS).try_for_each(|member| control.launch(member, false))?;
+            control.wait_for_quorum()?;
+        }
+
+        let bundle_store = control.etcd.as_ref().map(|_| control.dir.join("bundles"));
+        let bundle_store = bundle_store.as_ref().and_then(|dir| dir.to_str());
+        for bundle in setup.bundles {
+            let deploy = tailcut_fleet::deploy(&control.address, bundle, bundle_store);
+            control.runtime.block_on(deploy).with_context(|| {
+                format!(
+                    "cannot add `{}` to the fleet in `{}`",
+                    bundle.dir().display(),
+                    base.display()
+                )
+            })?;
+        }
+        Ok(control)
+    }
+
+    fn launch(&mut self, member: usize, wipe: bool) -> Result<()> {
+        let etcd = self.etcd.as_ref().context("this fleet has no etcd")?;
+        let plain = etcd.command(member);
+        let mut command = tether::command(plain.get_program())?;
+        command.args(plain.get_args());
+        if wipe {
+            command.args(self.runtime.block_on(etcd.wipe(member))?);
+        }
+        let log = self.logs.join(format!("{}.log", Node::Control(member)));
+        self.members.insert(member, Process::spawn(command, &log)?);
+        Ok(())
+    }
+
+    fn wait_for_quorum(&mut self) -> Result<()> {
+        let (store, started) = (self.address.open()?, Instant::now());
+        while let Err(error) = self.runtime.block_on(Model::list(&*store)) {
+            interrupt::check()?;
+            if let Some(crash) = self.crashes().pop() {
+                return Err(error.context(crash));
+            } else if started.elapsed() > READY_LIMIT {
+                return Err(error);
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+
+    /// One relay to each member of etcd, for a node that will be cut off.
+    pub fn relays(&self) -> Result<Vec<Relay>> {
+        let etcd = self.etcd.as_ref().context("this fleet has no etcd")?;
+        let relay = |member| Ok(Relay::start(etcd.endpoint(member).parse()?)?);
+        (0..LocalEtcd::MEMBERS).map(relay).collect()
+    }
+
+    /// All that a node keeps on disk.
+    pub fn disk(&self, node: Node) -> PathBuf {
+        self.dir.join("cache").join(node.to_string())
+    }
+
+    /// A member that is cut off is frozen: to its peers and clients the two are the same.
+    pub fn apply(&mut self, member: usize, change: Change) -> Result<()> {
+        match change {
+            Change::Kill => _ = (self.members.remove(&member), self.paused.remove(&member)),
+            Change::Restart { wipe } => self.launch(member, wipe)?,
+            Change::Pause => _ = self.paused.insert(member),
+            Change::Resume => _ = self.paused.remove(&member),
+            Change::Cut => _ = self.cut.insert(member),
+            Change::Reconnect => _ = self.cut.remove(&member),
+            Change::Slow { .. } => {}
+        }
+        let silent = self.paused.contains(&member) || self.cut.contains(&member);
+        match self.members.get_mut(&member) {
+            Some(process) if silent => process.pause(),
+            Some(process) => process.signal(Signal::CONT),
+            None => Ok(()),
+        }
+    }
+
+    /// Reports each member that has exited by itself since the last call.
+    pub fn crashes(&mut self) -> Vec<String> {
+        let mut crashes = Vec::new();
+        self.members.retain(|&member, process| {
+            let Some(crash) = process.crash() else { return true };
+            crashes.push(format!("{} ended with {crash}", Node::Control(member)));
+            false
+        });
+        crashes
+    }
+}
