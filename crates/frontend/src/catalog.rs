@@ -55,12 +55,7 @@ impl Model {
         let Served { default, other: Some(canary), canary_share } = &self.served else {
             return &self.served.default;
         };
-        let run = self.turn.fetch_add(1, Relaxed)
-            / if std::env::var_os("NO_RUNS").is_some() {
-                1
-            } else {
-                canary.manifest().code.k as u64
-            };
+        let run = self.turn.fetch_add(1, Relaxed) / canary.manifest().code.k as u64;
         let owed = |runs: u64| (runs as f64 * canary_share) as u64;
         if owed(run + 1) > owed(run) { canary } else { default }
     }

@@ -86,9 +86,7 @@ pub struct Node {
 /// Every server loads a new version at the same moment, on the cores that it serves with. On Linux
 /// this lowers the priority of the calling thread only.
 fn yield_to_queries() {
-    if std::env::var_os("NO_NICE").is_none() {
-        let _ = rustix::process::nice(10);
-    }
+    let _ = rustix::process::nice(10);
 }
 
 impl Node {
