@@ -1,10 +1,8 @@
 """Bad input gets an error that names the fix, while good queries flow and are checked."""
 
 import gzip
-import hashlib
 import json
 import random
-import shutil
 import socket
 import struct
 import zlib
@@ -12,7 +10,6 @@ from contextlib import ExitStack
 
 import grpc
 import numpy as np
-import onnx
 import pytest
 from tritonclient.grpc import service_pb2
 from tritonclient.utils import InferenceServerException
@@ -28,7 +25,8 @@ from clients import (
     read_response,
     request,
 )
-from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, Oracle, running_fleet, wait_until
+from fleets import PATIENCE_S, ROOT, Oracle, running_fleet, wait_until
+from linear_bundle import Linear, random_pixels
 
 BLANK = np.zeros((1, 1, 28, 28), np.uint8)
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
@@ -248,52 +246,28 @@ def test_connections_are_capped_and_idle_ones_make_room(start_fleet):
         wait_until(lambda: probe()[0] == 200, "idle connections to be closed")
 
 
-@pytest.fixture
-def float_bundle(tmp_path):
-    """The demo's bundle, changed to take floats from 0 to 1."""
-    bundle = shutil.copytree(DEMO_BUNDLE, tmp_path / "bundle")
-    model, parity = onnx.load(bundle / "model.onnx"), onnx.load(bundle / "parity.onnx")
-    for node in model.graph.node:
-        node.input[:] = ["as_bytes" if name == "image" else name for name in node.input]
-    steps = [
-        onnx.helper.make_node("Constant", [], ["white"], value_float=255.0),
-        onnx.helper.make_node("Mul", ["image", "white"], ["scaled"]),
-        onnx.helper.make_node("Round", ["scaled"], ["rounded"]),
-        onnx.helper.make_node("Cast", ["rounded"], ["as_bytes"], to=onnx.TensorProto.UINT8),
-    ]
-    for position, step in enumerate(steps):
-        model.graph.node.insert(position, step)
-    model.graph.input[0].type.tensor_type.elem_type = onnx.TensorProto.FLOAT
+def test_wild_floats_never_reach_a_group(start_fleet, tmp_path):
+    # This model's parity is exact, so a spoiled reconstruction would show. Under `parm` the first
+    # answer wins, so reconstructions are common.
+    linear = Linear("FP32", "HWC", "N")
+    bundle = linear.write(tmp_path / "bundle")
+    fleet, oracle = start_fleet(bundle=bundle, policy="parm"), Oracle(bundle)
+    good = linear.rows(random_pixels(8))
 
-    manifest = json.loads((bundle / "manifest.json").read_text())
-
-    def save(graph, name):
-        onnx.save(graph, bundle / name)
-        manifest["files"][name] = hashlib.sha256((bundle / name).read_bytes()).hexdigest()
-
-    save(model, "model.onnx")
-    [trained_for] = (entry for entry in parity.metadata_props if entry.key == "tailcut.trained_for")
-    trained_for.value = manifest["files"]["model.onnx"]
-    save(parity, "parity.onnx")
-    manifest["input"] |= {"datatype": "FP32", "std": [255.0]}
-    (bundle / "manifest.json").write_text(json.dumps(manifest))
-    return bundle
-
-
-def test_floats_must_be_finite_and_near_the_models_range(start_fleet, float_bundle, images):
-    # Under `parm` the first answer wins, so reconstructions are common.
-    fleet, oracle = start_fleet(bundle=float_bundle, policy="parm"), Oracle(float_bundle)
-    floats = images[:100].astype(np.float32) / 255
-    with good_traffic(fleet, floats, oracle):
-        for transport in TRANSPORTS:
-            with Triton(fleet, transport) as triton:
-                for poison in (np.nan, np.inf, -np.inf, 1e30, 255):
-                    batch = floats[:3].copy()
-                    batch[2, 0, 5, 5] = poison
+    for transport in TRANSPORTS:
+        with Triton(fleet, transport) as triton:
+            for poison in (np.nan, np.inf, -np.inf, 1e30, 255):
+                bad = good[:3].copy()
+                bad[2, 0, 5, 1] = poison
+                # One good row leaves a group open, for the bad batch to join if it could.
+                for batch in (good[:1], good):
                     with pytest.raises(InferenceServerException, match="row 2 .* send finite"):
-                        triton.infer(batch)
+                        triton.infer(bad, model="linear")
+                    scores = triton.infer(batch, model="linear").scores
+                    np.testing.assert_allclose(scores, oracle.scores(batch), atol=0.2)
 
-        status, body = request(fleet, INFER, json_request(floats[:1], {"exact_only": True}))
-        oracle.check_exact(floats[:1], body["outputs"][0]["data"])
-        status, body = request(fleet, INFER, json_request(floats[:1], data=[1e39] * 784))
-        assert status == 400 and "holds inf" in body["error"]
+    path = "/v2/models/linear/infer"
+    _, body = request(fleet, path, json_request(good, {"exact_only": True}))
+    oracle.check_exact(good, body["outputs"][0]["data"])
+    status, body = request(fleet, path, json_request(good, data=[1e39] * good.size))
+    assert status == 400 and "holds inf" in body["error"]
