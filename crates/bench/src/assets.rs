@@ -1,13 +1,12 @@
 //! The bundles that a run serves and the images that it sends.
 
-use std::env;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use tailcut_bundle::{Bundle, Dataset, Size, Split};
+use tailcut_bundle::{Bundle, Dataset, Size, Split, demo_dir};
 use tailcut_workload::Workload;
 
 /// The images are held in memory and kept in the record, so their number and size are bounded.
@@ -45,17 +44,6 @@ impl BundleArgs {
         }
         Ok(bundles)
     }
-}
-
-/// Looks above the executable, then above the working directory, then where this was built.
-fn demo_dir() -> Result<PathBuf> {
-    let built_in = Some(PathBuf::from(env!("CARGO_MANIFEST_DIR")));
-    let starts = [env::current_exe().ok(), env::current_dir().ok(), built_in];
-    let mut candidates =
-        starts.iter().flatten().flat_map(|start| start.ancestors()).map(|dir| dir.join("demo"));
-    candidates.find(|demo| demo.join("bundles/1").is_dir() && demo.join("images").is_dir()).context(
-        "cannot find the `demo` folder\nhint: run this inside a tailcut checkout, or pass `--bundle DIR`",
-    )
 }
 
 /// Test images as rows for `bundle`, most popular first: those in `data`, or else the demo's if

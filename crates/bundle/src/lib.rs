@@ -7,6 +7,7 @@
 mod bundle;
 mod code;
 mod dataset;
+mod demo;
 pub mod eval;
 mod library;
 pub mod manifest;
@@ -18,6 +19,7 @@ mod tensor;
 pub use bundle::{Bundle, BundleError, MANIFEST_FILE, MODEL_FILE, PARITY_FILE};
 pub use code::Input;
 pub use dataset::{Dataset, DatasetError, Split};
+pub use demo::demo_dir;
 pub use library::python_prefixes;
 pub use manifest::{CodeName, Datatype, Form, Layout, Manifest};
 pub use photo::PhotoError;

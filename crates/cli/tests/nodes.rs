@@ -121,6 +121,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         sent_at: now(),
         start_by: now() + start_within,
         extra: false,
+        patience: Duration::from_secs(3600),
         pulse: None,
     }
 }

@@ -17,6 +17,11 @@ pub trait Code {
     /// How many members of a group can be missing with each still rebuilt.
     fn losses_covered(&self) -> usize;
 
+    /// The share of reconstructions that had the model's own label when the bundle was made.
+    fn measured_agreement(&self) -> f32;
+
+    fn same_label(&self, a: &Self::Output, b: &Self::Output) -> bool;
+
     /// Whether `output` could have come from this bundle. A server that fails this is treated as lost.
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool;
 

@@ -45,6 +45,8 @@ pub struct Job<I> {
     pub sent_at: Time,
     /// The job is dropped unless it can start by then.
     pub start_by: Time,
+    /// If it would queue for longer than this, the frontend would sooner try another server.
+    pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
     /// While it holds this job, the server stays silent for no longer than this.
@@ -100,7 +102,7 @@ pub enum News<O> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DropReason {
-    /// No lane is free by the job's `start_by`, or the queue is full.
+    /// No lane is free soon enough for the job, or the queue is full.
     Busy,
     Cancelled,
     /// The server does not hold that bundle, or is draining.

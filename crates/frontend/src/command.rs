@@ -42,6 +42,10 @@ pub struct Args {
     /// back. Raise it if clients see late responses.
     #[arg(long, value_name = "MS", default_value_t = Config::DEFAULT_MARGIN.as_secs_f64() * 1e3)]
     margin_ms: f64,
+    /// Stop serving a version's reconstructions while their live agreement with the model is below
+    /// this share [default: four fifths of the agreement measured in training].
+    #[arg(long, value_name = "SHARE")]
+    agreement_floor: Option<f32>,
     /// Appends one JSON line for each reconstruction, before its response leaves.
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
@@ -55,7 +59,18 @@ impl Args {
         ensure!(spare.is_finite() && spare >= 0.0, "`--spare` is {spare}; pass 0 or more");
         let margin = Duration::try_from_secs_f64(margin_ms / 1e3)
             .map_err(|_| anyhow!("`--margin-ms` is {margin_ms}; pass 0 or more"))?;
-        Ok(Config { name: name.into(), policy: self.policy, spare, margin, seed: rand::random() })
+        let floor_is_a_share =
+            self.agreement_floor.is_none_or(|floor| (0.0..=1.0).contains(&floor));
+        ensure!(floor_is_a_share, "`--agreement-floor` is a share; pass 0 to 1");
+        let name = name.into();
+        Ok(Config {
+            name,
+            policy: self.policy,
+            spare,
+            margin,
+            agreement_floor: self.agreement_floor,
+            seed: rand::random(),
+        })
     }
 }
 

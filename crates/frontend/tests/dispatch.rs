@@ -120,7 +120,14 @@ impl Frontend {
     async fn start(policy: Policy, servers: &[Fake], audit_log: Option<&Path>) -> Self {
         // The core cuts this down to a quarter of each query's time.
         let margin = PATIENCE;
-        let config = Config { name: "front".into(), policy, spare: 0.25, margin, seed: 1 };
+        let config = Config {
+            name: "front".into(),
+            policy,
+            spare: 0.25,
+            margin,
+            agreement_floor: None,
+            seed: 1,
+        };
         let (dispatcher, _) = Dispatcher::start(config, audit_log).unwrap();
         let frontend = Self { dispatcher, bundle: bundle() };
         frontend.set_fleet(servers);

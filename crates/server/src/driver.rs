@@ -168,10 +168,30 @@ impl Driver {
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
-            ToServer::Run(Job { id, bundle, role, input, sent_at, start_by, extra, pulse }) => {
+            ToServer::Run(Job {
+                id,
+                bundle,
+                role,
+                input,
+                sent_at,
+                start_by,
+                patience,
+                extra,
+                pulse,
+            }) => {
                 let model = self.models.iter().find(|model| model.digest() == bundle).cloned();
                 let input = Work { model, input };
-                ToServer::Run(Job { id, bundle, role, input, sent_at, start_by, extra, pulse })
+                ToServer::Run(Job {
+                    id,
+                    bundle,
+                    role,
+                    input,
+                    sent_at,
+                    start_by,
+                    patience,
+                    extra,
+                    pulse,
+                })
             }
         }
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::Policy;
 use tailcut_workload::{Workload, table};
@@ -54,12 +54,15 @@ impl Scenario {
     pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
         let mut workload = Workload::load(&self.workload)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
-        let bundle = Bundle::open(self.bundle.as_deref().unwrap_or("demo/bundles/1".as_ref()))?;
+        let bundle = match &self.bundle {
+            Some(dir) => Bundle::open(dir)?,
+            None => Bundle::open(demo_dir()?.join("bundles/1"))?,
+        };
         let settings = Settings {
             policy,
             group_size: bundle.group_size(),
             losses_covered: bundle.losses_covered(),
-            agreement: bundle.manifest().measured.agreement,
+            agreement: bundle.measured_agreement().into(),
             round_trip: self.round_trip_ms,
             jitter: self.jitter_ms,
             abortable: self.abortable,

@@ -31,6 +31,7 @@ impl World<'_> {
             policy: self.settings.policy,
             spare: self.workload.fleet.spare,
             margin: Config::DEFAULT_MARGIN,
+            agreement_floor: None,
             seed: self.rng.random(),
         };
         self.frontends[index].core = Some(Frontend::new(config));

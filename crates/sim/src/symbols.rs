@@ -82,6 +82,14 @@ impl Code for SymbolCode {
         self.losses_covered
     }
 
+    fn measured_agreement(&self) -> f32 {
+        self.confidence
+    }
+
+    fn same_label(&self, a: &Symbol, b: &Symbol) -> bool {
+        a == b
+    }
+
     fn is_plausible(&self, _: Role, _: &Symbol) -> bool {
         true
     }

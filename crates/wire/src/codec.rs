@@ -42,6 +42,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(u8::from(job.role == Role::Parity));
                 out.put_u64_le(job.sent_at.as_nanos());
                 out.put_u64_le(job.start_by.as_nanos());
+                put_duration(out, job.patience);
                 out.put_u8(job.extra.into());
                 out.put_u8(job.pulse.is_some().into());
                 if let Some(pulse) = job.pulse {
@@ -70,6 +71,7 @@ impl Decode for ToServer<Bytes> {
                 role: if get_flag(rest)? { Role::Parity } else { Role::Model },
                 sent_at: Time::from_nanos(rest.try_get_u64_le()?),
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
+                patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 pulse: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 input: Bytes::copy_from_slice(std::mem::take(rest)),

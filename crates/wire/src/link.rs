@@ -10,7 +10,7 @@ use bytes::Buf;
 
 use crate::{Decode, Encode, LinkError};
 
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 
 /// What we keep for a peer that has stopped reading. It would only wake to expired work.
 pub const MAX_BACKLOG_BYTES: usize = 32 << 20;

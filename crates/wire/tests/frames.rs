@@ -74,6 +74,7 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
+            patience: pulse.unwrap_or_default(),
             pulse,
         })
     });

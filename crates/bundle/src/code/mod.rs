@@ -120,6 +120,14 @@ impl Code for Bundle {
         self.manifest().code.losses_covered
     }
 
+    fn measured_agreement(&self) -> f32 {
+        self.manifest().measured.agreement as f32
+    }
+
+    fn same_label(&self, a: &Arc<[f32]>, b: &Arc<[f32]>) -> bool {
+        crate::top_class(a) == crate::top_class(b)
+    }
+
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool {
         output.len() == self.output_values(role)
             && output.iter().all(|score| score.abs() <= MAX_SCORE)

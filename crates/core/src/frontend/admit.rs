@@ -1,79 +1,112 @@
-//! A query's first steps: admission, a seat in a group, and its way to a server.
+//! A query's first steps: admission, the choice of its cover, and its way to a server.
 
+use rand::Rng;
 use smallvec::SmallVec;
 
-use super::group::{GroupId, Place};
+use super::group::GroupId;
 use super::routing::{Needs, Route};
-use super::task::{Purpose, Task, Waiting};
+use super::task::{Task, Waiting};
 use super::timers::Timer;
-use super::timing::Timing;
+use super::timing::Schedule;
 use super::{Action, Frontend, Policy, Query, Refusal};
 use crate::{Code, Digest, Time};
+
+/// The redundancy that a query gets before any sign of trouble.
+#[derive(PartialEq)]
+enum Cover {
+    None,
+    /// A seat in a group.
+    Parity,
+    /// An exact copy, if it is still unanswered then.
+    CopyAt(Time),
+}
 
 impl<C: Code, T> Frontend<C, T> {
     pub(super) fn admit(&mut self, query: Query<C, T>, now: Time) {
         let Query { client, code, input, deadline, exact_only, min_confidence } = query;
-        let expires = deadline - self.config.margin.min((deadline - now) / 4);
+        // A client with a long deadline can spare more of it against hiccups on the way back.
+        let allowed = deadline - now;
+        let expires = deadline - self.config.margin.clamp(allowed / 32, allowed / 4);
         let version = self.versions.get_or_add(&code);
-        let timing = version.stopwatch.timing(expires - now);
-        let coded = self.config.policy != Policy::Plain && !exact_only;
-        let open_group = version.open_group.filter(|_| coded);
+        let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
+        let open_group = version.open_group;
+        let cover = self.choose_cover(&schedule, exact_only, now);
+        let open_group = open_group.filter(|_| cover == Cover::Parity);
 
-        let (route, group) = match self.place(code.digest(), open_group, timing, expires, now) {
+        let (route, joins) = match self.place(code.digest(), open_group, &schedule, now) {
             Ok(placed) => placed,
             Err(refusal) => {
                 return self.actions.push_back(Action::Respond { client, outcome: Err(refusal) });
             }
         };
+        self.budget.earn_resend();
 
-        let id = self.new_task_id();
-        let seat = coded.then(|| {
-            let group = group.unwrap_or_else(|| self.open_group(&code, now));
-            (group, self.join_group(group, id, input.clone(), expires, timing))
-        });
-        let hold_until = match self.config.policy {
-            Policy::Parm => now,
-            _ => (now + route.wait + timing.overdue).min(expires),
-        };
-        let purpose =
-            Purpose::Query(Waiting { client, deadline, min_confidence, hold_until, seat });
-        self.tasks.insert(id, Task { code, input, expires, purpose, tried: SmallVec::new() });
-        if seat.is_some() && hold_until > now {
-            self.timers.set(hold_until, Timer::Release(id));
-        }
-        self.timers.set(expires, Timer::Expire(id));
+        let group =
+            (cover == Cover::Parity).then(|| joins.unwrap_or_else(|| self.open_group(&code, now)));
+        let hold_until = if self.config.policy == Policy::Parm { now } else { expires };
+        let waiting = Some(Waiting { client, deadline, min_confidence, hold_until });
+        let tried = SmallVec::new();
+        let id = self.add_task(Task { code, input, schedule, group, waiting, tried });
 
         // Members never wait for their group: only the parity query does.
         self.send(id, route, now);
-        if let Some((group, _)) = seat {
-            self.seal_if_full(group, now);
+        match (group, cover) {
+            (Some(group), _) => self.join_group(group, id, now),
+            (_, Cover::CopyAt(at)) if at > now => self.timers.set(at, Timer::Copy(id)),
+            (_, Cover::CopyAt(_)) => self.copy(id, now),
+            _ => {}
+        }
+        self.probe_a_slow_server(id, now);
+    }
+
+    fn choose_cover(&mut self, schedule: &Schedule, exact_only: bool, now: Time) -> Cover {
+        let copy = Cover::CopyAt(schedule.last_call);
+        let can_wait = schedule.has_time_to_ask_twice();
+        // A query that is likely to run out of time would be a loss that its group cannot spare.
+        let hopeless = schedule.slack.is_zero();
+        let affordable = self.rng.random::<f32>() < self.budget.cover();
+        match self.config.policy {
+            Policy::Parm if !exact_only => Cover::Parity,
+            _ if hopeless || !affordable => Cover::None,
+            // An exact answer is better than a rebuilt one, and few queries will need the copy.
+            Policy::Auto | Policy::Resend if can_wait => copy,
+            Policy::Auto | Policy::Coded if exact_only => copy,
+            Policy::Auto | Policy::Coded => Cover::Parity,
+            // With no other way to notice a stall, it does not wait longer than it must.
+            Policy::Hedge => {
+                Cover::CopyAt(schedule.last_call.min(now + 2 * schedule.timing.overdue))
+            }
+            Policy::Replicate => Cover::CopyAt(now),
+            Policy::Parm | Policy::Plain | Policy::Resend => Cover::None,
         }
     }
 
-    /// Finds the query a server, in `group` if there is one left for it there.
+    /// Finds the query a server, and says whether that lets it join `group`.
     fn place(
         &mut self,
         bundle: Digest,
         group: Option<GroupId>,
-        timing: Timing,
-        expires: Time,
+        schedule: &Schedule,
         now: Time,
     ) -> Result<(Route, Option<GroupId>), Refusal> {
-        if now >= expires {
+        if now >= schedule.expires {
             return Err(Refusal::Deadline);
         }
-        let longest_wait = (expires - timing.nearly_all) - now;
-        let in_time = |route: &Route| route.wait <= longest_wait;
-
+        let alone = Needs { bundle, schedule, apart_from: &[], tried: &[] };
         if let Some(group) = group {
-            let places: SmallVec<[Place; 8]> = self.groups[&group].places.clone();
-            let route = self.route(&Needs { bundle, timing, apart_from: &places }, now);
-            if let Some(route) = route.filter(in_time) {
+            let places = self.groups[&group].places.clone();
+            if let Some(route) = self.route(&Needs { apart_from: &places, ..alone }, now)
+                && route.wait <= schedule.safe_wait()
+            {
                 return Ok((route, Some(group)));
             }
         }
-        let route = self.route(&Needs { bundle, timing, apart_from: &[] }, now);
-        let route = Some(route.ok_or(Refusal::Unavailable)?).filter(in_time);
-        Ok((route.ok_or(Refusal::Overloaded)?, None))
+        match self.route(&alone, now) {
+            None => Err(Refusal::Unavailable),
+            Some(route) if route.wait > self.longest_wait(schedule, false, now) => {
+                Err(Refusal::Overloaded)
+            }
+            Some(route) => Ok((route, None)),
+        }
     }
 }

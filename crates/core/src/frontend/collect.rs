@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use super::group::Parity;
 use super::link::State;
-use super::task::Purpose;
 use super::{Answer, Frontend, Refusal};
 use crate::protocol::{DropReason, JobId, News, ToFrontend};
 use crate::{Code, Digest, Time};
@@ -12,8 +10,7 @@ use crate::{Code, Digest, Time};
 impl<C: Code, T> Frontend<C, T> {
     pub(super) fn hear(&mut self, index: usize, message: ToFrontend<C::Output>, now: Time) {
         let link = &mut self.subset.links[index];
-        link.last_heard = now;
-        link.load = message.load;
+        (link.last_heard, link.load, link.silent) = (now, message.load, false);
         match message.news {
             News::Serving { lanes, bundles } => {
                 (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles);
@@ -21,61 +18,55 @@ impl<C: Code, T> Frontend<C, T> {
                     self.upkeep(now);
                 }
             }
-            News::Done { job, bundle, output, queued, .. } => {
+            News::Done { job, bundle, output, queued, ran } => {
                 if self.is_what_we_asked_for(index, job, bundle, &output) {
-                    self.time_job(index, job, queued, now);
+                    self.time_job(index, job, queued, ran, now);
                     self.take_output(job, output, now);
                 } else {
                     self.cut_off(index, now);
                 }
             }
-            News::Dropped { job, why } => match (link.land(job), why) {
-                (None, _) => self.cut_off(index, now),
-                (_, DropReason::Busy) => self.give_up_on_job(job, Refusal::Overloaded, now),
-                _ => self.job_lost(job, now),
-            },
+            News::Dropped { job, why } => self.job_dropped(index, job, why, now),
             News::Pulse => {}
         }
     }
 
     /// Every output is checked here, whatever routing believed about its server.
     fn is_what_we_asked_for(
-        &mut self,
+        &self,
         index: usize,
         job: JobId,
         bundle: Digest,
         output: &C::Output,
     ) -> bool {
-        let flights = &self.subset.links[index].flights;
-        flights.iter().find(|flight| flight.job == job).is_some_and(|flight| {
+        self.subset.links[index].flight(job).is_some_and(|flight| {
             let task = self.tasks.get(&job);
             flight.bundle == bundle
                 && task.is_none_or(|task| task.code.is_plausible(flight.role, output))
         })
     }
 
-    fn time_job(&mut self, index: usize, job: JobId, queued: Duration, now: Time) {
+    fn time_job(&mut self, index: usize, job: JobId, queued: Duration, ran: Duration, now: Time) {
         let link = &mut self.subset.links[index];
         link.failures = 0;
-        if let Some(flight) = link.land(job)
-            && let Some(version) = self.versions.get(flight.bundle)
-        {
-            version.stopwatch.record((now - flight.sent_at).saturating_sub(queued));
+        let Some(flight) = link.land(job) else { return };
+        let Some(version) = self.versions.get_mut(flight.bundle) else { return };
+        let took = (now - flight.sent_at).saturating_sub(queued);
+        if version.stopwatch.learned().is_none_or(|usual| took <= usual.overdue + usual.grace / 2) {
+            link.slow_until = None;
+        }
+        // Suspects are not typical, unless most servers are: then the model itself has slowed.
+        let links = &self.subset.links;
+        let suspects = || links.iter().filter(|link| link.is_suspect()).count();
+        if !links[index].is_suspect() || suspects() * 2 > links.len() {
+            version.stopwatch.record(took, ran);
         }
     }
 
     fn take_output(&mut self, id: JobId, output: C::Output, now: Time) {
-        let Some(task) = self.tasks.get(&id) else { return };
-        let group_id = task.group();
+        let group_id = self.tasks.get(&id).and_then(|task| task.group);
         if let Some(group) = group_id.and_then(|group| self.groups.get_mut(&group)) {
-            match &task.purpose {
-                Purpose::Parity(_) => group.parity = Parity::Arrived(output.clone()),
-                Purpose::Query(waiting) => {
-                    if let Some((_, slot)) = waiting.seat {
-                        group.outputs[slot] = Some(output.clone());
-                    }
-                }
-            }
+            group.take_output(id, output.clone());
         }
         self.finish(id, Ok(Answer { output, reconstruction: None }), now);
         if let Some(group) = group_id {
@@ -83,23 +74,19 @@ impl<C: Code, T> Frontend<C, T> {
         }
     }
 
-    /// The job's server died, or could not run it.
-    pub(super) fn job_lost(&mut self, id: JobId, now: Time) {
-        self.give_up_on_job(id, Refusal::Unavailable, now);
-    }
-
-    /// Refuses a query as soon as nothing is left that could answer it.
-    fn give_up_on_job(&mut self, id: JobId, refusal: Refusal, now: Time) {
-        let Some(task) = self.tasks.get(&id) else { return };
-        if self.is_in_flight(id) {
-            return;
+    fn job_dropped(&mut self, index: usize, id: JobId, why: DropReason, now: Time) {
+        let link = &mut self.subset.links[index];
+        let Some(flight) = link.land(id) else { return self.cut_off(index, now) };
+        let group = self.tasks.get(&id).and_then(|task| self.groups.get_mut(&task.group?));
+        if let Some(group) = group {
+            group.places.retain(|place| place.link != link.id);
         }
-        let group = task.group().and_then(|group| self.groups.get_mut(&group));
-        match (&task.purpose, group) {
-            (Purpose::Query(_), Some(group)) if !matches!(group.parity, Parity::Missing) => return,
-            (Purpose::Parity(_), Some(group)) => group.parity = Parity::Missing,
-            _ => {}
+        match why {
+            // It was replaced when it was written off, or was only a probe.
+            _ if flight.written_off && self.counted_on(id) > 0 => {}
+            DropReason::Busy => self.job_turned_away(id, Refusal::Overloaded, now),
+            DropReason::NotServing => self.job_turned_away(id, Refusal::Unavailable, now),
+            DropReason::Cancelled | DropReason::Failed => self.job_in_trouble(id, now),
         }
-        self.finish(id, Err(refusal), now);
     }
 }

@@ -1,21 +1,20 @@
-//! Groups: how they fill, when they are sealed, and what can be rebuilt from them.
+//! Groups: how they fill, and when they are sealed.
 
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::routing::Needs;
-use super::task::{Purpose, Task};
+use super::task::Task;
 use super::timers::Timer;
-use super::timing::Timing;
-use super::{Answer, Frontend, LinkId, Policy, Reconstruction};
+use super::timing::Schedule;
+use super::{Frontend, LinkId, Policy};
 use crate::protocol::JobId;
 use crate::{Code, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct GroupId(u64);
+pub struct GroupId(pub u64);
 
-/// Where a job was sent.
+/// Where a job runs.
 #[derive(Clone, Copy)]
 pub struct Place {
     pub link: LinkId,
@@ -25,15 +24,13 @@ pub struct Place {
 /// Up to k queries for one bundle. An output gets in only through its own task, after its digest
 /// has been checked, so the decoder never sees another group's or another version's.
 pub struct Group<C: Code> {
-    code: Arc<C>,
+    pub code: Arc<C>,
     // One entry for each member, in slot order.
-    members: Vec<JobId>,
-    inputs: Vec<C::Input>,
+    pub members: Vec<JobId>,
+    pub inputs: Vec<C::Input>,
     pub outputs: Vec<Option<C::Output>>,
     pub parity: Parity<C::Output>,
     pub places: SmallVec<[Place; 8]>,
-    /// When the most patient member gives up.
-    expires: Time,
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
 }
@@ -50,6 +47,18 @@ pub enum Parity<O> {
 impl<C: Code> Group<C> {
     pub fn is_open(&self) -> bool {
         matches!(self.parity, Parity::Unsent)
+    }
+
+    pub fn lost(&self) -> usize {
+        self.outputs.iter().filter(|output| output.is_none()).count()
+    }
+
+    /// Files the output of one of the group's tasks.
+    pub fn take_output(&mut self, task: JobId, output: C::Output) {
+        match self.members.iter().position(|&member| member == task) {
+            Some(slot) => self.outputs[slot] = Some(output),
+            None => self.parity = Parity::Arrived(output),
+        }
     }
 }
 
@@ -68,7 +77,6 @@ impl<C: Code, T> Frontend<C, T> {
             outputs: Vec::with_capacity(size),
             parity: Parity::Unsent,
             places: SmallVec::new(),
-            expires: now,
             live_tasks: 0,
         };
         self.groups.insert(id, group);
@@ -76,63 +84,55 @@ impl<C: Code, T> Frontend<C, T> {
         id
     }
 
-    /// Returns the new member's slot.
-    pub(super) fn join_group(
-        &mut self,
-        id: GroupId,
-        member: JobId,
-        input: C::Input,
-        expires: Time,
-        timing: Timing,
-    ) -> usize {
+    pub(super) fn join_group(&mut self, id: GroupId, member: JobId, now: Time) {
         let group = self.groups.get_mut(&id).expect("an open group is in the table");
+        let task = &self.tasks[&member];
         group.members.push(member);
-        group.inputs.push(input);
+        group.inputs.push(task.input.clone());
         group.outputs.push(None);
-        group.expires = group.expires.max(expires);
         group.live_tasks += 1;
-        if self.config.policy != Policy::Parm {
-            // The last moment at which a parity query would still be of use to this member.
-            self.timers.set(expires - timing.nearly_all, Timer::Seal(id));
-        }
-        group.members.len() - 1
-    }
 
-    /// A group is full at k members, or when its parity query needs the only server left.
-    pub(super) fn seal_if_full(&mut self, id: GroupId, now: Time) {
-        let group = &self.groups[&id];
+        // A group is full at k members, or when its parity query needs the only server left.
         let servers = self.subset.links.iter().filter(|link| link.serves(group.code.digest()));
         if group.members.len() >= group.code.group_size().min(servers.count() - 1) {
             self.seal(id, now);
+        } else if self.config.policy != Policy::Parm {
+            self.timers.set(task.schedule.last_call, Timer::Seal(id));
         }
     }
 
-    /// Closes the group to new members, and sends what will protect those it has.
+    /// Closes the group to new members, and sends what will protect those that still wait.
     pub(super) fn seal(&mut self, id: GroupId, now: Time) {
         let Some(group) = self.groups.get_mut(&id).filter(|group| group.is_open()) else { return };
-        let (code, expires, places) = (group.code.clone(), group.expires, group.places.clone());
-        self.versions.get_or_add(&code).open_group = None;
+        self.versions.get_or_add(&group.code).open_group = None;
         group.parity = Parity::Missing;
-        if group.live_tasks == 0 {
-            self.groups.remove(&id);
-            return;
+        let waiting =
+            group.members.iter().filter_map(|id| Some((*id, self.tasks.get(id)?.schedule)));
+        let waiting: SmallVec<[(JobId, Schedule); 4]> = waiting.collect();
+        match waiting[..] {
+            [] => _ = self.groups.remove(&id),
+            // The same work buys a lone member an exact answer.
+            [(only, _)] if self.config.policy != Policy::Parm => self.copy(only, now),
+            _ => {
+                let most_patient = waiting.iter().map(|(_, it)| *it).max_by_key(|it| it.expires);
+                self.send_parity(id, most_patient.expect("some member waits"), now);
+            }
         }
+    }
 
-        let timing = self.versions.timing(code.digest(), expires - now);
-        let needs = Needs { bundle: code.digest(), timing, apart_from: &places };
-        let Some(route) = self.route(&needs, now) else { return };
-        let task_id = self.new_task_id();
+    fn send_parity(&mut self, id: GroupId, schedule: Schedule, now: Time) {
         let group = self.groups.get_mut(&id).expect("it has live tasks");
-        if let [only] = group.members[..] {
-            // The same work buys a group of one an exact answer.
-            return self.send(only, route, now);
-        }
         group.parity = Parity::Running;
         group.live_tasks += 1;
-        let (input, purpose) = (code.encode(&group.inputs), Purpose::Parity(id));
-        self.tasks.insert(task_id, Task { code, input, expires, purpose, tried: SmallVec::new() });
-        self.timers.set(expires, Timer::Expire(task_id));
-        self.send(task_id, route, now);
+        self.stats.count_group(group.members.len());
+        let (code, input) = (group.code.clone(), group.code.encode(&group.inputs));
+        let tried = SmallVec::new();
+        let task =
+            self.add_task(Task { code, input, schedule, group: Some(id), waiting: None, tried });
+        match self.route_again(task, now) {
+            Some(route) => self.send(task, route, now),
+            None => self.give_up_if_hopeless(task, super::Refusal::Overloaded, now),
+        }
     }
 
     /// Notes that one of the group's tasks has ended.
@@ -140,39 +140,12 @@ impl<C: Code, T> Frontend<C, T> {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.live_tasks -= 1;
         if group.live_tasks == 0 && !group.is_open() {
+            self.stats.count_losses(group.lost());
+            self.versions
+                .get_or_add(&group.code)
+                .agreement
+                .sample(group, self.config.agreement_floor);
             self.groups.remove(&id);
         }
-    }
-
-    /// Answers each overdue member that the group can rebuild.
-    pub(super) fn rebuild_overdue(&mut self, id: GroupId, now: Time) {
-        let size = self.groups.get(&id).map_or(0, |group| group.members.len());
-        for slot in 0..size {
-            if let Some((member, answer)) = self.rebuild(id, slot, now) {
-                self.finish(member, Ok(answer), now);
-            }
-        }
-    }
-
-    fn rebuild(&self, id: GroupId, slot: usize, now: Time) -> Option<(JobId, Answer<C>)> {
-        let group = self.groups.get(&id)?;
-        let Parity::Arrived(parity) = &group.parity else { return None };
-        let member = group.members[slot];
-        let Purpose::Query(waiting) = &self.tasks.get(&member)?.purpose else { return None };
-        let lost = group.outputs.iter().filter(|output| output.is_none()).count();
-        if now < waiting.hold_until || lost > group.code.losses_covered() {
-            return None;
-        }
-
-        let rebuilt = group.code.decode(slot, parity, &group.outputs);
-        let reconstruction = Some(Reconstruction {
-            group: id.0,
-            slot,
-            confidence: rebuilt.confidence,
-            members: group.inputs.clone(),
-            arrived: group.outputs.iter().map(Option::is_some).collect(),
-        });
-        let answer = Answer { output: rebuilt.output, reconstruction };
-        (rebuilt.confidence >= waiting.min_confidence).then_some((member, answer))
     }
 }

@@ -21,6 +21,10 @@ pub struct Link {
     pub flights: Vec<Flight>,
     pub load: Load,
     pub last_heard: Time,
+    /// It has missed a pulse, and said nothing since.
+    pub silent: bool,
+    /// It let a job go overdue and has finished none promptly since. This is when to test it next.
+    pub slow_until: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +42,16 @@ pub struct Flight {
     pub sent_at: Time,
     /// When its output stops being of use.
     pub expires: Time,
+    pub watch: Option<Watch>,
+    /// We no longer count on it, though its output is welcome if it comes.
+    pub written_off: bool,
+}
+
+/// The signs that a job is in trouble.
+#[derive(Clone, Copy)]
+pub struct Watch {
+    pub longest_silence: Duration,
+    pub overdue_at: Time,
 }
 
 impl Link {
@@ -54,6 +68,8 @@ impl Link {
             flights: Vec::new(),
             load: Load::default(),
             last_heard: now,
+            silent: false,
+            slow_until: None,
         }
     }
 
@@ -61,13 +77,21 @@ impl Link {
         self.state == State::Up && self.bundles.contains(&bundle)
     }
 
+    pub fn is_suspect(&self) -> bool {
+        self.silent || self.slow_until.is_some()
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.state == State::Up && !self.bundles.is_empty() && !self.is_suspect()
+    }
+
     /// Whether the server is known to be of no use for now, so that another should stand in.
     pub fn is_out(&self) -> bool {
         if self.state == State::Up { self.bundles.is_empty() } else { self.failures > 0 }
     }
 
-    pub fn carries(&self, job: JobId) -> bool {
-        self.flights.iter().any(|flight| flight.job == job)
+    pub fn flight(&self, job: JobId) -> Option<&Flight> {
+        self.flights.iter().find(|flight| flight.job == job)
     }
 
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
@@ -75,14 +99,28 @@ impl Link {
         Some(self.flights.remove(index))
     }
 
+    /// When it will have been silent for too long, and when a job on it will be overdue.
+    pub fn alarms(&self) -> Option<(Time, Time)> {
+        let alarms =
+            self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
+                let watch = flight.watch?;
+                Some((
+                    flight.sent_at.max(self.last_heard) + watch.longest_silence,
+                    watch.overdue_at,
+                ))
+            });
+        alarms.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))
+    }
+
     /// Jobs per lane at the server if we sent one more. Above 1, that job would queue.
     ///
     /// Other frontends' jobs fade from an idle link's estimate, so that a server that was once full
     /// is tried again. They must not fade while it owes us answers: it would look emptiest when frozen.
     pub fn fullness(&self, service: Duration, now: Time) -> f32 {
-        let age = (now - self.last_heard).div_duration_f32(4 * service);
-        let still_there = if self.flights.is_empty() { (1.0 - age).max(0.0) } else { 1.0 };
-        let others = f32::from(self.load.others) * still_there;
+        let mut others = f32::from(self.load.others);
+        if self.flights.is_empty() {
+            others *= (1.0 - (now - self.last_heard).div_duration_f32(4 * service)).max(0.0);
+        }
         (others + self.flights.len() as f32 + 1.0) / f32::from(self.lanes)
     }
 }

@@ -1,18 +1,25 @@
 //! A frontend's decisions. A query passes through these modules in order:
 //!
 //! 1. `admit` takes or refuses it, and `routing` picks a server from the `subset`.
-//! 2. It becomes a `task` and takes a seat in a `group`, which sends a parity query when sealed.
+//! 2. It becomes a `task` and, `budget` allowing, takes a seat in a `group`. The group sends its
+//!    parity query when it is full, or at the last call that `timing` has worked out.
 //! 3. `collect` checks what the servers send back, and answers it exactly.
-//! 4. If it is overdue instead, its `group` rebuilds it. At the deadline it is refused.
+//! 4. If its server stalls, `rescue` sends it to another while there is time.
+//! 5. If it is overdue all the same, `rebuild` answers it from its group. At the deadline it is refused.
 
 mod admit;
+mod agreement;
 mod api;
+mod budget;
 mod collect;
 mod group;
 mod link;
 mod policy;
+mod rebuild;
+mod rescue;
 mod ring;
 mod routing;
+mod status;
 mod subset;
 mod task;
 mod timers;
@@ -28,9 +35,11 @@ use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
 
 pub use api::{Action, Answer, Event, LinkId, Query, Reconstruction, Refusal};
+use budget::Budget;
 use group::{Group, GroupId};
 pub use policy::{Policy, UnknownPolicy};
 pub use ring::{Ring, ServerInfo};
+pub use status::{Health, Stats, Status, VersionStatus};
 use subset::Subset;
 use task::Task;
 use timers::{Timer, Timers};
@@ -46,8 +55,12 @@ pub struct Config {
     pub policy: Policy,
     /// The budget for extra work: spare servers, as a share of those the traffic was sized for.
     pub spare: f64,
-    /// How long before its deadline a response must leave, to reach the client in time.
+    /// How long before its deadline a response must leave, to reach the client in time. Each query
+    /// gets no less than a 32nd of its time, and no more than a quarter.
     pub margin: Duration,
+    /// A version's reconstructions are withheld while its live agreement is below this. The default
+    /// is four fifths of what was measured in training.
+    pub agreement_floor: Option<f32>,
     pub seed: u64,
 }
 
@@ -66,6 +79,8 @@ pub struct Frontend<C: Code, T> {
     tasks: FxHashMap<JobId, Task<C, T>>,
     groups: FxHashMap<GroupId, Group<C>>,
     timers: Timers,
+    budget: Budget,
+    stats: Stats,
     actions: VecDeque<Action<C, T>>,
     /// Tasks and groups draw their ids from this.
     last_id: u64,
@@ -74,7 +89,11 @@ pub struct Frontend<C: Code, T> {
 
 impl<C: Code, T> Frontend<C, T> {
     pub fn new(config: Config) -> Self {
+        // The rivals that copy every query are not held to a budget that would defeat them.
+        let unbounded = matches!(config.policy, Policy::Hedge | Policy::Replicate);
         Self {
+            budget: Budget::new(if unbounded { 1e3 } else { config.spare }),
+            stats: Stats::default(),
             rng: Pcg32::seed_from_u64(config.seed),
             config,
             subset: Subset::default(),
@@ -116,7 +135,8 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// When to deliver [`Event::Tick`]. The time may already have passed.
     pub fn next_tick(&self) -> Option<Time> {
-        self.timers.first().map(|(at, _)| at).into_iter().chain(self.subset.next_upkeep()).min()
+        let timer = self.timers.first().map(|(at, _)| at);
+        [timer, self.next_alarm(), self.subset.next_upkeep()].into_iter().flatten().min()
     }
 
     /// Whether every query has had its response.
@@ -130,16 +150,17 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     fn tick(&mut self, now: Time) {
+        self.check_alarms(now);
         while let Some((_, timer)) = self.timers.first().filter(|&(at, _)| at <= now) {
             self.timers.remove_first();
             match timer {
                 Timer::Seal(group) => self.seal(group, now),
-                Timer::Release(id) => {
-                    if let Some(group) = self.tasks.get(&id).and_then(Task::group) {
-                        self.rebuild_overdue(group, now);
-                    }
+                Timer::Copy(id) => self.copy(id, now),
+                Timer::Release(id) => self.release(id, now),
+                Timer::Expire(id) => {
+                    self.release(id, now);
+                    self.finish(id, Err(Refusal::Deadline), now);
                 }
-                Timer::Expire(id) => self.finish(id, Err(Refusal::Deadline), now),
             }
         }
         if self.subset.upkeep_is_due(now) {
@@ -152,7 +173,9 @@ impl<C: Code, T> Frontend<C, T> {
         while let Some((_, timer)) = self.timers.first() {
             let live = match timer {
                 Timer::Seal(group) => self.groups.get(&group).is_some_and(Group::is_open),
-                Timer::Release(id) | Timer::Expire(id) => self.tasks.contains_key(&id),
+                Timer::Copy(id) | Timer::Release(id) | Timer::Expire(id) => {
+                    self.tasks.contains_key(&id)
+                }
             };
             if live {
                 return;

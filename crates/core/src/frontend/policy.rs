@@ -7,27 +7,58 @@ pub enum Policy {
     /// Parity coding, and whatever else serves the user best.
     #[default]
     Auto,
+    /// `Auto` with parity always on, however fast the model.
+    Coded,
     /// ParM as published: blind routing, full groups only, and the first answer wins.
     Parm,
     /// Load-aware routing with no redundancy.
     Plain,
+    /// `Plain`, plus a second copy at the last moment that it can help.
+    Hedge,
+    /// `Auto` with parity off.
+    Resend,
+    /// Every query twice, on twice the servers.
+    Replicate,
 }
 
 impl Policy {
-    pub const ALL: [Self; 3] = [Self::Auto, Self::Parm, Self::Plain];
+    pub const ALL: [Self; 7] = [
+        Self::Auto,
+        Self::Coded,
+        Self::Parm,
+        Self::Plain,
+        Self::Hedge,
+        Self::Resend,
+        Self::Replicate,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Auto => "auto",
+            Self::Coded => "coded",
             Self::Parm => "parm",
             Self::Plain => "plain",
+            Self::Hedge => "hedge",
+            Self::Resend => "resend",
+            Self::Replicate => "replicate",
         }
     }
 
     /// How many servers run, for traffic that was sized for `servers`.
     pub fn server_count(self, servers: usize, spare: f64) -> usize {
+        let spare = if self == Self::Replicate { 1.0 } else { spare };
         // The nudge keeps 30 * 0.1 = 3.0000000000000004 from rounding up to 4.
         servers + (servers as f64 * spare - 1e-9).ceil().max(0.0) as usize
+    }
+
+    /// Whether it ignores servers' load, and so neither reroutes a job nor refuses one at admission.
+    pub(super) fn is_blind(self) -> bool {
+        self == Self::Parm
+    }
+
+    /// Whether it looks out for stalled servers, and sends their jobs again.
+    pub(super) fn resends(self) -> bool {
+        matches!(self, Self::Auto | Self::Coded | Self::Resend | Self::Replicate)
     }
 }
 

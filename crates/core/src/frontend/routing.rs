@@ -6,8 +6,8 @@ use rand::Rng;
 
 use super::group::Place;
 use super::link::Link;
-use super::timing::Timing;
-use super::{Frontend, LinkId, Policy};
+use super::timing::Schedule;
+use super::{Frontend, LinkId};
 use crate::{Code, Digest, Time};
 
 /// Our own jobs count this much more than a server's report of others'. They are never out of date,
@@ -17,16 +17,17 @@ const OWN_JOBS_WEIGHT: f32 = 3.0;
 /// What a job needs of a server.
 pub struct Needs<'a> {
     pub bundle: Digest,
-    pub timing: Timing,
-    /// Where the rest of its group runs. One fault should not take two of them.
+    pub schedule: &'a Schedule,
+    /// Where its copies and the rest of its group run. One fault should not take two of them.
     pub apart_from: &'a [Place],
+    /// Servers that have had this job already.
+    pub tried: &'a [LinkId],
 }
 
 #[derive(Clone, Copy)]
 pub struct Route {
     /// The link's index in the subset.
     pub index: usize,
-    pub place: Place,
     /// How long the job is expected to queue there.
     pub wait: Duration,
 }
@@ -34,33 +35,41 @@ pub struct Route {
 /// Lower is better, and each field outranks those below it.
 #[derive(PartialEq, PartialOrd)]
 struct Cost {
+    suspect: bool,
     leaving: bool,
+    too_full: bool,
     rack_mates: usize,
+    /// The expected wait, in inferences.
+    queued: f32,
     load: f32,
 }
 
 impl<C: Code, T> Frontend<C, T> {
     /// The best server that runs no other part of the job's group.
     pub(super) fn route(&mut self, needs: &Needs, now: Time) -> Option<Route> {
-        let (links, rng) = (&self.subset.links, &mut self.rng);
-        let blind = self.config.policy == Policy::Parm;
-        let taken = |id: LinkId| needs.apart_from.iter().any(|place| place.link == id);
-        let fullness = |link: &Link| link.fullness(needs.timing.median, now);
-        let load = |link: &Link| {
-            fullness(link) + OWN_JOBS_WEIGHT * link.flights.len() as f32 / f32::from(link.lanes)
+        let service = needs.schedule.timing.median;
+        let longest_queue = needs.schedule.safe_wait().div_duration_f32(service);
+        let (blind, rng) = (self.config.policy.is_blind(), &mut self.rng);
+        let mut cost = |link: &Link| {
+            let fullness = if blind { 0.0 } else { link.fullness(service, now) };
+            let own = if blind { 0.0 } else { link.flights.len() as f32 / f32::from(link.lanes) };
+            let queued = (fullness - 1.0).max(0.0);
+            Cost {
+                suspect: link.is_suspect(),
+                leaving: !link.wanted,
+                too_full: queued > longest_queue,
+                rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
+                queued,
+                // The noise breaks ties, so that frontends do not all favour the same server.
+                load: fullness + OWN_JOBS_WEIGHT * own + rng.random::<f32>() * 1e-3,
+            }
         };
-        let mut cost = |link: &Link| Cost {
-            leaving: !link.wanted,
-            rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            // The noise breaks ties, so that frontends do not all favour the same server.
-            load: rng.random::<f32>() * 1e-3 + if blind { 0.0 } else { load(link) },
-        };
-        let (index, _) = (links.iter().enumerate())
+        let taken =
+            |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
+        let (index, cost) = (self.subset.links.iter().enumerate())
             .filter(|(_, link)| link.serves(needs.bundle) && !taken(link.id))
             .map(|(index, link)| (index, cost(link)))
             .reduce(|best, next| if next.1 < best.1 { next } else { best })?;
-        let place = Place { link: links[index].id, rack: links[index].rack };
-        let queued = if blind { 0.0 } else { (fullness(&links[index]) - 1.0).max(0.0) };
-        Some(Route { index, place, wait: needs.timing.median.mul_f32(queued) })
+        Some(Route { index, wait: service.mul_f32(cost.queued) })
     }
 }

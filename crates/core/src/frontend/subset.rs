@@ -115,7 +115,8 @@ impl<C: Code, T> Frontend<C, T> {
             }
         }
         self.close_unwanted_links();
-        self.forget_unused_versions();
+        self.versions.forget_unused();
+        self.budget.review(&self.subset.links, now);
     }
 
     /// Old links stay until their replacements have connected, so a new ring costs no query.
@@ -146,7 +147,7 @@ impl<C: Code, T> Frontend<C, T> {
         link.state = State::Down { retry_at: now + wait };
         link.failures = link.failures.saturating_add(1);
         for flight in std::mem::take(&mut link.flights) {
-            self.job_lost(flight.job, now);
+            self.job_in_trouble(flight.job, now);
         }
     }
 }

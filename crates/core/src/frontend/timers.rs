@@ -5,11 +5,12 @@ use super::group::GroupId;
 use crate::Time;
 use crate::protocol::JobId;
 
-/// Timers that fall due together fire in this order, so a reconstruction comes before a refusal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
     /// The group's parity query can wait no longer.
     Seal(GroupId),
+    /// The query gets a second job.
+    Copy(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
     Expire(JobId),

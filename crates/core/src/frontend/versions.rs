@@ -1,16 +1,16 @@
 //! What a frontend keeps for each bundle that it has had queries for.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use super::Frontend;
+use super::agreement::Agreement;
 use super::group::GroupId;
-use super::timing::{Stopwatch, Timing};
+use super::timing::Stopwatch;
 use crate::{Code, Digest};
 
 pub struct Version<C> {
     pub code: Arc<C>,
     pub stopwatch: Stopwatch,
+    pub agreement: Agreement,
     /// The group that is taking members. Having one for each version keeps versions apart.
     pub open_group: Option<GroupId>,
 }
@@ -23,32 +23,34 @@ impl<C: Code> Versions<C> {
         Self(Vec::new())
     }
 
-    pub fn get(&mut self, bundle: Digest) -> Option<&mut Version<C>> {
+    pub fn iter(&self) -> impl Iterator<Item = &Version<C>> {
+        self.0.iter()
+    }
+
+    pub fn get(&self, bundle: Digest) -> Option<&Version<C>> {
+        self.iter().find(|version| version.code.digest() == bundle)
+    }
+
+    pub fn get_mut(&mut self, bundle: Digest) -> Option<&mut Version<C>> {
         self.0.iter_mut().find(|version| version.code.digest() == bundle)
     }
 
     pub fn get_or_add(&mut self, code: &Arc<C>) -> &mut Version<C> {
-        let known = self.0.iter().position(|version| version.code.digest() == code.digest());
+        let known = self.iter().position(|version| version.code.digest() == code.digest());
         let index = known.unwrap_or_else(|| {
-            let stopwatch = Stopwatch::default();
-            self.0.push(Version { code: code.clone(), stopwatch, open_group: None });
+            self.0.push(Version {
+                code: code.clone(),
+                stopwatch: Stopwatch::default(),
+                agreement: Agreement::new(code.measured_agreement()),
+                open_group: None,
+            });
             self.0.len() - 1
         });
         &mut self.0[index]
     }
 
-    /// `allowed` is the time that the job has, which is all there is to guess from at first.
-    pub fn timing(&mut self, bundle: Digest, allowed: Duration) -> Timing {
-        match self.get(bundle) {
-            Some(version) => version.stopwatch.timing(allowed),
-            None => Stopwatch::default().timing(allowed),
-        }
-    }
-}
-
-impl<C: Code, T> Frontend<C, T> {
     /// A version that nobody else refers to can get no more queries.
-    pub(super) fn forget_unused_versions(&mut self) {
-        self.versions.0.retain(|version| Arc::strong_count(&version.code) > 1);
+    pub fn forget_unused(&mut self) {
+        self.0.retain(|version| Arc::strong_count(&version.code) > 1);
     }
 }

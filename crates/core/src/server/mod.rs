@@ -18,6 +18,8 @@ use crate::{Digest, Role, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
 const QUEUED_PER_LANE: usize = 256;
+/// Even with a lane free, the driver needs a moment to start a job.
+const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// No peer can make us pulse faster than this.
 const SHORTEST_PULSE: Duration = Duration::from_micros(500);
 
@@ -127,6 +129,7 @@ impl<I, O> Server<I, O> {
     fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         let start_by = peer.clock.prompt_arrival(job.sent_at, now) + (job.start_by - job.sent_at);
+        let start_by = start_by.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
                 from,

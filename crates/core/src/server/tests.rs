@@ -25,6 +25,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         input: id,
         sent_at: at(SKEW_MS + sent_ms),
         start_by: at(SKEW_MS + start_by_ms),
+        patience: Duration::MAX,
         extra: false,
         pulse: Some(Duration::from_millis(50)),
     };

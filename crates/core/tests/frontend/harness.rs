@@ -33,6 +33,14 @@ impl Code for Multiply {
         self.losses_covered
     }
 
+    fn measured_agreement(&self) -> f32 {
+        0.9
+    }
+
+    fn same_label(&self, a: &i64, b: &i64) -> bool {
+        a == b
+    }
+
     fn is_plausible(&self, _: Role, output: &i64) -> bool {
         *output >= 0
     }
@@ -61,11 +69,13 @@ pub struct Sent {
 }
 
 pub struct Harness {
-    frontend: Frontend<Multiply, i64>,
+    pub frontend: Frontend<Multiply, i64>,
     pub versions: [Arc<Multiply>; 2],
     now: Time,
     servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
+    /// What every server reports of itself.
+    pub load: Load,
     pub disconnected: Vec<LinkId>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
     pub outcomes: BTreeMap<i64, (Outcome, u64)>,
@@ -75,13 +85,21 @@ impl Harness {
     /// Server `i` is on rack `i % racks`.
     pub fn new(policy: Policy, servers: usize, racks: usize) -> Self {
         let margin = Duration::from_millis(2);
-        let config = Config { name: "f".into(), policy, spare: 0.25, margin, seed: 1 };
+        let config = Config {
+            name: "f".into(),
+            policy,
+            spare: 0.25,
+            margin,
+            agreement_floor: None,
+            seed: 1,
+        };
         let mut harness = Self {
             frontend: Frontend::new(config),
             versions: [1, 2].map(|version| Arc::new(Multiply { version, losses_covered: 1 })),
             now: Time::ZERO,
             servers: BTreeMap::new(),
             sent: Vec::new(),
+            load: Load::default(),
             disconnected: Vec::new(),
             outcomes: BTreeMap::new(),
         };
@@ -136,7 +154,7 @@ impl Harness {
     }
 
     pub fn tell(&mut self, link: LinkId, news: News<i64>) {
-        self.handle(Event::Message { link, message: ToFrontend { load: Load::default(), news } });
+        self.handle(Event::Message { link, message: ToFrontend { load: self.load, news } });
     }
 
     /// Runs the clock to `ms`, with every server alive but those in `frozen`.
@@ -152,6 +170,22 @@ impl Harness {
                 self.handle(Event::Tick);
             }
         }
+    }
+
+    /// Teaches the frontend that inference takes `service_ms`, then forgets those queries. Returns
+    /// the time when it is done.
+    pub fn warm_up(&mut self, service_ms: u64) -> u64 {
+        for input in 1_000_000..1_000_020 {
+            self.query_with(input, |query| query.exact_only = true);
+            self.run_until(self.now_ms() + service_ms, &[]);
+            std::mem::take(&mut self.sent).iter().for_each(|sent| self.complete(sent));
+        }
+        self.outcomes.clear();
+        self.now_ms()
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.now.as_nanos() / 1_000_000
     }
 
     /// Time passes without the frontend running.
@@ -183,7 +217,7 @@ impl Harness {
                         Ok(Answer { output, .. }) => Outcome::Rebuilt(output),
                         Err(refusal) => Outcome::Refused(refusal),
                     };
-                    let entry = (outcome, self.now.as_nanos() / 1_000_000);
+                    let entry = (outcome, self.now_ms());
                     assert!(self.outcomes.insert(client, entry).is_none(), "answered twice");
                 }
             }

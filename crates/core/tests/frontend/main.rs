@@ -2,3 +2,5 @@
 
 mod coding;
 mod harness;
+mod rescue;
+mod spending;

@@ -1,0 +1,79 @@
+//! What redundancy may cost. It is shed before any query is refused.
+
+use std::time::Duration;
+
+use super::link::Link;
+use crate::Time;
+
+/// Re-sends earned by each query. However much goes wrong, they add no more than this share.
+const RESENDS_PER_QUERY: f32 = 0.1;
+/// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
+const MOST_SAVED: f32 = 100.0;
+/// As servers go from the first of these to the second, cover goes from every query to none.
+const SHED_FROM_BUSY: f32 = 0.9;
+const SHED_ALL_AT_BUSY: f32 = 0.97;
+/// Servers that are busier than this have more queries than they can answer.
+const SATURATED: f32 = 0.95;
+/// A server's report that is older than this means that it has been too quiet to matter.
+const REPORT_LIFE: Duration = Duration::from_secs(1);
+
+pub struct Budget {
+    /// The share of all lanes that belongs to spare servers.
+    spare_lanes: f32,
+    /// The share of queries that get parity or a copy at present.
+    cover: f32,
+    resends: f32,
+    /// The share of our servers' lanes that have been in use lately.
+    busy: f32,
+}
+
+impl Budget {
+    pub fn new(spare: f64) -> Self {
+        let spare_lanes = (spare / (1.0 + spare)) as f32;
+        Self {
+            spare_lanes,
+            cover: if spare > 0.0 { 1.0 } else { 0.0 },
+            resends: MOST_SAVED,
+            busy: 0.0,
+        }
+    }
+
+    pub fn cover(&self) -> f32 {
+        self.cover
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.busy >= SATURATED
+    }
+
+    /// Follows what the servers report. The budget is a share of their lanes, not of our queries,
+    /// so when traffic is light a group of one can afford a whole copy.
+    pub fn review(&mut self, links: &[Link], now: Time) {
+        let (mut count, mut busy, mut extra) = (0.0, 0.0, 0.0);
+        for link in links.iter().filter(|link| link.is_healthy()) {
+            count += 1.0;
+            if now - link.last_heard < REPORT_LIFE {
+                busy += f32::from(link.load.busy_percent) / 100.0;
+                extra += f32::from(link.load.extra_percent) / 100.0;
+            }
+        }
+        self.busy = busy / f32::max(count, 1.0);
+        if count == 0.0 || self.spare_lanes == 0.0 {
+            return;
+        }
+        let room = (SHED_ALL_AT_BUSY - self.busy) / (SHED_ALL_AT_BUSY - SHED_FROM_BUSY);
+        let within_budget = self.cover.max(0.05) * self.spare_lanes / (extra / count).max(1e-3);
+        // Halfway steps, because the reports lag behind what we do.
+        self.cover = self.cover.midpoint(room.min(within_budget).clamp(-0.1, 1.5)).clamp(0.0, 1.0);
+    }
+
+    pub fn earn_resend(&mut self) {
+        self.resends = (self.resends + RESENDS_PER_QUERY).min(MOST_SAVED);
+    }
+
+    pub fn spend_resend(&mut self) -> bool {
+        let affordable = self.resends >= 1.0;
+        self.resends -= f32::from(u8::from(affordable));
+        affordable
+    }
+}

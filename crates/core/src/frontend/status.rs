@@ -1,0 +1,95 @@
+//! What a frontend can tell an operator about itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::link::State;
+use super::{Frontend, ServerInfo};
+use crate::Code;
+
+/// Counts since the frontend started.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    /// Parity queries, by the number of members in their group.
+    pub groups_by_size: Vec<u64>,
+    /// Groups that have ended, by the number of members whose output never came.
+    pub groups_by_losses: Vec<u64>,
+    /// Second jobs sent as a precaution.
+    pub copies: u64,
+    /// Jobs sent again because their server was in trouble.
+    pub resends: u64,
+    /// Jobs sent on because a server had no room.
+    pub reroutes: u64,
+    /// Times that a server fell silent or let a job go overdue.
+    pub suspicions: u64,
+}
+
+impl Stats {
+    pub(super) fn count_group(&mut self, size: usize) {
+        count(&mut self.groups_by_size, size);
+    }
+
+    pub(super) fn count_losses(&mut self, losses: usize) {
+        count(&mut self.groups_by_losses, losses);
+    }
+}
+
+fn count(counts: &mut Vec<u64>, value: usize) {
+    counts.resize(counts.len().max(value + 1), 0);
+    counts[value] += 1;
+}
+
+pub struct Status<C> {
+    pub stats: Stats,
+    /// The share of queries that get parity or a copy. It falls as servers fill up.
+    pub cover: f32,
+    pub servers: Vec<(ServerInfo, Health)>,
+    pub versions: Vec<VersionStatus<C>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Healthy,
+    Silent,
+    Slow,
+    /// Not connected, draining, or still loading.
+    Out,
+}
+
+pub struct VersionStatus<C> {
+    pub code: Arc<C>,
+    /// The median time to get an output, once that has been learned.
+    pub service_time: Option<Duration>,
+    /// The recent share of checked reconstructions that had the model's own label.
+    pub agreement: f32,
+    pub agreement_checks: u64,
+    /// Whether agreement is below the floor, so that no reconstructions are served.
+    pub withheld: bool,
+}
+
+impl<C: Code, T> Frontend<C, T> {
+    pub fn status(&self) -> Status<C> {
+        let servers = self.subset.links.iter().map(|link| {
+            let health = match link.state {
+                State::Up if link.is_healthy() => Health::Healthy,
+                State::Up if link.silent => Health::Silent,
+                State::Up if link.is_suspect() => Health::Slow,
+                _ => Health::Out,
+            };
+            (link.server.clone(), health)
+        });
+        let versions = self.versions.iter().map(|version| VersionStatus {
+            code: version.code.clone(),
+            service_time: version.stopwatch.learned().map(|timing| timing.median),
+            agreement: version.agreement.average(),
+            agreement_checks: version.agreement.checks(),
+            withheld: version.agreement.is_too_low(),
+        });
+        Status {
+            stats: self.stats.clone(),
+            cover: self.budget.cover(),
+            servers: servers.collect(),
+            versions: versions.collect(),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+use tailcut_core::frontend::{Event, Health, Policy, Refusal};
+use tailcut_core::protocol::News;
+
+use crate::harness::{DEADLINE_MS, Harness, Outcome};
+
+fn count(h: &Harness, health: Health) -> usize {
+    h.frontend.status().servers.iter().filter(|(_, seen)| *seen == health).count()
+}
+
+#[test]
+fn a_silent_server_has_its_job_sent_again_and_is_avoided_until_it_speaks() {
+    let mut h = Harness::new(Policy::Resend, 3, 3);
+    h.query(1);
+    let frozen = h.jobs(1)[0].link;
+    h.run_until(15, &[frozen]);
+    h.complete(&h.jobs(1)[1]);
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+
+    (2..10).for_each(|input| h.query(input));
+    assert_eq!(h.sent.iter().filter(|sent| sent.link == frozen).count(), 1);
+    h.tell(frozen, News::Pulse);
+    assert_eq!(count(&h, Health::Silent), 0);
+}
+
+#[test]
+fn a_dead_server_has_its_job_sent_again_at_once_unless_the_policy_is_plain() {
+    for (policy, outcome) in [(Policy::Auto, None), (Policy::Plain, Some(Refusal::Unavailable))] {
+        let mut h = Harness::new(policy, 3, 3);
+        h.query(1);
+        h.handle(Event::LinkDown(h.jobs(1)[0].link));
+        assert_eq!(h.outcome(1), outcome.map(Outcome::Refused).as_ref());
+        assert_eq!(h.jobs(1).len(), if outcome.is_none() { 2 } else { 1 });
+    }
+}
+
+#[test]
+fn a_stall_too_late_to_resend_is_rebuilt_well_before_the_deadline() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    let start = h.warm_up(32);
+    [1, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
+    h.run_until(start + 31, &[]);
+    [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
+    h.run_until(start + DEADLINE_MS, &[h.jobs(100)[0].link]);
+    assert_eq!(h.outcomes[&100], (Outcome::Rebuilt(100), start + 47));
+}
+
+#[test]
+fn a_slow_server_gets_only_probes_until_one_is_prompt() {
+    let mut h = Harness::new(Policy::Resend, 4, 4);
+    let start = h.warm_up(32);
+    h.query(1);
+    let slow = h.jobs(1)[0].link;
+    h.run_until(start + 96, &[]);
+    h.answer(1);
+    assert_eq!(count(&h, Health::Slow), 1);
+
+    (2..10).for_each(|input| h.query(input));
+    let probes: Vec<_> = h.sent[1..].iter().filter(|sent| sent.link == slow).cloned().collect();
+    let [probe] = &probes[..] else { panic!("expected one probe") };
+    assert!(probe.job.extra);
+    h.run_until(start + 96 + 32, &[]);
+    h.complete(probe);
+    assert_eq!(count(&h, Health::Slow), 0);
+}
+
+#[test]
+fn a_job_that_is_turned_away_moves_on_as_ordinary_work() {
+    let mut h = Harness::new(Policy::Plain, 3, 3);
+    h.query(1);
+    h.turn_away(&h.jobs(1)[0]);
+    let [first, second] = &h.jobs(1)[..] else { panic!("expected two jobs") };
+    assert!(first.link != second.link && !second.job.extra);
+}
+
+#[test]
+fn resends_cannot_feed_a_storm() {
+    let mut h = Harness::new(Policy::Resend, 200, 10);
+    let queries = 1500;
+    (0..queries).for_each(|input| h.query(input));
+    let frozen: Vec<_> = h.sent.iter().map(|sent| sent.link).collect();
+    h.run_until(DEADLINE_MS, &frozen);
+    assert!(h.sent.len() as i64 <= queries + queries / 10);
+    assert_eq!(h.outcomes.len() as i64, queries);
+}

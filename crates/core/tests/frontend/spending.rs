@@ -1,0 +1,99 @@
+use std::time::Duration;
+
+use tailcut_core::Role;
+use tailcut_core::frontend::{Policy, Refusal};
+use tailcut_core::protocol::Load;
+
+use crate::harness::{DEADLINE_MS, Harness, Outcome};
+
+fn parity_jobs(h: &Harness) -> usize {
+    h.sent.iter().filter(|sent| sent.job.role == Role::Parity).count()
+}
+
+#[test]
+fn auto_sends_parity_only_when_there_is_no_time_to_ask_twice() {
+    let cases = [
+        (Policy::Auto, 3, 0),
+        (Policy::Auto, 32, 1),
+        (Policy::Coded, 3, 1),
+        (Policy::Resend, 32, 0),
+    ];
+    for (policy, service_ms, expected) in cases {
+        let mut h = Harness::new(policy, 12, 6);
+        h.warm_up(service_ms);
+        (1..=4).for_each(|input| h.query(input));
+        assert_eq!(parity_jobs(&h), expected, "{policy} with a {service_ms} ms model");
+    }
+}
+
+#[test]
+fn a_long_timeout_needs_no_parity_and_a_short_one_is_kept() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    let start = h.warm_up(32);
+    for input in 1..=4 {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(1));
+    }
+    h.query_with(5, |query| query.deadline = query.deadline - Duration::from_millis(50));
+    h.run_until(start + 20, &[]);
+    assert_eq!(parity_jobs(&h), 0);
+    assert_eq!(h.outcomes[&5], (Outcome::Refused(Refusal::Deadline), start + 8));
+}
+
+#[test]
+fn an_exact_only_query_joins_no_group_and_gets_a_copy() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    (1..=4).for_each(|input| h.query_with(input, |query| query.exact_only = true));
+    h.run_until(25, &[]);
+    assert_eq!((parity_jobs(&h), h.jobs(1).len()), (0, 2));
+}
+
+#[test]
+fn parity_is_shed_before_queries_when_servers_are_busy_or_the_budget_is_spent() {
+    let busy = Load { others: 0, busy_percent: 99, extra_percent: 0 };
+    let overspent = Load { others: 0, busy_percent: 60, extra_percent: 60 };
+    for load in [busy, overspent] {
+        let mut h = Harness::new(Policy::Auto, 12, 6);
+        h.load = load;
+        h.warm_up(32);
+        h.warm_up(32);
+        (1..=8).for_each(|input| h.query(input));
+        assert_eq!((h.sent.len(), h.outcomes.len()), (8, 0));
+
+        h.sent.clone().iter().for_each(|sent| h.complete(sent));
+        h.sent.clear();
+        h.load = Load::default();
+        h.warm_up(32);
+        assert_eq!(h.frontend.status().cover, 1.0);
+    }
+}
+
+#[test]
+fn reconstructions_stop_while_live_agreement_is_low() {
+    let mut h = Harness::new(Policy::Coded, 12, 6);
+    let mut next = 0;
+    let mut play_groups = |h: &mut Harness, parity_error: i64| {
+        for _ in 0..800 {
+            (next..next + 4).for_each(|input| h.query(input));
+            next += 4;
+            for sent in std::mem::take(&mut h.sent) {
+                let error = if sent.job.role == Role::Parity { parity_error } else { 0 };
+                h.reply(&sent, sent.job.bundle, sent.job.input + error);
+            }
+        }
+    };
+    let lose_one = |h: &mut Harness, first: i64| {
+        (first..first + 4).for_each(|input| h.query(input));
+        std::mem::take(&mut h.sent)[1..].iter().for_each(|sent| h.complete(sent));
+        h.run_until(h.now_ms() + DEADLINE_MS, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    };
+
+    play_groups(&mut h, 1);
+    assert!(h.frontend.status().versions[0].withheld);
+    lose_one(&mut h, 100_000);
+    assert_eq!(h.outcome(100_000), Some(&Outcome::Refused(Refusal::Deadline)));
+
+    play_groups(&mut h, 0);
+    lose_one(&mut h, 200_000);
+    assert_eq!(h.outcome(200_000), Some(&Outcome::Rebuilt(200_000)));
+}
