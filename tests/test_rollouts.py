@@ -226,7 +226,7 @@ def test_mistakes_are_named_and_change_nothing(start_fleet, tmp_path):
         (["status", f"--store={tmp_path}/typo"], "there is no fleet"),
         (["status", "--store=etcd://host"], "HOST:PORT"),
         (["status", "--store=etcd://127.0.0.1:1"], "cannot use etcd"),
-        (["server", "--listen=0.0.0.0:0"], "--advertise"),
+        (["server", "--listen=0.0.0.0:0", "--insecure"], "--advertise"),
     ]:
         assert words in operator.error(*arguments), arguments
     assert operator.model() == before

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, Policy, Ring};
 use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
+use tailcut_secure::Exposure;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::catalog::Catalog;
@@ -31,6 +32,8 @@ pub struct Args {
     grpc: SocketAddr,
     #[command(flatten)]
     node: NodeArgs,
+    #[command(flatten)]
+    exposure: Exposure,
     /// How to cope with slow and lost servers.
     #[arg(long, default_value_t)]
     policy: Policy,
@@ -82,6 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let listen = |address, flag| {
+        args.exposure.check(address, &[("--tls", false), ("--tokens", false)])?;
         edge::listen(address).with_context(|| {
             format!("cannot listen on {address}; pass another address to `{flag}`")
         })

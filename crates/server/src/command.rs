@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailcut_bundle::Runtime;
 use tailcut_fleet::{Member, Node, NodeArgs};
+use tailcut_secure::Exposure;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -34,6 +35,8 @@ pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
     #[command(flatten)]
+    exposure: Exposure,
+    #[command(flatten)]
     settings: Settings,
 }
 
@@ -44,6 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
+    args.exposure.check(args.listen, &[("--cluster-tls", false)])?;
     // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
     Runtime::check_library()?;
     let (server, stopped) = crate::start(&args.settings)?;

@@ -1,0 +1,32 @@
+//! The rule for listening beyond loopback.
+
+use std::net::SocketAddr;
+
+use anyhow::{Result, ensure};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Exposure {
+    /// Listen beyond loopback without TLS or tokens. Anyone on the network can then read queries
+    /// and send their own
+    #[arg(long, env = "TAILCUT_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
+    insecure: bool,
+}
+
+impl Exposure {
+    /// `guards` are the flags that would protect `address`, each with whether it was given.
+    pub fn check(&self, address: SocketAddr, guards: &[(&str, bool)]) -> Result<()> {
+        let missing = guards.iter().filter(|(_, given)| !given);
+        let missing: Vec<_> = missing.map(|(flag, _)| format!("`{flag}`")).collect();
+        if missing.is_empty() || address.ip().to_canonical().is_loopback() {
+            return Ok(());
+        }
+        let missing = missing.join(" and ");
+        ensure!(
+            self.insecure,
+            "{address} can be reached from other machines, and is not protected\n\
+             hint: pass {missing} (see docs/security.md), or `--insecure` on a network that you trust"
+        );
+        tracing::warn!("listening on {address} without {missing}, because of `--insecure`");
+        Ok(())
+    }
+}

@@ -1,0 +1,5 @@
+//! Who may talk to a node.
+
+mod exposure;
+
+pub use exposure::Exposure;
