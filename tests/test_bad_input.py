@@ -37,7 +37,7 @@ GZIP = {"Content-Encoding": "gzip"}
 
 @pytest.fixture(scope="module")
 def coded_fleet(tmp_path_factory):
-    with running_fleet(tmp_path_factory.mktemp("fleet")) as fleet:
+    with running_fleet(tmp_path_factory.mktemp("fleet"), policy="coded") as fleet:
         yield fleet
 
 
