@@ -27,6 +27,7 @@ pub enum Standing {
 struct Registration {
     lease: Lease,
     renew_at: Instant,
+    renewed: bool,
     member: Option<String>,
     report: Option<String>,
 }
@@ -80,6 +81,10 @@ async fn write(
     if let Some(held) = registration.as_mut().filter(|held| held.renew_at <= Instant::now()) {
         if store.renew(held.lease).await? {
             held.renew_at = next_renewal();
+            // The process that had our name before may have said its goodbye after our hello.
+            if !std::mem::replace(&mut held.renewed, true) {
+                (held.member, held.report) = (None, None);
+            }
         } else {
             tracing::warn!("this node's lease expired; registering again");
             *registration = None;
@@ -90,7 +95,13 @@ async fn write(
         None => {
             let lease = store.grant(LEASE).await?;
             let renew_at = next_renewal();
-            registration.insert(Registration { lease, renew_at, member: None, report: None })
+            registration.insert(Registration {
+                lease,
+                renew_at,
+                renewed: false,
+                member: None,
+                report: None,
+            })
         }
     };
 

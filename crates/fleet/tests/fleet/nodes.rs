@@ -9,6 +9,7 @@ use crate::harness::{Harness, demo, until};
 
 on_both_stores!(
     frontends_see_servers_join_and_leave,
+    a_late_goodbye_does_not_remove_the_successor,
     a_version_name_is_never_reused,
     a_rollout_moves_every_node_and_can_be_undone,
     a_rollout_survives_its_drivers,
@@ -27,6 +28,13 @@ async fn frontends_see_servers_join_and_leave(fleet: &Harness) {
     early.node.leave().await;
     until("the old one is not", async || !frontend.routes_to("early")).await;
     assert_eq!(Status::read(&*fleet.store).await.unwrap().servers, 1);
+}
+
+async fn a_late_goodbye_does_not_remove_the_successor(fleet: &Harness) {
+    let (old, _new) = (fleet.server("s").await, fleet.server("s").await);
+    old.node.leave().await;
+    let frontend = fleet.frontend("f").await;
+    until("the successor is routed to", async || frontend.routes_to("s")).await;
 }
 
 async fn a_version_name_is_never_reused(fleet: &Harness) {
