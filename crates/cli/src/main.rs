@@ -1,15 +1,14 @@
 //! The `tailcut` command. Each subcommand lives in the crate that does its work.
 
+mod log;
 mod train;
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::Parser;
 use tailcut_bench::cluster::tether;
 use tailcut_bench::commands::{bench, check, demo, up};
 use tailcut_fleet::commands;
-use tracing_subscriber::EnvFilter;
 
 /// Prediction serving that holds its deadline while servers stall.
 #[derive(Parser)]
@@ -66,22 +65,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    log_to_stderr();
-    let Err(error) = run(command) else { return ExitCode::SUCCESS };
-    eprintln!("error: {error}");
-    for cause in error.chain().skip(1) {
-        eprintln!("  caused by: {cause}");
-    }
+    let Err(error) = log::start().and_then(|()| run(command)) else { return ExitCode::SUCCESS };
+    log::last_words(&error);
     ExitCode::FAILURE
-}
-
-/// Stdout is kept for results. `TAILCUT_LOG` sets the level, as in `TAILCUT_LOG=debug`.
-fn log_to_stderr() {
-    let filter = EnvFilter::try_from_env("TAILCUT_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        .init();
 }

@@ -22,6 +22,8 @@ pub struct Member {
     pub address: String,
     /// Empty for a frontend.
     pub rack: String,
+    /// Where its metrics are served.
+    pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.
     pub leaving: bool,
 }
@@ -33,6 +35,7 @@ impl Member {
             name: name.to_owned(),
             address: address.to_owned(),
             rack: rack.to_owned(),
+            metrics: None,
             leaving: false,
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, Policy, Ring};
 use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
+use tailcut_observe::metrics::{MetricsArgs, MetricsPort};
 use tailcut_secure::Exposure;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -54,6 +55,8 @@ pub struct Args {
     audit_log: Option<PathBuf>,
     #[command(flatten)]
     edge: edge::Settings,
+    #[command(flatten)]
+    metrics: MetricsArgs,
 }
 
 impl Args {
@@ -91,7 +94,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         })
     };
     let (http, grpc) = (listen(args.http, "--http")?, listen(args.grpc, "--grpc")?);
-    let ready = serde_json::json!({ "http": http.local_addr()?, "grpc": grpc.local_addr()? });
+    let metrics = MetricsPort::open(&args.metrics, &args.exposure).await?;
+    let ready = serde_json::json!({ "http": http.local_addr()?, "grpc": grpc.local_addr()?, "metrics": metrics.address });
     let address = http.local_addr()?;
     let name = args.name.clone().unwrap_or_else(|| {
         format!("{}-{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
@@ -100,8 +104,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         Dispatcher::start(args.config(&name)?, args.audit_log.as_deref())?;
     let signalled = shutdown_signal()?;
     let view = View { catalog: Catalog::default(), dispatcher };
-    let node =
-        Node::start(&args.node, Member::frontend(&name, &address.to_string()), view.clone())?;
+    let mut member = Member::frontend(&name, &address.to_string());
+    member.metrics = Some(metrics.advertised(&member.address));
+    let node = Node::start(&args.node, member, view.clone())?;
 
     // Until the node has caught up, the catalog is empty and the edge refuses every query.
     let announce = async {
@@ -116,6 +121,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         served = edge::serve(http, grpc, catalog, dispatcher, args.edge, signalled) => served?,
         dispatched = dispatching => dispatched?.context("dispatching failed")?,
         () = announce => {}
+        _ = metrics.serve(async || view.dispatcher.snapshot().await) => {}
     }
     // Only now, since a rollout must wait for a frontend for as long as it answers queries.
     node.leave().await;

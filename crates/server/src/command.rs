@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailcut_bundle::Runtime;
 use tailcut_fleet::{Member, Node, NodeArgs};
+use tailcut_observe::metrics::{MetricsArgs, MetricsPort};
 use tailcut_secure::Exposure;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -38,6 +39,8 @@ pub struct Args {
     exposure: Exposure,
     #[command(flatten)]
     settings: Settings,
+    #[command(flatten)]
+    metrics: MetricsArgs,
 }
 
 /// Serves until SIGTERM or SIGINT, then finishes the jobs that it holds.
@@ -63,12 +66,16 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let address = listener.local_addr()?;
     let shelf = Shelf::new(server.clone());
-    let node = Node::start(&args.node, args.member(address)?, shelf.clone())?;
+    let metrics = MetricsPort::open(&args.metrics, &args.exposure).await?;
+    let ready = serde_json::json!({ "address": address, "metrics": metrics.address });
+    let mut member = args.member(address)?;
+    member.metrics = Some(metrics.advertised(&member.address));
+    let node = Node::start(&args.node, member, shelf.clone())?;
 
     let work = async {
         let announce = async {
             node.joined().await;
-            println!("{}", serde_json::json!({ "address": address }));
+            println!("{ready}");
         };
         tokio::join!(server.accept(listener), shelf.tidy(), announce)
     };
@@ -76,6 +83,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     tokio::select! {
         result = &mut stopped => return result,
         _ = work => {}
+        _ = metrics.serve(async || server.snapshot().await) => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -10,9 +10,12 @@ use std::sync::mpsc::{Receiver, Sender};
 use bytes::Bytes;
 use tailcut_core::protocol::{Job, News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
+use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_wire::{Heard, LinkError, Links, Waker, now};
+use tokio::sync::oneshot;
 
 use crate::delay::Delay;
+use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::workers::Workers;
 
@@ -22,6 +25,7 @@ pub enum Command {
     Serve(Vec<Arc<Model>>),
     Ran(Outcome),
     Slow(f64),
+    Snapshot(oneshot::Sender<ServerSnapshot>),
     Drain,
     Stop,
 }
@@ -63,6 +67,7 @@ pub struct Driver {
     workers: Workers,
     delay: Delay,
     work_log: Option<File>,
+    meter: Meter,
     peers_seen: u64,
     draining: bool,
     stopping: bool,
@@ -86,6 +91,7 @@ impl Driver {
             workers,
             delay,
             work_log,
+            meter: Meter::new(lanes),
             peers_seen: 0,
             draining: false,
             stopping: false,
@@ -148,6 +154,9 @@ impl Driver {
             Command::Serve(models) => self.serve(models),
             Command::Ran(outcome) => self.delay.hold(outcome, now()),
             Command::Slow(factor) => self.delay.factor = factor,
+            Command::Snapshot(reply) => {
+                _ = reply.send(self.meter.snapshot(&self.models, self.draining))
+            }
             Command::Drain => {
                 self.draining = true;
                 self.serve(self.models.clone());
@@ -201,6 +210,7 @@ impl Driver {
             self.core.handle(Event::Tick, now());
         }
         while let Some(action) = self.core.poll_action(now()) {
+            self.meter.count(&action);
             match action {
                 Action::Send { peer, mut message } => {
                     // While draining we offer nothing, yet the core still takes what comes.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tailcut_bundle::Bundle;
+use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_wire::{Links, prepare_socket};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -104,6 +105,13 @@ impl Handle {
                 }
             }
         }
+    }
+
+    /// All that has been counted so far, unless the server has stopped.
+    pub async fn snapshot(&self) -> Option<ServerSnapshot> {
+        let (reply, response) = oneshot::channel();
+        self.mailbox.post(Command::Snapshot(reply));
+        response.await.ok()
     }
 
     /// Multiplies the injected delay by `factor` from now on. 1 restores it.

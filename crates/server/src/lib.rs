@@ -9,6 +9,7 @@ mod command;
 mod delay;
 mod driver;
 mod handle;
+mod meter;
 mod model;
 mod shelf;
 mod workers;

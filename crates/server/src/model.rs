@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use bytes::Bytes;
-use tailcut_bundle::{Bundle, Runtime};
+use tailcut_bundle::{Bundle, Manifest, Runtime};
 use tailcut_core::{Code, Digest, Role};
 
 const TIMED_RUNS: usize = 5;
@@ -40,6 +40,10 @@ impl Model {
 
     pub fn digest(&self) -> Digest {
         self.bundle.digest()
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        self.bundle.manifest()
     }
 
     /// Whether it is cheap enough to run on the serving loop.

@@ -83,7 +83,8 @@ impl World<'_> {
                     self.connections.push(Connection::new(index, link, server));
                     self.transmit(self.connections.len() - 1, Packet::Open);
                 }
-                Action::Disconnect(link) => {
+                Action::CrossedFloor(_) => {}
+                Action::Disconnect(link, _) => {
                     if let Some(connection) = connections.remove(&link) {
                         self.hang_up(connection);
                     }

@@ -26,6 +26,10 @@ impl Agreement {
         Self { complete_groups: 0, average: measured_in_training, too_low: false }
     }
 
+    pub fn floor(code: &impl Code, chosen: Option<f32>) -> f32 {
+        chosen.unwrap_or(DEFAULT_FLOOR * code.measured_agreement())
+    }
+
     pub fn average(&self) -> f32 {
         self.average
     }
@@ -51,7 +55,7 @@ impl Agreement {
         let agrees = group.code.same_label(&exact, &rebuilt.output);
         self.average += (f32::from(u8::from(agrees)) - self.average) / WINDOW;
 
-        let floor = floor.unwrap_or(DEFAULT_FLOOR * group.code.measured_agreement());
+        let floor = Self::floor(&*group.code, floor);
         self.too_low = self.average < floor + if self.too_low { RESUME_ABOVE } else { 0.0 };
     }
 }

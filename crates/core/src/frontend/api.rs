@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::Ring;
+use super::{Ring, VersionStatus};
 use crate::protocol::{ToFrontend, ToServer};
 use crate::{Code, Time};
 
@@ -46,7 +46,7 @@ pub enum Action<C: Code, T> {
         link: LinkId,
         address: Arc<str>,
     },
-    Disconnect(LinkId),
+    Disconnect(LinkId, Disconnect),
     Send {
         link: LinkId,
         message: ToServer<C::Input>,
@@ -55,6 +55,36 @@ pub enum Action<C: Code, T> {
         client: T,
         outcome: Result<Answer<C>, Refusal>,
     },
+    /// A version's reconstructions have just been stopped or resumed. Only the operator cares.
+    CrossedFloor(VersionStatus<C>),
+}
+
+/// Why a link is closed from our side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Disconnect {
+    #[error("nearer servers are enough")]
+    Unneeded,
+    #[error("it did not say in time what it serves")]
+    NoGreeting,
+    #[error("it still holds a job long past its deadline; it is frozen, or out of reach")]
+    Stuck,
+    #[error("it answered with another bundle than the one asked for; check what it runs")]
+    WrongBundle,
+    #[error("it sent a malformed output, or news of a job that it never got; check what it runs")]
+    Garbage,
+}
+
+impl Disconnect {
+    /// The word that programs read.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Unneeded => "unneeded",
+            Self::NoGreeting => "no_greeting",
+            Self::Stuck => "stuck",
+            Self::WrongBundle => "wrong_bundle",
+            Self::Garbage => "garbage",
+        }
+    }
 }
 
 pub struct Answer<C: Code> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::link::State;
-use super::{Answer, Frontend, Refusal};
+use super::{Answer, Disconnect, Frontend, Refusal};
 use crate::protocol::{DropReason, JobId, News, ToFrontend};
 use crate::{Code, Digest, Time};
 
@@ -19,12 +19,11 @@ impl<C: Code, T> Frontend<C, T> {
                 }
             }
             News::Done { job, bundle, output, queued, ran } => {
-                if self.is_what_we_asked_for(index, job, bundle, &output) {
-                    self.time_job(index, job, queued, ran, now);
-                    self.take_output(job, output, now);
-                } else {
-                    self.cut_off(index, now);
+                if let Some(fault) = self.fault_in(index, job, bundle, &output) {
+                    return self.cut_off(index, fault, now);
                 }
+                self.time_job(index, job, queued, ran, now);
+                self.take_output(job, output, now);
             }
             News::Dropped { job, why } => self.job_dropped(index, job, why, now),
             News::Pulse => {}
@@ -32,18 +31,20 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     /// Every output is checked here, whatever routing believed about its server.
-    fn is_what_we_asked_for(
+    fn fault_in(
         &self,
         index: usize,
         job: JobId,
         bundle: Digest,
         output: &C::Output,
-    ) -> bool {
-        self.subset.links[index].flight(job).is_some_and(|flight| {
-            let task = self.tasks.get(&job);
-            flight.bundle == bundle
-                && task.is_none_or(|task| task.code.is_plausible(flight.role, output))
-        })
+    ) -> Option<Disconnect> {
+        let is_plausible =
+            |role| self.tasks.get(&job).is_none_or(|task| task.code.is_plausible(role, output));
+        match self.subset.links[index].flight(job) {
+            Some(flight) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
+            Some(flight) if is_plausible(flight.role) => None,
+            _ => Some(Disconnect::Garbage),
+        }
     }
 
     fn time_job(&mut self, index: usize, job: JobId, queued: Duration, ran: Duration, now: Time) {
@@ -76,7 +77,9 @@ impl<C: Code, T> Frontend<C, T> {
 
     fn job_dropped(&mut self, index: usize, id: JobId, why: DropReason, now: Time) {
         let link = &mut self.subset.links[index];
-        let Some(flight) = link.land(id) else { return self.cut_off(index, now) };
+        let Some(flight) = link.land(id) else {
+            return self.cut_off(index, Disconnect::Garbage, now);
+        };
         let group = self.tasks.get(&id).and_then(|task| self.groups.get_mut(&task.group?));
         if let Some(group) = group {
             group.places.retain(|place| place.link != link.id);

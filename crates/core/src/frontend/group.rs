@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::task::Task;
 use super::timers::Timer;
 use super::timing::Schedule;
-use super::{Frontend, LinkId, Policy};
+use super::{Action, Frontend, LinkId, Policy};
 use crate::protocol::JobId;
 use crate::{Code, Time};
 
@@ -141,10 +141,13 @@ impl<C: Code, T> Frontend<C, T> {
         group.live_tasks -= 1;
         if group.live_tasks == 0 && !group.is_open() {
             self.stats.count_losses(group.lost());
-            self.versions
-                .get_or_add(&group.code)
-                .agreement
-                .sample(group, self.config.agreement_floor);
+            let (version, floor) =
+                (self.versions.get_or_add(&group.code), self.config.agreement_floor);
+            let was_too_low = version.agreement.is_too_low();
+            version.agreement.sample(group, floor);
+            if version.agreement.is_too_low() != was_too_low {
+                self.actions.push_back(Action::CrossedFloor(version.status(floor)));
+            }
             self.groups.remove(&id);
         }
     }

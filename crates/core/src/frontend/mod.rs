@@ -34,7 +34,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
 
-pub use api::{Action, Answer, Event, LinkId, Query, Reconstruction, Refusal};
+pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
 use budget::Budget;
 use group::{Group, GroupId};
 pub use policy::{Policy, UnknownPolicy};

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::agreement::Agreement;
 use super::link::State;
+use super::versions::Version;
 use super::{Frontend, ServerInfo};
 use crate::Code;
 
@@ -62,6 +64,7 @@ pub struct VersionStatus<C> {
     pub service_time: Option<Duration>,
     /// The recent share of checked reconstructions that had the model's own label.
     pub agreement: f32,
+    pub agreement_floor: f32,
     pub agreement_checks: u64,
     /// Whether agreement is below the floor, so that no reconstructions are served.
     pub withheld: bool,
@@ -78,18 +81,25 @@ impl<C: Code, T> Frontend<C, T> {
             };
             (link.server.clone(), health)
         });
-        let versions = self.versions.iter().map(|version| VersionStatus {
-            code: version.code.clone(),
-            service_time: version.stopwatch.learned().map(|timing| timing.median),
-            agreement: version.agreement.average(),
-            agreement_checks: version.agreement.checks(),
-            withheld: version.agreement.is_too_low(),
-        });
+        let versions = self.versions.iter().map(|it| it.status(self.config.agreement_floor));
         Status {
             stats: self.stats.clone(),
             cover: self.budget.cover(),
             servers: servers.collect(),
             versions: versions.collect(),
+        }
+    }
+}
+
+impl<C: Code> Version<C> {
+    pub(super) fn status(&self, chosen_floor: Option<f32>) -> VersionStatus<C> {
+        VersionStatus {
+            code: self.code.clone(),
+            service_time: self.stopwatch.learned().map(|timing| timing.median),
+            agreement: self.agreement.average(),
+            agreement_floor: Agreement::floor(&*self.code, chosen_floor),
+            agreement_checks: self.agreement.checks(),
+            withheld: self.agreement.is_too_low(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::link::{Link, State};
-use super::{Action, Frontend, LinkId, Ring, ServerInfo};
+use super::{Action, Disconnect, Frontend, LinkId, Ring, ServerInfo};
 use crate::{Code, Time};
 
 /// Enough for a group to find different racks, and a free lane on each.
@@ -107,9 +107,11 @@ impl<C: Code, T> Frontend<C, T> {
                     let address = link.server.address.clone();
                     self.actions.push_back(Action::Connect { link: link.id, address });
                 }
-                State::Connecting { give_up_at } if now >= give_up_at => self.cut_off(index, now),
+                State::Connecting { give_up_at } if now >= give_up_at => {
+                    self.cut_off(index, Disconnect::NoGreeting, now)
+                }
                 State::Up if link.flights.iter().any(|job| now >= job.expires + STUCK_AFTER) => {
-                    self.cut_off(index, now);
+                    self.cut_off(index, Disconnect::Stuck, now);
                 }
                 _ => {}
             }
@@ -128,14 +130,14 @@ impl<C: Code, T> Frontend<C, T> {
         for link in self.subset.links.extract_if(.., |link| !link.wanted && link.flights.is_empty())
         {
             if !matches!(link.state, State::Down { .. }) {
-                self.actions.push_back(Action::Disconnect(link.id));
+                self.actions.push_back(Action::Disconnect(link.id, Disconnect::Unneeded));
             }
         }
     }
 
     /// Closes a link that is stuck or talks nonsense.
-    pub(super) fn cut_off(&mut self, index: usize, now: Time) {
-        self.actions.push_back(Action::Disconnect(self.subset.links[index].id));
+    pub(super) fn cut_off(&mut self, index: usize, why: Disconnect, now: Time) {
+        self.actions.push_back(Action::Disconnect(self.subset.links[index].id, why));
         self.link_down(index, now);
     }
 

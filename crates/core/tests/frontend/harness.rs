@@ -206,11 +206,11 @@ impl Harness {
                     let bundles = self.versions.iter().map(|code| code.digest()).collect();
                     self.tell(link, News::Serving { lanes: LANES, bundles });
                 }
-                Action::Disconnect(link) => self.disconnected.push(link),
+                Action::Disconnect(link, _) => self.disconnected.push(link),
                 Action::Send { link, message: ToServer::Run(job) } => {
                     self.sent.push(Sent { link, server: self.servers[&link], job });
                 }
-                Action::Send { .. } => {}
+                Action::Send { .. } | Action::CrossedFloor(_) => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {
                         Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),

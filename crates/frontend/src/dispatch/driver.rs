@@ -12,6 +12,7 @@ use tailcut_core::frontend::{
 };
 use tailcut_core::protocol::ToFrontend;
 use tailcut_core::{Digest, Time};
+use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_wire::{Heard, LinkError, Links, now, prepare_socket};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -19,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::Audit;
+use super::report::Reporter;
 use super::{Prediction, Reconstructed};
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
@@ -30,6 +32,7 @@ pub enum Command {
     Query(Query<Bundle, Client>),
     CanServe(Digest, oneshot::Sender<bool>),
     Fleet(Arc<Ring>),
+    Snapshot(oneshot::Sender<FrontendSnapshot>),
 }
 
 /// The right to answer one query.
@@ -50,12 +53,20 @@ pub struct Driver {
     peers: HashMap<LinkId, Peer>,
     dials: JoinSet<(LinkId, io::Result<TcpStream>)>,
     audit: Audit,
+    reporter: Reporter,
 }
 
 impl Driver {
     pub fn new(config: Config, audit: Audit) -> io::Result<Self> {
         let (core, links) = (Frontend::new(config), Links::new()?);
-        Ok(Self { core, links, peers: HashMap::new(), dials: JoinSet::new(), audit })
+        Ok(Self {
+            core,
+            links,
+            peers: HashMap::new(),
+            dials: JoinSet::new(),
+            audit,
+            reporter: Reporter::new(),
+        })
     }
 
     pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) -> io::Result<()> {
@@ -88,6 +99,7 @@ impl Driver {
             }
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
+            Command::Snapshot(reply) => _ = reply.send(self.reporter.snapshot(self.core.status())),
         }
         Ok(())
     }
@@ -145,7 +157,7 @@ impl Driver {
         match why {
             // Servers come and go all day, and one that is down is tried many times a second.
             LinkError::Closed | LinkError::Io(_) => tracing::debug!("lost server {address}: {why}"),
-            _ => tracing::warn!("dropped server {address}: {why}"),
+            _ => self.reporter.unreadable(&address, why),
         }
         self.handle(Event::LinkDown(link), now());
     }
@@ -159,12 +171,14 @@ impl Driver {
                     let dialling = self.dials.spawn(async move { (link, socket.await) });
                     self.peers.insert(link, Peer { address, dialling });
                 }
-                Action::Disconnect(link) => {
+                Action::Disconnect(link, why) => {
                     self.links.remove(link.0);
                     if let Some(peer) = self.peers.remove(&link) {
                         peer.dialling.abort();
+                        self.reporter.disconnected(&peer.address, why);
                     }
                 }
+                Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
                 Action::Send { link, message } => self.links.send(link.0, &message),
                 Action::Respond { client, outcome } => {
                     let response = outcome.and_then(|answer| self.release(answer, &client.bundle));

@@ -5,6 +5,8 @@
 
 mod audit;
 mod driver;
+mod meter;
+mod report;
 
 use std::io;
 use std::path::Path;
@@ -15,11 +17,13 @@ use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Digest;
 pub use tailcut_core::frontend::Refusal;
 use tailcut_core::frontend::{Config, Query, Ring};
+use tailcut_observe::metrics::FrontendSnapshot;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use self::audit::Audit;
 use self::driver::{Client, Command, Driver};
+pub use self::meter::Meter;
 
 pub struct Request {
     /// The version that must answer.
@@ -49,6 +53,7 @@ pub struct Reconstructed {
 pub struct Dispatcher {
     // Unbounded, because the task never waits for anything: it admits or refuses each query in turn.
     commands: mpsc::UnboundedSender<Command>,
+    pub meter: Arc<Meter>,
 }
 
 impl Dispatcher {
@@ -61,7 +66,7 @@ impl Dispatcher {
         let audit = Audit::open(&config.name, audit_log)?;
         let (commands, inbox) = mpsc::unbounded_channel();
         let task = tokio::spawn(Driver::new(config, audit)?.run(inbox));
-        Ok((Self { commands }, task))
+        Ok((Self { commands, meter: Arc::default() }, task))
     }
 
     /// Queues the query at once, not at the first poll, so that a batch's rows go out together.
@@ -91,6 +96,18 @@ impl Dispatcher {
         let (reply, response) = oneshot::channel();
         self.send(Command::CanServe(bundle, reply));
         response.await.unwrap_or(false)
+    }
+
+    /// All that has been counted so far, unless the task has failed.
+    pub async fn snapshot(&self) -> Option<FrontendSnapshot> {
+        let (reply, response) = oneshot::channel();
+        self.send(Command::Snapshot(reply));
+        let rest = response.await.ok()?;
+        Some(FrontendSnapshot {
+            outcomes: self.meter.outcomes(),
+            errors: self.meter.errors(),
+            ..rest
+        })
     }
 
     /// Replaces the fleet's membership.

@@ -11,8 +11,15 @@ use super::reply::Reply;
 use crate::dispatch::Request;
 
 impl Edge {
-    pub(super) async fn infer(&self, batch: Batch, deadline: Instant) -> Result<Reply, Error> {
+    pub(super) async fn infer(
+        &self,
+        batch: Batch,
+        arrived: Instant,
+        deadline: Instant,
+    ) -> Result<Reply, Error> {
         if deadline <= Instant::now() {
+            let rows = vec![Err(Refusal::Deadline); batch.rows()];
+            self.dispatcher.meter.count(&batch.bundle, &rows, arrived.elapsed());
             return Err(Error::new(
                 Reason::Refused(Refusal::Deadline),
                 "the deadline passed while the request was being read; allow a longer `timeout` \
@@ -34,6 +41,7 @@ impl Edge {
         for row in pending {
             rows.push(row.await);
         }
+        self.dispatcher.meter.count(&batch.bundle, &rows, arrived.elapsed());
         Reply::new(batch, rows)
     }
 

@@ -35,6 +35,7 @@ const LIGHT_BYTES: usize = 16 << 10;
 
 pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
     respond(edge, request, arrived).await.unwrap_or_else(|error| {
+        edge.dispatcher.meter.count_error(error.reason.word());
         let (_, code) = error.reason.statuses();
         let mut status = tonic::Status::new(code, error.to_string());
         status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
@@ -61,7 +62,7 @@ async fn respond(
             let (batch, plain_bytes) = frame.parse(edge, parse).await?;
             lease.grow_to(plain_bytes.max(batch.bytes()))?;
             let timeout = batch.options.timeout.into_iter().chain(call_timeout).min();
-            let reply = edge.infer(batch, edge.deadline(arrived, timeout)).await?;
+            let reply = edge.infer(batch, arrived, edge.deadline(arrived, timeout)).await?;
             Ok(ok(infer::response(&reply)))
         }
         "ServerLive" => Ok(ok(proto::ServerLiveResponse { live: true })),

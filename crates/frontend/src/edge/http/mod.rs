@@ -16,6 +16,9 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use serde_json::json;
 use tailcut_bundle::Bundle;
+use tailcut_core::frontend::Refusal;
+use tailcut_observe::metrics::{self, Snapshot};
+use tailcut_observe::web;
 
 use super::body::{Encoding, Lease};
 use super::error::{Error, Reason};
@@ -43,6 +46,7 @@ enum Route<'a> {
     Live,
     Ready,
     ServerMetadata,
+    Metrics,
     /// A photo for the only model there is.
     Classify,
     Model {
@@ -68,6 +72,7 @@ impl<'a> Route<'a> {
                 "/v2" => Some(Self::ServerMetadata),
                 "/v2/health/live" => Some(Self::Live),
                 "/v2/health/ready" => Some(Self::Ready),
+                "/metrics" => Some(Self::Metrics),
                 "/classify" => Some(Self::Classify),
                 _ => None,
             };
@@ -100,6 +105,7 @@ impl<'a> Route<'a> {
 
 pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
     respond(edge, request, arrived).await.unwrap_or_else(|error| {
+        edge.dispatcher.meter.count_error(error.reason.word());
         let (status, _) = error.reason.statuses();
         json_response(status, error.to_json().into())
     })
@@ -118,6 +124,7 @@ async fn respond(
         Route::Live => return Ok(ok(&json!({ "live": true }))),
         Route::Ready => return Ok(readiness(edge.is_ready().await)),
         Route::ServerMetadata => return Ok(ok(&metadata::server())),
+        Route::Metrics => return Box::pin(metrics(edge)).await,
         Route::Classify => (Action::Classify, photo::only_model(edge)?),
         Route::Model { name, version, action } => (action, edge.catalog.resolve(name, version)?),
     };
@@ -164,8 +171,14 @@ async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received<'_>) -> Resul
 
     let writing = format.time_to_write(&batch);
     let deadline = edge.deadline(arrived, batch.options.timeout) - writing.unwrap_or_default();
-    let reply = edge.infer(batch, deadline).await?;
+    let reply = edge.infer(batch, arrived, deadline).await?;
     edge.offload_if(writing.is_some(), move || Ok(encode::response(&reply, format))).await
+}
+
+/// The same as on the metrics port, for scrapers that should come in as clients do.
+async fn metrics(edge: &Edge) -> Result<Response, Error> {
+    let snapshot = edge.dispatcher.snapshot().await.ok_or(Refusal::Unavailable)?;
+    Ok(web::ok(metrics::CONTENT_TYPE, snapshot.to_text()))
 }
 
 fn readiness(ready: bool) -> Response {

@@ -86,7 +86,7 @@ pub async fn classify(
         Some(_) => arrived,
         None => Instant::now().min(arrived + DECODING_ALLOWANCE),
     };
-    let reply = edge.infer(batch, edge.deadline(start, options.timeout)).await?;
+    let reply = edge.infer(batch, start, edge.deadline(start, options.timeout)).await?;
     let mut body = to_json(&Classified::new(&reply, top));
     body.push(b'\n');
     Ok(json_response(StatusCode::OK, body))

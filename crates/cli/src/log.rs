@@ -1,0 +1,34 @@
+//! Logs go to stderr, since stdout is kept for results.
+//!
+//! `TAILCUT_LOG` sets the level, as in `debug`. `TAILCUT_LOG_FORMAT` is `text` or `json`.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Result, bail};
+use tracing_subscriber::EnvFilter;
+
+pub fn start() -> Result<()> {
+    let filter = EnvFilter::try_from_env("TAILCUT_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    match format().as_str() {
+        "" | "text" => log.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
+        "json" => log.json().flatten_event(true).init(),
+        other => bail!("`TAILCUT_LOG_FORMAT` is `{other}`; set it to `text` or `json`"),
+    }
+    Ok(())
+}
+
+/// Says why the command failed.
+pub fn last_words(error: &anyhow::Error) {
+    if format() == "json" {
+        return tracing::error!("{error:#}");
+    }
+    eprintln!("error: {error}");
+    for cause in error.chain().skip(1) {
+        eprintln!("  caused by: {cause}");
+    }
+}
+
+fn format() -> String {
+    std::env::var("TAILCUT_LOG_FORMAT").unwrap_or_default()
+}

@@ -1,0 +1,126 @@
+//! Counts what clients are told. It is fed at the edge and not by the core, because an answer that
+//! the core released in time is still refused if this process was paused before it could leave.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use tailcut_bundle::Bundle;
+use tailcut_core::Digest;
+use tailcut_observe::metrics::{Histogram, Outcomes};
+
+use super::{Prediction, Refusal};
+
+const REFUSALS: [Refusal; 3] = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline];
+/// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
+const ERRORS: [&str; 9] = [
+    "overloaded",
+    "unavailable",
+    "deadline",
+    "bad_input",
+    "too_large",
+    "stalled",
+    "unknown_model",
+    "unknown_version",
+    "other",
+];
+
+/// Only a version's first query allocates, and none takes a lock.
+#[derive(Default)]
+pub struct Meter {
+    versions: ArcSwap<Vec<Arc<Version>>>,
+    errors: [AtomicU64; ERRORS.len()],
+}
+
+struct Version {
+    bundle: Weak<Bundle>,
+    digest: Digest,
+    model: String,
+    name: String,
+    counts: Counts,
+}
+
+#[derive(Default)]
+struct Counts {
+    exact: AtomicU64,
+    reconstructed: AtomicU64,
+    refused: [AtomicU64; REFUSALS.len()],
+    latency: [AtomicU64; Histogram::BUCKETS],
+    latency_sum_us: AtomicU64,
+}
+
+impl Meter {
+    /// Counts the rows of one request, which `took` this long from its arrival.
+    pub fn count(
+        &self,
+        bundle: &Arc<Bundle>,
+        rows: &[Result<Prediction, Refusal>],
+        took: Duration,
+    ) {
+        let digest = bundle.digest();
+        let versions = self.versions.load();
+        let Some(version) = versions.iter().find(|version| version.digest == digest) else {
+            self.add(bundle);
+            return self.count(bundle, rows, took);
+        };
+        for row in rows {
+            let counter = match row {
+                Ok(Prediction { reconstructed: None, .. }) => &version.counts.exact,
+                Ok(_) => &version.counts.reconstructed,
+                Err(refusal) => &version.counts.refused[*refusal as usize],
+            };
+            counter.fetch_add(1, Relaxed);
+        }
+        let (answers, took_us) = (rows.iter().flatten().count() as u64, took.as_micros() as u64);
+        version.counts.latency[Histogram::bucket(took_us)].fetch_add(answers, Relaxed);
+        version.counts.latency_sum_us.fetch_add(answers * took_us, Relaxed);
+    }
+
+    /// Also forgets the versions that are no longer served, or every rollout would add series.
+    fn add(&self, bundle: &Arc<Bundle>) {
+        let new = Arc::new(Version {
+            bundle: Arc::downgrade(bundle),
+            digest: bundle.digest(),
+            model: bundle.manifest().model.clone(),
+            name: bundle.manifest().version.clone(),
+            counts: Counts::default(),
+        });
+        self.versions.rcu(|known| {
+            let stays =
+                |old: &&Arc<Version>| old.bundle.strong_count() > 0 && old.digest != new.digest;
+            Vec::from_iter(known.iter().filter(stays).chain([&new]).cloned())
+        });
+    }
+
+    /// Counts a request that got an error response with this reason.
+    pub fn count_error(&self, reason: &str) {
+        let index = ERRORS.iter().position(|&known| known == reason).unwrap_or(ERRORS.len() - 1);
+        self.errors[index].fetch_add(1, Relaxed);
+    }
+
+    pub fn errors(&self) -> BTreeMap<String, u64> {
+        let counts = self.errors.iter().map(|count| count.load(Relaxed));
+        ERRORS.map(String::from).into_iter().zip(counts).collect()
+    }
+
+    pub fn outcomes(&self) -> Vec<Outcomes> {
+        let read = |counter: &AtomicU64| counter.load(Relaxed);
+        let outcomes = |version: &Arc<Version>| Outcomes {
+            model: version.model.clone(),
+            version: version.name.clone(),
+            exact: read(&version.counts.exact),
+            reconstructed: read(&version.counts.reconstructed),
+            refused: REFUSALS
+                .map(|why| (why.reason().into(), read(&version.counts.refused[why as usize])))
+                .into(),
+            latency: Histogram {
+                counts: version.counts.latency.each_ref().map(read),
+                sum_us: read(&version.counts.latency_sum_us),
+            },
+        };
+        self.versions.load().iter().map(outcomes).collect()
+    }
+}

@@ -1,0 +1,109 @@
+//! Tells the operator what the core knows: in the log as it happens, and in a snapshot when asked.
+
+use std::time::Instant;
+
+use tailcut_bundle::Bundle;
+use tailcut_core::Code;
+use tailcut_core::frontend::{Disconnect, Health, Status, VersionStatus};
+use tailcut_observe::metrics::{self, Agreement, FrontendSnapshot, ServerHealth};
+use tailcut_wire::LinkError;
+
+pub struct Reporter {
+    started: Instant,
+    cut_offs: [(Disconnect, u64); 4],
+}
+
+impl Reporter {
+    pub fn new() -> Self {
+        use Disconnect::{Garbage, NoGreeting, Stuck, WrongBundle};
+        let cut_offs = [NoGreeting, Stuck, WrongBundle, Garbage].map(|why| (why, 0));
+        Self { started: Instant::now(), cut_offs }
+    }
+
+    pub fn disconnected(&mut self, server: &str, why: Disconnect) {
+        let reason = why.reason();
+        match why {
+            // A server that is down is tried again and again, and shows as `out` meanwhile.
+            Disconnect::Unneeded | Disconnect::NoGreeting => {
+                tracing::debug!(server, reason, "left a server: {why}");
+            }
+            _ => tracing::warn!(server, reason, "cut off a server: {why}"),
+        }
+        self.count(why);
+    }
+
+    /// For a server whose bytes never became a message for the core to judge.
+    pub fn unreadable(&mut self, server: &str, why: &LinkError) {
+        tracing::warn!(server, reason = Disconnect::Garbage.reason(), "cut off a server: {why}");
+        self.count(Disconnect::Garbage);
+    }
+
+    fn count(&mut self, why: Disconnect) {
+        if let Some((_, count)) = self.cut_offs.iter_mut().find(|(known, _)| *known == why) {
+            *count += 1;
+        }
+    }
+
+    pub fn crossed_floor(&self, status: &VersionStatus<Bundle>) {
+        let Agreement { model, version, live, floor, withheld, .. } = agreement(status);
+        let [agreement, floor] = [live, floor].map(|share| (f64::from(share) * 1e3).round() / 1e3);
+        if withheld {
+            tracing::warn!(
+                model,
+                version,
+                agreement,
+                floor,
+                "stopped serving reconstructions: too few agree with the model; if the inputs \
+                 have changed for good, run `tailcut train` on recent ones"
+            );
+        } else {
+            tracing::info!(model, version, agreement, floor, "resumed serving reconstructions");
+        }
+    }
+
+    /// All but what the [`Meter`](super::Meter) counts.
+    pub fn snapshot(&self, status: Status<Bundle>) -> FrontendSnapshot {
+        let Status { mut stats, cover, servers, versions } = status;
+        // Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
+        let largest = versions.iter().map(|version| version.code.group_size()).max().unwrap_or(0);
+        for counts in [&mut stats.groups_by_size, &mut stats.groups_by_losses] {
+            counts.resize(counts.len().max(largest + 1), 0);
+        }
+        let servers = servers.into_iter().map(|(server, health)| ServerHealth {
+            name: server.name.to_string(),
+            rack: server.rack.to_string(),
+            health: match health {
+                Health::Healthy => metrics::Health::Healthy,
+                Health::Slow => metrics::Health::Slow,
+                Health::Silent => metrics::Health::Silent,
+                Health::Out => metrics::Health::Out,
+            },
+        });
+        FrontendSnapshot {
+            uptime_s: self.started.elapsed().as_secs_f64(),
+            agreement: versions.iter().map(agreement).collect(),
+            groups_by_size: stats.groups_by_size,
+            groups_by_losses: stats.groups_by_losses,
+            copies: stats.copies,
+            resends: stats.resends,
+            reroutes: stats.reroutes,
+            suspicions: stats.suspicions,
+            cut_offs: self.cut_offs.map(|(why, count)| (why.reason().into(), count)).into(),
+            cover,
+            servers: servers.collect(),
+            ..FrontendSnapshot::default()
+        }
+    }
+}
+
+fn agreement(status: &VersionStatus<Bundle>) -> Agreement {
+    Agreement {
+        model: status.code.manifest().model.clone(),
+        version: status.code.manifest().version.clone(),
+        live: status.agreement,
+        trained: status.code.measured_agreement(),
+        floor: status.agreement_floor,
+        checks: status.agreement_checks,
+        withheld: status.withheld,
+    }
+}

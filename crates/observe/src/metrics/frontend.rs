@@ -1,0 +1,183 @@
+//! What a frontend reports.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Histogram, Snapshot, Text};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FrontendSnapshot {
+    pub uptime_s: f64,
+    pub outcomes: Vec<Outcomes>,
+    /// Requests that got an error response, by its reason.
+    pub errors: BTreeMap<String, u64>,
+    pub agreement: Vec<Agreement>,
+    /// Parity queries, by the number of members in their group.
+    pub groups_by_size: Vec<u64>,
+    pub groups_by_losses: Vec<u64>,
+    pub copies: u64,
+    pub resends: u64,
+    pub reroutes: u64,
+    pub suspicions: u64,
+    pub cut_offs: BTreeMap<String, u64>,
+    pub cover: f32,
+    /// Only those that this frontend uses.
+    pub servers: Vec<ServerHealth>,
+}
+
+/// What became of one version's queries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outcomes {
+    pub model: String,
+    pub version: String,
+    pub exact: u64,
+    pub reconstructed: u64,
+    /// By reason.
+    pub refused: BTreeMap<String, u64>,
+    /// Of answers only. A quick refusal would flatter it.
+    pub latency: Histogram,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Agreement {
+    pub model: String,
+    pub version: String,
+    pub live: f32,
+    pub trained: f32,
+    pub floor: f32,
+    pub checks: u64,
+    pub withheld: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerHealth {
+    pub name: String,
+    pub rack: String,
+    pub health: Health,
+}
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    Healthy,
+    Slow,
+    Silent,
+    Out,
+}
+
+impl Health {
+    const ALL: [Self; 4] = [Self::Healthy, Self::Slow, Self::Silent, Self::Out];
+
+    fn word(self) -> &'static str {
+        match self {
+            Self::Healthy => "healthy",
+            Self::Slow => "slow",
+            Self::Silent => "silent",
+            Self::Out => "out",
+        }
+    }
+}
+
+impl Snapshot for FrontendSnapshot {
+    fn write(&self, text: &mut Text) {
+        self.write_outcomes(text);
+        self.write_groups(text);
+        self.write_agreement(text);
+        self.write_servers(text);
+    }
+}
+
+impl FrontendSnapshot {
+    fn write_outcomes(&self, text: &mut Text) {
+        let mut queries = text.counter("tailcut_queries_total", "Queries, one for each row.");
+        for Outcomes { model, version, exact, reconstructed, refused, .. } in &self.outcomes {
+            let (model, version) = (("model", &**model), ("version", &**version));
+            queries.with(&[model, version, ("kind", "exact")], exact);
+            queries.with(&[model, version, ("kind", "reconstructed")], reconstructed);
+            for (reason, count) in refused {
+                queries.with(&[model, version, ("kind", "refused"), ("reason", reason)], count);
+            }
+        }
+        let mut durations = text.histogram(
+            "tailcut_query_duration_seconds",
+            "From a request's arrival to its answer. Refusals are left out.",
+        );
+        for Outcomes { model, version, latency, .. } in &self.outcomes {
+            durations.buckets(&[("model", model), ("version", version)], latency);
+        }
+        let mut errors = text.counter(
+            "tailcut_request_errors_total",
+            "Requests that got an error response, whether or not they became queries.",
+        );
+        for (reason, count) in &self.errors {
+            errors.with(&[("reason", reason)], count);
+        }
+    }
+
+    fn write_groups(&self, text: &mut Text) {
+        let mut sizes = text.counter("tailcut_groups_total", "Groups that sent a parity query.");
+        for (size, count) in self.groups_by_size.iter().enumerate().skip(1) {
+            sizes.with(&[("size", &size.to_string())], count);
+        }
+        let mut ended = text.counter(
+            "tailcut_groups_ended_total",
+            "Groups that have ended, by how many members' outputs never came.",
+        );
+        for (losses, count) in self.groups_by_losses.iter().enumerate() {
+            ended.with(&[("losses", &losses.to_string())], count);
+        }
+        text.counter("tailcut_extra_jobs_total", "Jobs sent beyond one for each query.")
+            .with(&[("kind", "parity")], self.groups_by_size.iter().sum::<u64>())
+            .with(&[("kind", "copy")], self.copies)
+            .with(&[("kind", "resend")], self.resends);
+        text.counter("tailcut_reroutes_total", "Jobs sent on because a server had no room.")
+            .value(self.reroutes);
+        text.gauge("tailcut_cover_ratio", "The share of queries that get parity or a copy.")
+            .value(self.cover);
+    }
+
+    fn write_agreement(&self, text: &mut Text) {
+        let each = |mut family: super::text::Family, value: fn(&Agreement) -> String| {
+            for it in &self.agreement {
+                family.with(&[("model", &it.model), ("version", &it.version)], value(it));
+            }
+        };
+        let help = "The recent share of checked reconstructions with the model's own label.";
+        each(text.gauge("tailcut_agreement_ratio", help), |it| it.live.to_string());
+        let help = "The agreement measured in training.";
+        each(text.gauge("tailcut_agreement_trained_ratio", help), |it| it.trained.to_string());
+        let help = "The agreement below which reconstructions are withheld.";
+        each(text.gauge("tailcut_agreement_floor_ratio", help), |it| it.floor.to_string());
+        let help = "Reconstructions that were compared with the model's own output.";
+        each(text.counter("tailcut_agreement_checks_total", help), |it| it.checks.to_string());
+        let help = "1 while agreement is too low for reconstructions to be served.";
+        each(text.gauge("tailcut_reconstructions_withheld", help), |it| {
+            u8::from(it.withheld).to_string()
+        });
+    }
+
+    fn write_servers(&self, text: &mut Text) {
+        let mut servers = text.gauge("tailcut_servers", "The servers that this frontend uses.");
+        for health in Health::ALL {
+            let count = self.servers.iter().filter(|server| server.health == health).count();
+            servers.with(&[("health", health.word())], count);
+        }
+        // A series for every pair of frontend and server would be thousands that all say "fine".
+        let mut suspects =
+            text.gauge("tailcut_suspected_server", "1 for each server that is not healthy.");
+        for ServerHealth { name, rack, health } in &self.servers {
+            if *health != Health::Healthy {
+                suspects.with(&[("server", name), ("rack", rack), ("health", health.word())], 1);
+            }
+        }
+        text.counter("tailcut_suspicions_total", "Times that a server fell silent or ran late.")
+            .value(self.suspicions);
+        let mut cut_offs =
+            text.counter("tailcut_cut_offs_total", "Connections closed on a server at fault.");
+        for (reason, count) in &self.cut_offs {
+            cut_offs.with(&[("reason", reason)], count);
+        }
+    }
+}

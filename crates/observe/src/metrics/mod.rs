@@ -1,0 +1,103 @@
+//! A node's metrics port: `/metrics` for Prometheus, and the same as JSON at `/snapshot`.
+
+mod frontend;
+mod histogram;
+mod server;
+mod text;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+
+use anyhow::Context;
+use clap::builder::BoolishValueParser;
+pub use frontend::{Agreement, FrontendSnapshot, Health, Outcomes, ServerHealth};
+pub use histogram::Histogram;
+pub use server::{JobCounts, ServerSnapshot};
+use tailcut_secure::Exposure;
+pub use text::{CONTENT_TYPE, Text};
+use tokio::net::TcpListener;
+
+use crate::web::{self, Request, StatusCode};
+
+/// All that a node has counted since it started.
+pub trait Snapshot: serde::Serialize {
+    fn write(&self, text: &mut Text);
+
+    /// The body of `/metrics`.
+    fn to_text(&self) -> String {
+        let mut text = Text::default();
+        self.write(&mut text);
+        write_process(&mut text);
+        text.into()
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct MetricsArgs {
+    /// Where Prometheus and `tailcut watch` read this node's metrics, in plain HTTP. Port 0 picks a
+    /// free one, which the ready line on stdout and `tailcut status --json` name.
+    #[arg(long, env = "TAILCUT_METRICS", value_name = "ADDR", default_value = "127.0.0.1:0")]
+    metrics: SocketAddr,
+    /// Let `--metrics` listen beyond loopback. Anyone who reaches it can read counts and the names
+    /// of servers and versions, but no query, and can change nothing.
+    #[arg(long, env = "TAILCUT_PUBLIC_METRICS", value_parser = BoolishValueParser::new())]
+    public_metrics: bool,
+}
+
+pub struct MetricsPort {
+    listener: TcpListener,
+    pub address: SocketAddr,
+}
+
+impl MetricsPort {
+    pub async fn open(args: &MetricsArgs, exposure: &Exposure) -> anyhow::Result<Self> {
+        let MetricsArgs { metrics, public_metrics } = *args;
+        exposure.check(metrics, &[("--public-metrics", public_metrics)])?;
+        let listener = TcpListener::bind(metrics).await.with_context(|| {
+            format!("cannot listen on {metrics}; pass another address to `--metrics`")
+        })?;
+        Ok(Self { address: listener.local_addr()?, listener })
+    }
+
+    /// Where others reach this port, on a node that they reach at `node`, a `HOST:PORT`.
+    pub fn advertised(&self, node: &str) -> String {
+        let port = self.address.port();
+        let is_nowhere = node.parse().is_ok_and(|node: SocketAddr| node.ip().is_unspecified());
+        match node.rsplit_once(':') {
+            _ if !self.address.ip().is_unspecified() => self.address.to_string(),
+            Some((host, _)) if !is_nowhere => format!("{host}:{port}"),
+            _ => format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy()),
+        }
+    }
+
+    /// `snapshot` gives `None` once the node has stopped.
+    pub async fn serve<S: Snapshot>(self, snapshot: impl AsyncFn() -> Option<S>) -> Infallible {
+        let respond = async |request: Request| {
+            let as_text = match request.uri().path() {
+                "/metrics" => true,
+                "/snapshot" => false,
+                _ => return web::error(StatusCode::NOT_FOUND, "nothing is here; GET /metrics"),
+            };
+            match snapshot().await {
+                Some(snapshot) if as_text => web::ok(CONTENT_TYPE, snapshot.to_text()),
+                Some(snapshot) => web::json(&snapshot),
+                None => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"),
+            }
+        };
+        web::serve(self.listener, respond).await
+    }
+}
+
+/// Under the names that every Prometheus client library uses.
+fn write_process(text: &mut Text) {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    text.counter("process_cpu_seconds_total", "User and system CPU time.")
+        .value(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    if let Some(kib) = resident.and_then(|kib| kib.trim().parse::<u64>().ok()) {
+        text.gauge("process_resident_memory_bytes", "Resident memory.").value(kib << 10);
+    }
+    text.gauge("tailcut_build_info", "Always 1, with the release as a label.")
+        .with(&[("release", env!("CARGO_PKG_VERSION"))], 1);
+}

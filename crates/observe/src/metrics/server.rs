@@ -1,0 +1,53 @@
+//! What a model server reports.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Histogram, Snapshot, Text};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerSnapshot {
+    pub uptime_s: f64,
+    pub lanes: u16,
+    pub draining: bool,
+    /// Each loaded bundle's model and version.
+    pub versions: Vec<(String, String)>,
+    pub jobs: JobCounts,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobCounts {
+    pub model_runs: u64,
+    pub parity_runs: u64,
+    pub busy: u64,
+    pub cancelled: u64,
+    pub not_serving: u64,
+    pub failed: u64,
+    /// These two are of the jobs whose output was sent.
+    pub queued: Histogram,
+    pub ran: Histogram,
+}
+
+impl Snapshot for ServerSnapshot {
+    fn write(&self, text: &mut Text) {
+        let jobs = &self.jobs;
+        text.counter("tailcut_server_inferences_total", "Inferences started.")
+            .with(&[("role", "model")], jobs.model_runs)
+            .with(&[("role", "parity")], jobs.parity_runs);
+        text.counter("tailcut_server_dropped_jobs_total", "Jobs that ended without an output.")
+            .with(&[("reason", "busy")], jobs.busy)
+            .with(&[("reason", "cancelled")], jobs.cancelled)
+            .with(&[("reason", "not_serving")], jobs.not_serving)
+            .with(&[("reason", "failed")], jobs.failed);
+        text.histogram("tailcut_server_queue_seconds", "How long jobs waited for a lane.")
+            .buckets(&[], &jobs.queued);
+        text.histogram("tailcut_server_run_seconds", "How long jobs held a lane.")
+            .buckets(&[], &jobs.ran);
+        text.gauge("tailcut_server_lanes", "How many jobs can run at once.").value(self.lanes);
+        text.gauge("tailcut_server_draining", "1 once the server has been told to stop.")
+            .value(u8::from(self.draining));
+        let mut loaded = text.gauge("tailcut_server_loaded", "1 for each version that is loaded.");
+        for (model, version) in &self.versions {
+            loaded.with(&[("model", model), ("version", version)], 1);
+        }
+    }
+}

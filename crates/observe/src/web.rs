@@ -1,0 +1,69 @@
+//! A small HTTP server, for scrapers and browsers. Clients' queries never come this way.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+pub use hyper::{Method, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpListener;
+
+pub type Request = hyper::Request<Incoming>;
+pub type Response = hyper::Response<Full<Bytes>>;
+
+/// More wait their turn, so that this port cannot use up the descriptors that queries need.
+const MOST_CONNECTIONS: usize = 64;
+/// Closes a connection that is idle, or slow to say what it wants.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The browser refuses anything from elsewhere, and lets no other site frame the page.
+const ONLY_OURSELVES: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+
+/// Answers requests, all on the calling task, until it is dropped.
+pub async fn serve<F: Future<Output = Response>>(
+    listener: TcpListener,
+    respond: impl Fn(Request) -> F,
+) -> Infallible {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
+    let service = service_fn(|request| async { Ok::<_, Infallible>(respond(request).await) });
+    let mut connections = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+                Ok((socket, _)) => {
+                    connections.push(http.serve_connection(TokioIo::new(socket), service));
+                }
+                // Most likely we are out of descriptors, and retrying at once would only spin.
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            },
+            Some(_closed) = connections.next() => {}
+        }
+    }
+}
+
+pub fn ok(content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    hyper::Response::builder()
+        .header(CONTENT_TYPE, content_type)
+        .header(CACHE_CONTROL, "no-store")
+        .header(CONTENT_SECURITY_POLICY, ONLY_OURSELVES)
+        .header(X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .body(Full::new(body.into()))
+        .expect("the headers are constants")
+}
+
+pub fn json(value: &impl serde::Serialize) -> Response {
+    ok("application/json", serde_json::to_vec(value).expect("all keys are strings"))
+}
+
+pub fn error(status: StatusCode, advice: &str) -> Response {
+    let mut response = json(&serde_json::json!({ "error": advice }));
+    *response.status_mut() = status;
+    response
+}

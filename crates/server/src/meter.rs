@@ -1,0 +1,53 @@
+//! Counts what the serving loop does.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tailcut_core::Role;
+use tailcut_core::protocol::{DropReason, News};
+use tailcut_core::server::Action;
+use tailcut_observe::metrics::{JobCounts, ServerSnapshot};
+
+use crate::Model;
+
+pub struct Meter {
+    started: Instant,
+    lanes: u16,
+    jobs: JobCounts,
+}
+
+impl Meter {
+    pub fn new(lanes: u16) -> Self {
+        Self { started: Instant::now(), lanes, jobs: JobCounts::default() }
+    }
+
+    pub fn count<I, O>(&mut self, action: &Action<I, O>) {
+        let jobs = &mut self.jobs;
+        match action {
+            Action::Start { role: Role::Model, .. } => jobs.model_runs += 1,
+            Action::Start { role: Role::Parity, .. } => jobs.parity_runs += 1,
+            Action::Send { message, .. } => match message.news {
+                News::Done { queued, ran, .. } => {
+                    jobs.queued.record(queued);
+                    jobs.ran.record(ran);
+                }
+                News::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
+                News::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
+                News::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
+                News::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+                News::Serving { .. } | News::Pulse => {}
+            },
+        }
+    }
+
+    pub fn snapshot(&self, models: &[Arc<Model>], draining: bool) -> ServerSnapshot {
+        let manifests = models.iter().map(|model| model.manifest());
+        ServerSnapshot {
+            uptime_s: self.started.elapsed().as_secs_f64(),
+            lanes: self.lanes,
+            draining,
+            versions: manifests.map(|it| (it.model.clone(), it.version.clone())).collect(),
+            jobs: self.jobs.clone(),
+        }
+    }
+}
