@@ -1,0 +1,89 @@
+# Alerts for a tailcut fleet. docs/monitoring.md says what to do about each.
+# Test a change with: promtool test rules alerts_test.yml
+groups:
+  - name: tailcut
+    rules:
+      - alert: TailcutMissingDeadlines
+        # For a deadline promised at the 99.9th percentile.
+        expr: |
+          sum by (model) (rate(tailcut_queries_total{kind="refused"}[5m]))
+            / sum by (model) (rate(tailcut_queries_total[5m])) > 0.001
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the queries for {{ $labels.model }} are refused"
+
+      - alert: TailcutTurningRequestsAway
+        # Also sees the requests that are turned away before they become queries.
+        expr: sum by (reason) (rate(tailcut_request_errors_total{reason=~"overloaded|unavailable"}[2m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Requests keep being turned away as {{ $labels.reason }}"
+
+      - alert: TailcutServerAnswersWrongly
+        expr: sum by (reason) (increase(tailcut_cut_offs_total{reason=~"wrong_bundle|garbage"}[10m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A server was cut off for {{ $labels.reason }}; the frontends' logs name it"
+
+      - alert: TailcutReconstructionsWithheld
+        expr: max by (model, version) (tailcut_reconstructions_withheld) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Reconstructions of {{ $labels.model }} {{ $labels.version }} are too poor to serve"
+
+      - alert: TailcutAgreementFalling
+        expr: |
+          avg by (model, version) (tailcut_agreement_ratio)
+            < avg by (model, version) (tailcut_agreement_trained_ratio + tailcut_agreement_floor_ratio) / 2
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Agreement of {{ $labels.model }} {{ $labels.version }} is over halfway to its floor"
+
+      - alert: TailcutManyReconstructions
+        expr: |
+          sum by (model) (rate(tailcut_queries_total{kind="reconstructed"}[5m]))
+            / sum by (model) (rate(tailcut_queries_total[5m])) > 0.05
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the queries for {{ $labels.model }} get reconstructions"
+
+      - alert: TailcutNoRoomForParity
+        expr: avg(tailcut_cover_ratio) < 0.8
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The servers have room to protect only {{ $value | humanizePercentage }} of the queries"
+
+      - alert: TailcutServerSuspected
+        expr: max by (server, rack) (tailcut_suspected_server) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Frontends keep avoiding {{ $labels.server }} on {{ $labels.rack }}"
+
+      - alert: TailcutInferencesFailing
+        expr: sum by (instance) (rate(tailcut_server_dropped_jobs_total{reason="failed"}[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The model keeps failing on {{ $labels.instance }}"
+
+      - alert: TailcutFrontendNearlyFull
+        # A frontend serves on one thread. Only frontends export the second metric.
+        expr: rate(process_cpu_seconds_total[5m]) > 0.7 and on (instance) tailcut_cover_ratio
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The frontend {{ $labels.instance }} uses {{ $value | humanizePercentage }} of a core"
+
+      - alert: TailcutNodeDown
+        expr: up{job=~".*tailcut.*"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"

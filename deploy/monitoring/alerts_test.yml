@@ -1,0 +1,179 @@
+# Each alert stays quiet when it should, and then fires. One value is one minute.
+rule_files: [alerts.yml]
+
+tests:
+  - name: A burst of refusals is let pass, and a lasting 1% is not
+    interval: 1m
+    input_series:
+      - series: tailcut_queries_total{model="m", kind="exact"}
+        values: 0+9900x60
+      - series: tailcut_queries_total{model="m", kind="refused"}
+        values: 0+1x19 119+100x40
+    alert_rule_test:
+      - { alertname: TailcutMissingDeadlines, eval_time: 19m }
+      - alertname: TailcutMissingDeadlines
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: critical, model: m }
+            exp_annotations:
+              summary: 1% of the queries for m are refused
+
+  - name: Clients' own mistakes raise no alert
+    interval: 1m
+    input_series:
+      - series: tailcut_request_errors_total{reason="bad_input"}
+        values: 0+600x60
+      - series: tailcut_request_errors_total{reason="unavailable"}
+        values: 0x19 600+600x40
+    alert_rule_test:
+      - { alertname: TailcutTurningRequestsAway, eval_time: 19m }
+      - alertname: TailcutTurningRequestsAway
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning, reason: unavailable }
+            exp_annotations:
+              summary: Requests keep being turned away as unavailable
+
+  - name: One wrong digest is enough, and a frozen server is not
+    interval: 1m
+    input_series:
+      - series: tailcut_cut_offs_total{reason="stuck"}
+        values: 0+1x60
+      - series: tailcut_cut_offs_total{reason="wrong_bundle"}
+        values: 0x19 1x40
+    alert_rule_test:
+      - { alertname: TailcutServerAnswersWrongly, eval_time: 19m }
+      - alertname: TailcutServerAnswersWrongly
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: critical, reason: wrong_bundle }
+            exp_annotations:
+              summary: A server was cut off for wrong_bundle; the frontends' logs name it
+
+  - name: One frontend that withholds is enough
+    interval: 1m
+    input_series:
+      - series: tailcut_reconstructions_withheld{instance="a", model="m", version="2"}
+        values: 0x60
+      - series: tailcut_reconstructions_withheld{instance="b", model="m", version="2"}
+        values: 0x19 1x40
+    alert_rule_test:
+      - { alertname: TailcutReconstructionsWithheld, eval_time: 21m }
+      - alertname: TailcutReconstructionsWithheld
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: { severity: warning, model: m, version: "2" }
+            exp_annotations:
+              summary: Reconstructions of m 2 are too poor to serve
+
+  - name: Agreement warns before it reaches the floor
+    interval: 1m
+    input_series:
+      - series: tailcut_agreement_ratio{model="m", version="2"}
+        values: 0.85x19 0.75x40
+      - series: tailcut_agreement_trained_ratio{model="m", version="2"}
+        values: 0.9x60
+      - series: tailcut_agreement_floor_ratio{model="m", version="2"}
+        values: 0.7x60
+    alert_rule_test:
+      - { alertname: TailcutAgreementFalling, eval_time: 30m }
+      - alertname: TailcutAgreementFalling
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning, model: m, version: "2" }
+            exp_annotations:
+              summary: Agreement of m 2 is over halfway to its floor
+
+  - name: Reconstructions should be the exception
+    interval: 1m
+    input_series:
+      - series: tailcut_queries_total{model="m", kind="exact"}
+        values: 0+900x60
+      - series: tailcut_queries_total{model="m", kind="reconstructed"}
+        values: 0+10x19 290+100x40
+    alert_rule_test:
+      - { alertname: TailcutManyReconstructions, eval_time: 19m }
+      - alertname: TailcutManyReconstructions
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: { severity: warning, model: m }
+            exp_annotations:
+              summary: 10% of the queries for m get reconstructions
+
+  - name: Cover may dip in a burst, but not stay down
+    interval: 1m
+    input_series:
+      - series: tailcut_cover_ratio{instance="a"}
+        values: 1x19 0.5x40
+    alert_rule_test:
+      - { alertname: TailcutNoRoomForParity, eval_time: 30m }
+      - alertname: TailcutNoRoomForParity
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The servers have room to protect only 50% of the queries
+
+  - name: A server that goes from silent to out is one alert
+    interval: 1m
+    input_series:
+      - series: tailcut_suspected_server{server="s", rack="r", health="silent"}
+        values: 1x4 stale
+      - series: tailcut_suspected_server{server="s", rack="r", health="out"}
+        values: _x5 1x40
+    alert_rule_test:
+      - { alertname: TailcutServerSuspected, eval_time: 9m }
+      - alertname: TailcutServerSuspected
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, server: s, rack: r }
+            exp_annotations:
+              summary: Frontends keep avoiding s on r
+
+  - name: One bad input is let pass
+    interval: 1m
+    input_series:
+      - series: tailcut_server_dropped_jobs_total{instance="a", reason="failed"}
+        values: 0 1x18 2+1x40
+    alert_rule_test:
+      - { alertname: TailcutInferencesFailing, eval_time: 12m }
+      - alertname: TailcutInferencesFailing
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: The model keeps failing on a
+
+  - name: A busy server is not a busy frontend
+    interval: 1m
+    input_series:
+      - series: process_cpu_seconds_total{instance="server"}
+        values: 0+240x60
+      - series: process_cpu_seconds_total{instance="front"}
+        values: 0+54x60
+      - series: tailcut_cover_ratio{instance="front"}
+        values: 1x60
+    alert_rule_test:
+      - { alertname: TailcutFrontendNearlyFull, eval_time: 5m }
+      - alertname: TailcutFrontendNearlyFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: front }
+            exp_annotations:
+              summary: The frontend front uses 90% of a core
+
+  - name: Only our own nodes count
+    interval: 1m
+    input_series:
+      - series: up{job="other", instance="x"}
+        values: 0x60
+      - series: up{job="tailcut", instance="a"}
+        values: 1x19 0x40
+    alert_rule_test:
+      - { alertname: TailcutNodeDown, eval_time: 22m }
+      - alertname: TailcutNodeDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: tailcut, instance: a }
+            exp_annotations:
+              summary: a cannot be scraped
