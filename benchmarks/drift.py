@@ -69,7 +69,8 @@ def run(shift: str, qps: float) -> str:
             done.set()
         sending.result()
     resumed = "" if stopped == "never" else resumed
-    return f"| {shift} | {floor:.3f} | {before:.3f} | {false_alarm} | {after:.3f} | {stopped} | {resumed} |"
+    cells = [shift, f"{floor:.3f}", f"{before:.3f}", false_alarm, f"{after:.3f}", stopped, resumed]
+    return f"| {' | '.join(cells)} |"
 
 
 if __name__ == "__main__":
@@ -78,9 +79,8 @@ if __name__ == "__main__":
     parser.add_argument("--qps", type=float, default=600, help="one frontend's share at Kestrel")
     parser.add_argument("--runs", type=int, default=3)
     args = parser.parse_args()
-    print(
-        "| shift | floor | before | false alarm | after | stopped | resumed |\n" + "|---" * 7 + "|"
-    )
+    print("| shift | floor | before | false alarm | after | stopped | resumed |")
+    print("|---" * 7 + "|")
     for shift in args.shifts:
         for _ in range(args.runs):
             print(run(shift, args.qps), flush=True)

@@ -92,7 +92,8 @@ fn bench_with_impostor(mark: Digest) -> (bool, Value, String) {
     });
 
     let output = bench.wait_with_output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
+    let frontend_log = fs::read_to_string(dir.path().join("logs/frontend-0.log")).unwrap();
+    let said = String::from_utf8(output.stderr).unwrap() + &frontend_log;
     assert!(jobs.load(Relaxed) > 0, "the impostor got no job\n{said}");
     (output.status.success(), serde_json::from_slice(&output.stdout).unwrap(), said)
 }
@@ -103,6 +104,7 @@ fn outputs_of_another_version_reach_no_answer() {
     assert!(passed, "{said}");
     assert_eq!(summary["violations"], 0);
     assert!(summary["reconstructed"].as_u64().unwrap() > 0);
+    assert!(said.contains("wrong_bundle"), "{said}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use tailcut_core::frontend::{Policy, Refusal};
+use tailcut_core::frontend::{Disconnect, Policy, Refusal};
 use tailcut_core::{Code, Role};
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
@@ -106,11 +106,12 @@ fn versions_never_share_a_group() {
 
 #[test]
 fn an_output_from_another_version_or_of_garbage_is_treated_as_lost() {
-    for (version, output) in [(1, 200), (0, -1)] {
+    for (version, output, why) in [(1, 200, Disconnect::WrongBundle), (0, -1, Disconnect::Garbage)]
+    {
         let mut h = running_group(Policy::Auto);
         let bad = h.jobs(100).remove(0);
         h.reply(&bad, h.versions[version].digest(), output);
-        assert_eq!(h.disconnected, [bad.link]);
+        assert_eq!(h.disconnected, [(bad.link, why)]);
         [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
         h.run_until(DEADLINE_MS, &[]);
         assert_eq!(h.outcome(100), Some(&Outcome::Rebuilt(100)));

@@ -76,7 +76,7 @@ pub struct Harness {
     pub sent: Vec<Sent>,
     /// What every server reports of itself.
     pub load: Load,
-    pub disconnected: Vec<LinkId>,
+    pub disconnected: Vec<(LinkId, Disconnect)>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
     pub outcomes: BTreeMap<i64, (Outcome, u64)>,
 }
@@ -206,7 +206,7 @@ impl Harness {
                     let bundles = self.versions.iter().map(|code| code.digest()).collect();
                     self.tell(link, News::Serving { lanes: LANES, bundles });
                 }
-                Action::Disconnect(link, _) => self.disconnected.push(link),
+                Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {
                     self.sent.push(Sent { link, server: self.servers[&link], job });
                 }
