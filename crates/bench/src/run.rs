@@ -12,10 +12,12 @@ use tailcut_fleet::store::LocalEtcd;
 use tailcut_workload::{Change, FaultEvent, Node};
 
 use crate::cluster::{Cluster, Setup};
+use crate::external::External;
 use crate::interrupt;
 use crate::load::{Load, Player, Progress};
 use crate::record::{Record, Usage};
 use crate::rollouts::Operator;
+use crate::system::System;
 
 /// Time for the frontends to accept the clients' connections before the first query.
 const SETTLE: Duration = Duration::from_millis(300);
@@ -31,13 +33,40 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
         setup.policy
     );
     let mut cluster = Cluster::start(setup, &faults)?;
+    let mut record = play(&mut cluster, setup, &faults, workload_text, images)?;
+    record.crashes.extend(cluster.crashes());
+    record.audit_logs = cluster.audit_logs()?;
+    Ok(record)
+}
 
+/// Like [`run`], on the system that `command` starts.
+pub fn run_external(
+    command: &str,
+    setup: &Setup,
+    workload_text: &str,
+    images: &[Bytes],
+) -> Result<Record> {
+    let faults = setup.workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
+    eprintln!("starting `{command}`");
+    let mut external = External::start(command, setup)?;
+    let record = play(&mut external, setup, &faults, workload_text, images)?;
+    Ok(Record { policy: external.name().into(), ..record })
+}
+
+fn play(
+    system: &mut dyn System,
+    setup: &Setup,
+    faults: &[FaultEvent],
+    workload_text: &str,
+    images: &[Bytes],
+) -> Result<Record> {
+    let workload = setup.workload;
     let manifest = setup.bundles[0].manifest();
     let load = Load {
         workload,
         manifest,
         images,
-        frontends: cluster.frontends(),
+        frontends: system.frontends(),
         progress: Progress::default(),
     };
     let out_of_sockets =
@@ -54,33 +83,33 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
         ..Record::default()
     };
 
-    let store = cluster.store().clone();
-    let operator = Operator { workload, store, model: &manifest.model, servers: setup.servers() };
+    let store = system.cluster().map(|cluster| cluster.store().clone());
+    let operator = store.map(|store| Operator {
+        workload,
+        store,
+        model: &manifest.model,
+        servers: setup.servers(),
+    });
 
     let (start, stop) = (Instant::now() + SETTLE, &load.progress.stop);
     thread::scope(|scope| {
         let play = |player: Player| player.play(start).inspect_err(|_| stop.store(true, Relaxed));
         let threads: Vec<_> =
             players.into_iter().map(|player| scope.spawn(move || play(player))).collect();
-        let rollouts = scope.spawn(|| operator.play(start, stop));
-        let director = Director {
-            setup,
-            start,
-            cluster: &mut cluster,
-            record: &mut record,
-            progress: &load.progress,
-        };
-        director.direct(&faults).inspect_err(|_| stop.store(true, Relaxed))?;
+        let rollouts = operator.map(|operator| scope.spawn(move || operator.play(start, stop)));
+        let director =
+            Director { setup, start, system, record: &mut record, progress: &load.progress };
+        director.direct(faults).inspect_err(|_| stop.store(true, Relaxed))?;
         for thread in threads {
             record
                 .logs
                 .push(thread.join().expect("a load thread panicked").context(out_of_sockets)?);
         }
-        record.rollouts = rollouts.join().expect("the operator's thread panicked")?;
+        if let Some(rollouts) = rollouts {
+            record.rollouts = rollouts.join().expect("the operator's thread panicked")?;
+        }
         interrupt::check()
     })?;
-    record.crashes.extend(cluster.crashes());
-    record.audit_logs = cluster.audit_logs()?;
     Ok(record)
 }
 
@@ -96,7 +125,7 @@ enum Step {
 struct Director<'a> {
     setup: &'a Setup<'a>,
     start: Instant,
-    cluster: &'a mut Cluster,
+    system: &'a mut dyn System,
     record: &'a mut Record,
     progress: &'a Progress,
 }
@@ -107,7 +136,7 @@ impl Director<'_> {
         for (at, step) in self.timeline(faults) {
             while let Some(wait) = (self.start + at).checked_duration_since(Instant::now()) {
                 interrupt::check()?;
-                self.cluster.relaunch_drained()?;
+                self.system.cluster().map_or(Ok(()), Cluster::relaunch_drained)?;
                 thread::sleep(wait.min(interrupt::POLL_EVERY));
             }
             if self.progress.stop.load(Relaxed) {
@@ -115,9 +144,13 @@ impl Director<'_> {
             }
             match step {
                 Step::Fault(node, change) => self.inject(node, change)?,
-                Step::Drain(node) => self.cluster.drain(node)?,
-                Step::StartMeasuring => before = self.cluster.usage()?,
-                Step::StopMeasuring => self.record.usage = self.cluster.usage()?.since(before),
+                Step::Drain(node) => self
+                    .system
+                    .cluster()
+                    .context("only a tailcut fleet can be drained")?
+                    .drain(node)?,
+                Step::StartMeasuring => before = self.system.usage()?,
+                Step::StopMeasuring => self.record.usage = self.system.usage()?.since(before),
                 Step::ShowProgress => self.show_progress(at),
             }
         }
@@ -167,11 +200,11 @@ impl Director<'_> {
 
     fn inject(&mut self, node: Node, change: Change) -> Result<()> {
         self.record.faults.push(FaultEvent { at: self.start.elapsed(), node, change });
-        self.cluster.apply(node, change)
+        self.system.apply(node, change)
     }
 
     fn show_progress(&mut self, at: Duration) {
-        self.record.crashes.extend(self.cluster.crashes());
+        self.record.crashes.extend(self.system.cluster().into_iter().flat_map(Cluster::crashes));
         let workload = self.setup.workload;
         let (sent, missed) = (self.progress.sent.load(Relaxed), self.progress.missed.load(Relaxed));
         let filled = (at.div_duration_f64(workload.end()) * 30.0) as usize;

@@ -48,6 +48,12 @@ impl Setup<'_> {
     }
 }
 
+/// Clients hold a connection for each query that waits.
+pub fn raise_open_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
 /// Every process ends when this is dropped, or when the thread that made it does.
 pub struct Cluster {
     running: BTreeMap<Node, Process>,
@@ -65,8 +71,7 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once every frontend is ready. Nodes that `faults` will cut are put behind relays.
     pub fn start(setup: &Setup, faults: &[FaultEvent]) -> Result<Self> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        raise_open_file_limit()?;
 
         let servers: Vec<_> = (0..setup.servers()).map(Node::Server).collect();
         let frontends: Vec<_> = (0..setup.workload.fleet.frontends).map(Node::Frontend).collect();

@@ -33,6 +33,10 @@ pub struct Args {
     /// Also restarts every server and every frontend with SIGTERM, evenly spaced over the run.
     #[arg(long)]
     rolling_restart: bool,
+    /// Plays the workload on another serving system, which this shell command runs. See
+    /// docs/benchmarking.md.
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "rolling_restart"])]
+    external: Option<String>,
     /// Prints the summary as one JSON object.
     #[arg(long)]
     json: bool,
@@ -55,7 +59,10 @@ pub fn run(args: Args) -> Result<()> {
         audited: true,
         rolling_restart: args.rolling_restart,
     };
-    let record = crate::run::run(&setup, &text, &images)?;
+    let record = match &args.external {
+        Some(command) => crate::run::run_external(command, &setup, &text, &images)?,
+        None => crate::run::run(&setup, &text, &images)?,
+    };
     if let Some(out) = &args.out {
         record.save(&out.join("record.bin"))?;
     }

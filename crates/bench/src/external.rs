@@ -1,0 +1,134 @@
+//! Another serving system in place of tailcut, to meet the same traffic, faults and checker.
+//!
+//! A program of the user's runs that system. `docs/benchmarking.md` has the JSON lines that we
+//! exchange with it on its stdin and stdout.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tailcut_workload::{Change, Node};
+
+use crate::cluster::{Setup, raise_open_file_limit};
+use crate::record::Usage;
+use crate::system::System;
+
+const GONE: &str = "the `--external` program has ended\nhint: its own message is above";
+
+pub struct External {
+    program: Child,
+    replies: BufReader<ChildStdout>,
+    ready: Ready,
+}
+
+#[derive(Default, Deserialize)]
+struct Ready {
+    name: String,
+    frontends: Vec<SocketAddr>,
+}
+
+#[derive(Deserialize)]
+struct Used {
+    inferences: u64,
+    frontend_cpu_ms: u64,
+    server_cpu_ms: u64,
+    frontend_rss_kib: u64,
+    server_rss_kib: u64,
+}
+
+impl External {
+    /// Runs `command` in a shell, and returns once it says that its system is ready.
+    pub fn start(command: &str, setup: &Setup) -> Result<Self> {
+        let workload = setup.workload;
+        ensure!(workload.rollouts.is_empty(), "`--external` cannot play a workload with rollouts");
+        raise_open_file_limit()?;
+        std::fs::create_dir_all(setup.dir)?;
+
+        // It is not tethered, since it has processes of its own to stop. Its stdin ends when we do.
+        let mut shell = Command::new("sh");
+        shell.args(["-c", command]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
+        let mut program = shell.spawn().context("cannot start the `--external` program")?;
+        let replies = BufReader::new(program.stdout.take().expect("piped"));
+        let mut external = Self { program, replies, ready: Ready::default() };
+        external.ready = external.ask(json!({
+            "do": "start",
+            "servers": setup.servers(),
+            "frontends": workload.fleet.frontends,
+            "lanes": workload.service.lanes,
+            "median_ms": workload.service.median_ms,
+            "sigma": workload.service.sigma,
+            "deadline_ms": workload.deadline_ms,
+            "seed": workload.seed,
+            "bundle": std::path::absolute(setup.bundles[0].dir())?,
+            "dir": std::path::absolute(setup.dir)?,
+        }))?;
+        let (given, wanted) = (external.ready.frontends.len(), workload.fleet.frontends);
+        ensure!(given == wanted, "the `--external` program gave {given} frontends, not {wanted}");
+        Ok(external)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.ready.name
+    }
+
+    fn tell(&mut self, order: Value) -> Result<()> {
+        let stdin = self.program.stdin.as_mut().expect("piped");
+        stdin.write_all(format!("{order}\n").as_bytes()).context(GONE)
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, order: Value) -> Result<T> {
+        self.tell(order)?;
+        let mut line = String::new();
+        ensure!(self.replies.read_line(&mut line)? > 0, GONE);
+        serde_json::from_str(&line).with_context(|| {
+            format!(
+                "the `--external` program replied `{}`\nhint: see docs/benchmarking.md",
+                line.trim_end()
+            )
+        })
+    }
+}
+
+impl System for External {
+    fn frontends(&self) -> Vec<SocketAddr> {
+        self.ready.frontends.clone()
+    }
+
+    fn apply(&mut self, node: Node, change: Change) -> Result<()> {
+        let mut order = match change {
+            Change::Kill => json!({"do": "kill"}),
+            Change::Restart { wipe } => json!({"do": "restart", "wipe": wipe}),
+            Change::Pause => json!({"do": "pause"}),
+            Change::Resume => json!({"do": "resume"}),
+            Change::Slow { factor } => json!({"do": "slow", "factor": factor}),
+            Change::Cut => json!({"do": "cut"}),
+            Change::Reconnect => json!({"do": "reconnect"}),
+        };
+        order["node"] = node.to_string().into();
+        self.tell(order)
+    }
+
+    fn usage(&mut self) -> Result<Usage> {
+        let used: Used = self.ask(json!({"do": "usage"}))?;
+        Ok(Usage {
+            inferences: used.inferences,
+            frontend_cpu: Duration::from_millis(used.frontend_cpu_ms),
+            server_cpu: Duration::from_millis(used.server_cpu_ms),
+            frontend_rss_kib: used.frontend_rss_kib,
+            server_rss_kib: used.server_rss_kib,
+        })
+    }
+}
+
+impl Drop for External {
+    /// Waiting closes the program's stdin first, which tells it to stop.
+    fn drop(&mut self) {
+        let _ = self.program.wait();
+    }
+}

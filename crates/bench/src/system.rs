@@ -1,0 +1,42 @@
+//! What a run needs of the system under test, be it a tailcut [`Cluster`] or another.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use tailcut_workload::{Change, Node};
+
+use crate::cluster::Cluster;
+use crate::record::Usage;
+
+pub trait System {
+    /// Each frontend's HTTP address, by index.
+    fn frontends(&self) -> Vec<SocketAddr>;
+
+    fn apply(&mut self, node: Node, change: Change) -> Result<()>;
+
+    /// What all nodes have used since the start.
+    fn usage(&mut self) -> Result<Usage>;
+
+    /// Only our own fleet has rollouts, rolling restarts, crash reports and audit logs.
+    fn cluster(&mut self) -> Option<&mut Cluster> {
+        None
+    }
+}
+
+impl System for Cluster {
+    fn frontends(&self) -> Vec<SocketAddr> {
+        Cluster::frontends(self)
+    }
+
+    fn apply(&mut self, node: Node, change: Change) -> Result<()> {
+        Cluster::apply(self, node, change)
+    }
+
+    fn usage(&mut self) -> Result<Usage> {
+        Cluster::usage(self)
+    }
+
+    fn cluster(&mut self) -> Option<&mut Cluster> {
+        Some(self)
+    }
+}
