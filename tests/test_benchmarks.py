@@ -1,0 +1,50 @@
+"""The tools that compare policies and peers. Nothing here needs Envoy or Ray."""
+
+import json
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from fleets import TAILCUT
+from test_bench import tailcut, workload
+
+ROOT = Path(__file__).parent.parent
+
+
+def matrix(*arguments) -> str:
+    command = [sys.executable, ROOT / "benchmarks/matrix.py", *arguments]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, cwd=ROOT).stdout
+
+
+def test_another_system_gets_the_faults_and_its_answers_are_checked(tmp_path):
+    pause = '{ kind = "pause", target = "server", at_s = 0.2, for_s = 0.3 }'
+    path, log = workload(tmp_path, pause, duration_s=1), tmp_path / "orders"
+    peer = shlex.join([sys.executable, str(ROOT / "tests/guessing_peer.py"), str(log)])
+    result = tailcut("bench", path, "--external", peer, "--json")
+
+    summary = json.loads(result.stdout)
+    assert result.returncode != 0
+    assert summary["policy"] == "guesser"
+    assert summary["violations"] >= summary["offered"] > 0
+    orders = [json.loads(line) for line in log.read_text().splitlines()]
+    assert [order["do"] for order in orders] == ["start", "usage", "pause", "resume", "usage"]
+    assert orders[0]["servers"] == 10
+    assert orders[2]["node"] == orders[3]["node"]
+
+
+def test_an_external_program_that_fails_is_reported(tmp_path):
+    result = tailcut("bench", workload(tmp_path), "--external", "exit 1")
+    assert result.returncode != 0
+    assert "`--external` program has ended" in result.stderr
+
+
+def test_the_matrix_keeps_each_run_and_makes_a_table(tmp_path):
+    results = tmp_path / "results.jsonl"
+    options = ["--mode=sim", "--policies=auto,plain", "--seeds=1,2", f"--binary={TAILCUT}"]
+    matrix("run", workload(tmp_path), *options, f"--out={results}")
+
+    assert len(results.read_text().splitlines()) == 4
+    rows = [line for line in matrix("table", results).splitlines() if line.startswith("| `")]
+    assert [row.split("`")[1] for row in rows] == ["plain", "auto"]
+    assert all(row.endswith("| 0 | 2 |") for row in rows)
