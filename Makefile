@@ -8,7 +8,7 @@ SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name Cargo.to
 # Tests start whole fleets, so each test process gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: help demo build train-deps test lint format wheel lock clean
+.PHONY: help demo build train-deps peer-deps test lint format wheel lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -21,6 +21,8 @@ demo: build ## Run a small fleet under stalls, with and without parity
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 
 train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
+
+peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
 
 test: lint build ## Run formatting checks, lints and all tests
 	cargo test --workspace --locked
@@ -48,6 +50,8 @@ lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
 	$(LOCK) --extra train --group test --output-file requirements/test.txt
 	$(LOCK) --extra train --constraints requirements/test.txt --output-file requirements/train.txt
 	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt
+	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
+		--python-platform x86_64-manylinux_2_31 --group peers --output-file requirements/peers.txt
 
 clean: ## Remove everything that was built or installed
 	rm -rf .venv target dist
@@ -60,6 +64,12 @@ $(BIN)/uv:
 
 .venv/%.installed: requirements/%.txt | $(BIN)/uv
 	$(BIN)/uv pip install --python $(BIN)/python --no-deps --requirements $<
+	@touch $@
+
+# The peers have an environment of their own, so that their versions never hold ours back.
+.venv/peers/installed: requirements/peers.txt | $(BIN)/uv
+	$(BIN)/uv venv --quiet --allow-existing --python $(BIN)/python $(@D)
+	$(BIN)/uv pip install --python $(@D)/bin/python --no-deps --requirements $<
 	@touch $@
 
 # The Python package is installed as a link to python/, so edits there need no rebuild.

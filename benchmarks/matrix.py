@@ -24,6 +24,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 POLICIES = ["plain", "hedge", "resend", "parm", "coded", "auto", "replicate"]
+PEERS = ["envoy", "ray"]
+PEERS_PYTHON = ROOT / ".venv/peers/bin/python"
+PEERS_PROGRAM = ROOT / "benchmarks/peers/main.py"
 # A second is normal if it misses no more than this, or than the worst second before the surge.
 NORMAL_MISSED = 0.01
 STAYS_NORMAL_S = 5
@@ -122,12 +125,21 @@ def load(paths):
     return [json.loads(line) for path in paths for line in Path(path).read_text().splitlines()]
 
 
+def policy_option(policy):
+    """A peer, such as `ray` or `envoy:hedge_ms=20`, can stand wherever a policy can."""
+    if policy.split(":")[0] not in PEERS:
+        return f"--policy={policy}"
+    if not PEERS_PYTHON.exists():
+        sys.exit(f"error: `{policy}` is not installed\nhint: run `make peer-deps`")
+    return "--external=" + shlex.join(map(str, [PEERS_PYTHON, PEERS_PROGRAM, policy]))
+
+
 def run(args):
     version = args.commit or commit()
 
     def play(run, cores):
         seed, workload, policy = run
-        options = [f"--policy={policy}", *shlex.split(args.options)]
+        options = [policy_option(policy), *shlex.split(args.options)]
         result = run_once(args.binary, args.mode, workload, seed, options, cores)
         return {"commit": version, "machine": machine(len(cores)), "policy": policy, **result}
 
@@ -244,7 +256,7 @@ def main():
     runner = commands.add_parser("run", help="play every combination and append the results")
     runner.set_defaults(command=run)
     runner.add_argument("workloads", nargs="+", help="names in workloads/, or TOML files")
-    runner.add_argument("--policies", type=listed(), default=POLICIES, help="default: all")
+    runner.add_argument("--policies", type=listed(), default=POLICIES, help="or peers")
     runner.add_argument("--seeds", type=listed(int), required=True, help="such as 11,12,13")
     runner.add_argument("--mode", choices=["bench", "sim"], default="bench")
     runner.add_argument("--jobs", type=int, default=1, help="runs at once; they split the cores")
