@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, Policy, Ring};
+use tailcut_fleet::store::Address;
 use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{MetricsArgs, MetricsPort};
-use tailcut_secure::Exposure;
+use tailcut_secure::{Dialer, Exposure};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::catalog::Catalog;
@@ -56,10 +57,23 @@ pub struct Args {
     #[command(flatten)]
     edge: edge::Settings,
     #[command(flatten)]
+    access: edge::AccessArgs,
+    #[command(flatten)]
     metrics: MetricsArgs,
 }
 
 impl Args {
+    fn guards(&self) -> [(&str, bool); 3] {
+        let store = &self.node.store;
+        // A folder is a fleet on one machine, and a server that leaves loopback has its own check.
+        let alone = matches!(store.store, Address::Folder(_));
+        [
+            ("--tls", self.access.tls.is_some()),
+            ("--tokens", self.access.tokens.is_some()),
+            ("--cluster-tls", alone || store.credentials.cluster_tls.is_some()),
+        ]
+    }
+
     fn config(&self, name: &str) -> anyhow::Result<Config> {
         let Self { spare, margin_ms, .. } = *self;
         ensure!(spare.is_finite() && spare >= 0.0, "`--spare` is {spare}; pass 0 or more");
@@ -88,7 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let listen = |address, flag| {
-        args.exposure.check(address, &[("--tls", false), ("--tokens", false)])?;
+        args.exposure.check(address, &args.guards())?;
         edge::listen(address).with_context(|| {
             format!("cannot listen on {address}; pass another address to `{flag}`")
         })
@@ -100,8 +114,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let name = args.name.clone().unwrap_or_else(|| {
         format!("{}-{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
     });
+    let access = edge::Access::new(&args.access)?;
+    let dialer = Dialer::new(args.node.store.credentials.cluster_tls.as_deref())?;
     let (dispatcher, dispatching) =
-        Dispatcher::start(args.config(&name)?, args.audit_log.as_deref())?;
+        Dispatcher::start(args.config(&name)?, dialer, args.audit_log.as_deref())?;
     let signalled = shutdown_signal()?;
     let view = View { catalog: Catalog::default(), dispatcher };
     let mut member = Member::frontend(&name, &address.to_string());
@@ -118,7 +134,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
     let View { catalog, dispatcher } = view.clone();
     tokio::select! {
-        served = edge::serve(http, grpc, catalog, dispatcher, args.edge, signalled) => served?,
+        served = edge::serve(http, grpc, catalog, dispatcher, args.edge, access, signalled) => served?,
         dispatched = dispatching => dispatched?.context("dispatching failed")?,
         () = announce => {}
         _ = metrics.serve(async || view.dispatcher.snapshot().await) => {}

@@ -128,7 +128,7 @@ impl Frontend {
             agreement_floor: None,
             seed: 1,
         };
-        let (dispatcher, _) = Dispatcher::start(config, audit_log).unwrap();
+        let (dispatcher, _) = Dispatcher::start(config, Default::default(), audit_log).unwrap();
         let frontend = Self { dispatcher, bundle: bundle() };
         frontend.set_fleet(servers);
         until(async || frontend.dispatcher.can_serve(frontend.bundle.digest()).await).await;
@@ -150,6 +150,7 @@ impl Frontend {
             bundle: Arc::clone(&self.bundle),
             input: Input { data, id: Some("album".into()), row: pixel.into() },
             deadline: Instant::now() + timeout,
+            tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
         })

@@ -1,5 +1,24 @@
-//! Who may talk to a node.
+//! Who may talk to a node. `docs/security.md` is the operator's view of the same things.
+//!
+//! - Clients reach a frontend through [`EdgeTls`], and show one of its [`Tokens`].
+//! - Frontends and servers prove themselves to each other, with a [`Dialer`] and a [`Doorman`].
+//!   What comes of it is a [`Stream`].
+//! - [`Exposure`] keeps a node on loopback unless it has these.
+//!
+//! Every file is read again when it changes, so renewing a certificate or revoking a token needs
+//! no restart. Who may change a version is for etcd to decide, so that is not here.
 
+mod certificates;
+mod cluster;
+mod edge;
 mod exposure;
+mod reload;
+mod stream;
+mod tokens;
 
+pub use certificates::Pems;
+pub use cluster::{Dialer, Doorman};
+pub use edge::EdgeTls;
 pub use exposure::Exposure;
+pub use stream::Stream;
+pub use tokens::Tokens;

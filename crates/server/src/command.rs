@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tailcut_bundle::Runtime;
 use tailcut_fleet::{Member, Node, NodeArgs};
 use tailcut_observe::metrics::{MetricsArgs, MetricsPort};
-use tailcut_secure::Exposure;
+use tailcut_secure::{Doorman, Exposure};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -50,7 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
-    args.exposure.check(args.listen, &[("--cluster-tls", false)])?;
+    let certificates = args.node.store.credentials.cluster_tls.as_deref();
+    args.exposure.check(args.listen, &[("--cluster-tls", certificates.is_some())])?;
+    let doorman = Doorman::new(certificates)?;
     // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
     Runtime::check_library()?;
     let (server, stopped) = crate::start(&args.settings)?;
@@ -77,7 +79,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
             node.joined().await;
             println!("{ready}");
         };
-        tokio::join!(server.accept(listener), shelf.tidy(), announce)
+        tokio::join!(server.accept(listener, doorman), shelf.tidy(), announce)
     };
     tokio::pin!(stopped);
     tokio::select! {

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
@@ -11,6 +10,7 @@ use bytes::Bytes;
 use tailcut_core::protocol::{Job, News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_observe::metrics::ServerSnapshot;
+use tailcut_secure::Stream;
 use tailcut_wire::{Heard, LinkError, Links, Waker, now};
 use tokio::sync::oneshot;
 
@@ -21,7 +21,7 @@ use crate::workers::Workers;
 
 /// What other threads tell the loop.
 pub enum Command {
-    Connected(TcpStream),
+    Connected(Stream),
     Serve(Vec<Arc<Model>>),
     Ran(Outcome),
     Slow(f64),
@@ -59,7 +59,7 @@ struct Work {
 
 pub struct Driver {
     core: Server<Work, Arc<[f32]>>,
-    links: Links<ToServer<Bytes>>,
+    links: Links<ToServer<Bytes>, Stream>,
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
     /// Started, and waiting for their turn on this thread.
@@ -76,7 +76,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         lanes: u16,
-        links: Links<ToServer<Bytes>>,
+        links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
         workers: Workers,
         delay: Delay,

@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::Context;
 use tailcut_bundle::Bundle;
 use tailcut_observe::metrics::ServerSnapshot;
+use tailcut_secure::Doorman;
 use tailcut_wire::{Links, prepare_socket};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
 use crate::delay::Delay;
@@ -90,20 +91,26 @@ impl Handle {
     }
 
     /// Takes frontends' connections until it is dropped.
-    pub async fn accept(&self, listener: TcpListener) {
+    pub async fn accept(&self, listener: TcpListener, doorman: Doorman) {
         loop {
-            let accepted = listener.accept().await.and_then(|(socket, _)| {
-                let socket = socket.into_std()?;
-                prepare_socket(&socket).map(|()| socket)
-            });
-            match accepted {
-                Ok(socket) => self.mailbox.post(Command::Connected(socket)),
+            match listener.accept().await {
+                // A task each, so that a stranger who stays silent holds up nobody.
+                Ok((socket, _)) => drop(tokio::spawn(self.clone().admit(socket, doorman.clone()))),
                 Err(error) => {
                     // Most likely we are out of descriptors, and retrying at once would only spin.
                     tracing::warn!("cannot accept a connection: {error}");
                     tokio::time::sleep(Duration::from_millis(50)).await;
                 }
             }
+        }
+    }
+
+    async fn admit(self, socket: TcpStream, doorman: Doorman) {
+        let admitted = doorman.admit(socket).await;
+        match admitted.and_then(|stream| prepare_socket(stream.socket()).map(|()| stream)) {
+            Ok(stream) => self.mailbox.post(Command::Connected(stream)),
+            // Not a warning, or any stranger could fill the log. A frontend warns at its own end.
+            Err(error) => tracing::debug!("turned a connection away: {error}"),
         }
     }
 

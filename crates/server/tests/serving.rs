@@ -54,7 +54,7 @@ impl Server {
         let listener = tokio.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
         let acceptor = handle.clone();
-        tokio.spawn(async move { acceptor.accept(listener).await });
+        tokio.spawn(async move { acceptor.accept(listener, Default::default()).await });
         Self { handle, address, stopped: tokio.spawn(stopped), tokio }
     }
 

@@ -59,6 +59,7 @@ impl World<'_> {
             code: self.codes[node.version].clone(),
             input: Symbol::One(request.input),
             deadline: self.now + self.workload.deadline(),
+            tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
         };

@@ -176,10 +176,9 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         if event.is_writable() && !link.is_flushed() {
             self.unflushed.push(id);
         }
+        // A mere write event reads too, as a TLS stream may hold bytes that epoll cannot see. Those
+        // events are rare: one follows each registration, and one a socket that was full.
         let ending = event.is_read_closed() || event.is_error();
-        if !event.is_readable() && !ending {
-            return Ok(());
-        }
         for _ in 0..READS_PER_TURN {
             let deliver = |message| self.heard.push_back(Heard::Message(id, message));
             let read = link.receive(&mut self.scratch, deliver)?;

@@ -23,13 +23,13 @@ enum Cover {
 
 impl<C: Code, T> Frontend<C, T> {
     pub(super) fn admit(&mut self, query: Query<C, T>, now: Time) {
-        let Query { client, code, input, deadline, exact_only, min_confidence } = query;
+        let Query { client, code, input, tenant, deadline, exact_only, min_confidence } = query;
         // A client with a long deadline can spare more of it against hiccups on the way back.
         let allowed = deadline - now;
         let expires = deadline - self.config.margin.clamp(allowed / 32, allowed / 4);
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
-        let open_group = version.open_group;
+        let open_group = version.tenants.open_group(tenant);
         let cover = self.choose_cover(&schedule, exact_only, now);
         let open_group = open_group.filter(|_| cover == Cover::Parity);
 
@@ -41,8 +41,8 @@ impl<C: Code, T> Frontend<C, T> {
         };
         self.budget.earn_resend();
 
-        let group =
-            (cover == Cover::Parity).then(|| joins.unwrap_or_else(|| self.open_group(&code, now)));
+        let group = (cover == Cover::Parity)
+            .then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
         let hold_until = if self.config.policy == Policy::Parm { now } else { expires };
         let waiting = Some(Waiting { client, deadline, min_confidence, hold_until });
         let tried = SmallVec::new();

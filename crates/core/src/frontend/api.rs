@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Ring, VersionStatus};
+use super::{Ring, Tenant, VersionStatus};
 use crate::protocol::{ToFrontend, ToServer};
 use crate::{Code, Time};
 
@@ -19,6 +19,8 @@ pub struct Query<C: Code, T> {
     /// The version that must answer.
     pub code: Arc<C>,
     pub input: C::Input,
+    /// It shares a group only with the same tenant's queries.
+    pub tenant: Tenant,
     /// When the client needs the response in hand.
     pub deadline: Time,
     pub exact_only: bool,

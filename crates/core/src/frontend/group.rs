@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::task::Task;
 use super::timers::Timer;
 use super::timing::Schedule;
-use super::{Action, Frontend, LinkId, Policy};
+use super::{Action, Frontend, LinkId, Policy, Tenant, VersionStatus};
 use crate::protocol::JobId;
 use crate::{Code, Time};
 
@@ -21,10 +21,11 @@ pub struct Place {
     pub rack: u32,
 }
 
-/// Up to k queries for one bundle. An output gets in only through its own task, after its digest
-/// has been checked, so the decoder never sees another group's or another version's.
+/// Up to k queries of one tenant for one bundle. An output gets in only through its own task, after
+/// its digest has been checked, so the decoder never sees another group's or another version's.
 pub struct Group<C: Code> {
     pub code: Arc<C>,
+    pub tenant: Tenant,
     // One entry for each member, in slot order.
     pub members: Vec<JobId>,
     pub inputs: Vec<C::Input>,
@@ -63,15 +64,16 @@ impl<C: Code> Group<C> {
 }
 
 impl<C: Code, T> Frontend<C, T> {
-    /// Starts a version's next group, sealing the one that was open.
-    pub(super) fn open_group(&mut self, code: &Arc<C>, now: Time) -> GroupId {
-        if let Some(previous) = self.versions.get_or_add(code).open_group {
+    /// Starts the tenant's next group, sealing the one that was open.
+    pub(super) fn open_group(&mut self, code: &Arc<C>, tenant: Tenant, now: Time) -> GroupId {
+        if let Some(previous) = self.versions.get_or_add(code).tenants.open_group(tenant) {
             self.seal(previous, now);
         }
         self.last_id += 1;
         let (id, size) = (GroupId(self.last_id), code.group_size());
         let group = Group {
             code: code.clone(),
+            tenant,
             members: Vec::with_capacity(size),
             inputs: Vec::with_capacity(size),
             outputs: Vec::with_capacity(size),
@@ -80,7 +82,7 @@ impl<C: Code, T> Frontend<C, T> {
             live_tasks: 0,
         };
         self.groups.insert(id, group);
-        self.versions.get_or_add(code).open_group = Some(id);
+        self.versions.get_or_add(code).tenants.get_or_add(tenant).open_group = Some(id);
         id
     }
 
@@ -104,7 +106,7 @@ impl<C: Code, T> Frontend<C, T> {
     /// Closes the group to new members, and sends what will protect those that still wait.
     pub(super) fn seal(&mut self, id: GroupId, now: Time) {
         let Some(group) = self.groups.get_mut(&id).filter(|group| group.is_open()) else { return };
-        self.versions.get_or_add(&group.code).open_group = None;
+        self.versions.get_or_add(&group.code).tenants.get_or_add(group.tenant).open_group = None;
         group.parity = Parity::Missing;
         let waiting =
             group.members.iter().filter_map(|id| Some((*id, self.tasks.get(id)?.schedule)));
@@ -143,10 +145,13 @@ impl<C: Code, T> Frontend<C, T> {
             self.stats.count_losses(group.lost());
             let (version, floor) =
                 (self.versions.get_or_add(&group.code), self.config.agreement_floor);
-            let was_too_low = version.agreement.is_too_low();
-            version.agreement.sample(group, floor);
-            if version.agreement.is_too_low() != was_too_low {
-                self.actions.push_back(Action::CrossedFloor(version.status(floor)));
+            let tenant = &mut version.tenants.get_or_add(group.tenant).agreement;
+            let was_too_low = tenant.is_too_low();
+            tenant.sample(group, floor);
+            let (agreement, withheld) = (tenant.average(), tenant.is_too_low());
+            if withheld != was_too_low {
+                let status = VersionStatus { agreement, withheld, ..version.status(floor) };
+                self.actions.push_back(Action::CrossedFloor(status));
             }
             self.groups.remove(&id);
         }

@@ -22,6 +22,7 @@ mod routing;
 mod status;
 mod subset;
 mod task;
+mod tenants;
 mod timers;
 mod timing;
 mod versions;
@@ -42,6 +43,7 @@ pub use ring::{Ring, ServerInfo};
 pub use status::{Health, Stats, Status, VersionStatus};
 use subset::Subset;
 use task::Task;
+pub use tenants::Tenant;
 use timers::{Timer, Timers};
 use versions::Versions;
 

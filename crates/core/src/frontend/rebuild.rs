@@ -30,7 +30,7 @@ impl<C: Code, T> Frontend<C, T> {
         let waiting = self.tasks.get(&member)?.waiting.as_ref()?;
         if now < waiting.hold_until
             || group.lost() > group.code.losses_covered()
-            || self.versions.get(group.code.digest())?.agreement.is_too_low()
+            || self.versions.get(group.code.digest())?.tenants.is_withheld(group.tenant)
         {
             return None;
         }

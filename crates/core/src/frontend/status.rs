@@ -66,7 +66,7 @@ pub struct VersionStatus<C> {
     pub agreement: f32,
     pub agreement_floor: f32,
     pub agreement_checks: u64,
-    /// Whether agreement is below the floor, so that no reconstructions are served.
+    /// Whether a tenant's agreement is below the floor, so that it gets no reconstructions.
     pub withheld: bool,
 }
 
@@ -96,10 +96,10 @@ impl<C: Code> Version<C> {
         VersionStatus {
             code: self.code.clone(),
             service_time: self.stopwatch.learned().map(|timing| timing.median),
-            agreement: self.agreement.average(),
+            agreement: self.tenants.agreement(),
             agreement_floor: Agreement::floor(&*self.code, chosen_floor),
-            agreement_checks: self.agreement.checks(),
-            withheld: self.agreement.is_too_low(),
+            agreement_checks: self.tenants.checks(),
+            withheld: self.tenants.any_withheld(),
         }
     }
 }

@@ -2,17 +2,15 @@
 
 use std::sync::Arc;
 
-use super::agreement::Agreement;
-use super::group::GroupId;
+use super::tenants::Tenants;
 use super::timing::Stopwatch;
 use crate::{Code, Digest};
 
 pub struct Version<C> {
     pub code: Arc<C>,
     pub stopwatch: Stopwatch,
-    pub agreement: Agreement,
-    /// The group that is taking members. Having one for each version keeps versions apart.
-    pub open_group: Option<GroupId>,
+    /// The open groups are in here, which keeps versions apart.
+    pub tenants: Tenants,
 }
 
 /// A cluster has only a few versions live at once, so a list will do.
@@ -41,8 +39,7 @@ impl<C: Code> Versions<C> {
             self.0.push(Version {
                 code: code.clone(),
                 stopwatch: Stopwatch::default(),
-                agreement: Agreement::new(code.measured_agreement()),
-                open_group: None,
+                tenants: Tenants::new(code.measured_agreement()),
             });
             self.0.len() - 1
         });

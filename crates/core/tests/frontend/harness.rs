@@ -123,6 +123,7 @@ impl Harness {
             code: self.versions[0].clone(),
             input,
             deadline: self.now + Duration::from_millis(DEADLINE_MS),
+            tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
         };

@@ -4,3 +4,4 @@ mod coding;
 mod harness;
 mod rescue;
 mod spending;
+mod tenants;

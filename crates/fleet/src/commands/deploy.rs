@@ -22,7 +22,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let bundle = Bundle::open(&args.bundle)?;
-    let model = super::block_on(deploy(&args.store.store, &bundle, args.bundle_store.as_deref()))?;
+    let model =
+        super::block_on(deploy(&args.store.address(), &bundle, args.bundle_store.as_deref()))?;
     let (name, version) = (&model.name, &bundle.manifest().version);
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
     if model.current != *version {

@@ -74,7 +74,7 @@ async fn give(order: Order) -> Result<()> {
     | Order::Canary { target, .. }
     | Order::Promote(target)
     | Order::Rollback(target)) = &order;
-    let store = &*target.store.store.open_existing()?;
+    let store = &*target.store.address().open_existing()?;
     let name = Model::find(store, target.model.as_deref()).await?.name;
     let fleet = Report::list(store).await?;
     let servers = fleet.iter().filter(|node| node.member.kind == Kind::Server).count();
@@ -111,6 +111,11 @@ async fn give(order: Order) -> Result<()> {
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
         status = follow(store, status).await;
+    } else if target.store.credentials.admin_token.is_some() {
+        eprintln!(
+            "note: only frontends that hold the admin token can carry this out; if none does, \
+             run the command again without `--detach`"
+        );
     }
     let line = status.rollout_line().unwrap_or_else(|| format!("version {goal} is serving"));
     let Model { current, rollout, .. } = &status.model;

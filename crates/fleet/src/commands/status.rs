@@ -13,7 +13,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let store = args.store.store.open_existing()?;
+    let store = args.store.address().open_existing()?;
     let status = super::block_on(Status::read(&*store))?;
     if args.json {
         println!("{}", serde_json::to_string(&status)?);

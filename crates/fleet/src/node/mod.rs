@@ -92,7 +92,7 @@ fn yield_to_queries() {
 impl Node {
     pub fn start(args: &NodeArgs, me: Member, host: impl Host) -> Result<Self> {
         crate::check_name(&me.name)?;
-        let address = args.store.store.clone();
+        let address = args.store.address();
         let store = address.open()?;
         let host: Arc<dyn Host> = Arc::new(host);
         let loader = Loader { store: address, cache: args.cache(), host: host.clone() };

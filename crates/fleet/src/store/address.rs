@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 
-use super::Store;
 use super::etcd::Etcd;
 use super::folder::Folder;
+use super::{Credentials, Store};
 
 const DEFAULT_CLUSTER: &str = "tailcut";
 
@@ -17,6 +17,25 @@ pub struct StoreArgs {
     /// every node is on this machine
     #[arg(long, env = "TAILCUT_STORE", value_name = "ADDRESS")]
     pub store: Address,
+    #[command(flatten)]
+    pub credentials: Credentials,
+}
+
+impl StoreArgs {
+    /// The address, with the credentials to use there.
+    pub fn address(&self) -> Address {
+        let mut address = self.store.clone();
+        if let Address::Etcd { credentials, .. } = &mut address {
+            *credentials = self.credentials.clone();
+        }
+        address
+    }
+}
+
+impl From<Address> for StoreArgs {
+    fn from(store: Address) -> Self {
+        Self { store, credentials: Credentials::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -26,19 +45,26 @@ pub enum Address {
     Etcd {
         endpoints: Vec<String>,
         cluster: String,
+        credentials: Credentials,
     },
 }
 
 impl Address {
     pub fn etcd(endpoints: Vec<String>) -> Self {
-        Self::Etcd { endpoints, cluster: DEFAULT_CLUSTER.to_owned() }
+        Self::Etcd {
+            endpoints,
+            cluster: DEFAULT_CLUSTER.to_owned(),
+            credentials: Credentials::default(),
+        }
     }
 
     /// Opens the store, making its folder if need be. etcd is not contacted until the first call.
     pub fn open(&self) -> Result<Arc<dyn Store>> {
         Ok(match self {
             Self::Folder(dir) => Arc::new(Folder::open(dir)?),
-            Self::Etcd { endpoints, cluster } => Arc::new(Etcd::new(endpoints, cluster)),
+            Self::Etcd { endpoints, cluster, credentials } => {
+                Arc::new(Etcd::new(endpoints, cluster, credentials)?)
+            }
         })
     }
 
@@ -80,7 +106,11 @@ impl FromStr for Address {
             "" => DEFAULT_CLUSTER,
             name => name,
         };
-        Ok(Self::Etcd { endpoints, cluster: cluster.to_owned() })
+        Ok(Self::Etcd {
+            endpoints,
+            cluster: cluster.to_owned(),
+            credentials: Credentials::default(),
+        })
     }
 }
 
@@ -88,7 +118,7 @@ impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Folder(dir) => write!(f, "{}", dir.display()),
-            Self::Etcd { endpoints, cluster } => {
+            Self::Etcd { endpoints, cluster, .. } => {
                 write!(f, "etcd://{}/{cluster}", endpoints.join(","))
             }
         }

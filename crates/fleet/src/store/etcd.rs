@@ -9,13 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use async_trait::async_trait;
 use etcd_client::{
-    Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions, KeyValue, PutOptions,
-    Txn, TxnOp, WatchOptions,
+    Client, Compare, CompareOp, Error, EventType, GetOptions, KeyValue, PutOptions, Txn, TxnOp,
+    WatchOptions,
 };
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
+use tonic::Code;
 
-use super::{Change, Entries, Lease, Section, Store, WATCH_BUFFER};
+use super::{Change, Credentials, Entries, Lease, Section, Store, WATCH_BUFFER};
 use crate::backoff::Backoff;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,6 +29,7 @@ pub struct Etcd(Arc<Shared>);
 struct Shared {
     endpoints: Vec<String>,
     cluster: String,
+    credentials: Credentials,
     /// Counts moves from member to member. Watches follow it, which is how they leave a member
     /// that went silent without closing the connection.
     turn: watch::Sender<usize>,
@@ -35,33 +37,36 @@ struct Shared {
 }
 
 impl Etcd {
-    pub fn new(endpoints: &[String], cluster: &str) -> Self {
-        Self(Arc::new(Shared {
+    pub fn new(endpoints: &[String], cluster: &str, credentials: &Credentials) -> Result<Self> {
+        // A missing file should stop a node now, and not look like an outage later.
+        credentials.connect_options()?;
+        Ok(Self(Arc::new(Shared {
             endpoints: endpoints.to_vec(),
             cluster: cluster.to_owned(),
+            credentials: credentials.clone(),
             turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
             client: Mutex::default(),
-        }))
+        })))
     }
 
     fn prefix(&self, section: Section) -> String {
         format!("/{}/{}/", self.0.cluster, section.name())
     }
 
-    async fn client(&self) -> Result<(usize, Client)> {
+    async fn client(&self, turn: usize) -> Result<Client, Error> {
         let mut cached = self.0.client.lock().await;
-        let turn = *self.0.turn.borrow();
-        if let Some(current) = cached.as_ref().filter(|(made_in, _)| *made_in == turn) {
-            return Ok(current.clone());
+        if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
+            return Ok(client.clone());
         }
-        let options = ConnectOptions::new()
+        let options = (self.0.credentials.connect_options())
+            .map_err(|error| Error::InvalidArgs(format!("{error:#}")))?
             .with_connect_timeout(CALL_TIMEOUT)
             .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT)
             // Otherwise a member cut off from its peers keeps a watch open and never feeds it.
             .with_require_leader(true);
         let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
         let client = Client::connect([endpoint], Some(options)).await?;
-        Ok(cached.insert((turn, client)).clone())
+        Ok(cached.insert((turn, client)).1.clone())
     }
 
     /// Moves on to the next member, unless another failed call already has.
@@ -74,15 +79,24 @@ impl Etcd {
     }
 
     /// Tries each member once.
-    async fn call<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T>
+    async fn call<T, F>(&self, request: impl Fn(Client) -> F + Sync) -> Result<T>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let mut problem = String::new();
         for _ in &self.0.endpoints {
-            let (turn, client) = self.client().await?;
-            problem = match timeout(CALL_TIMEOUT, request(client)).await {
+            let turn = *self.0.turn.borrow();
+            // Connecting is a call too, when it logs in.
+            let attempt = async { request(self.client(turn).await?).await };
+            problem = match timeout(CALL_TIMEOUT, attempt).await {
                 Ok(Ok(reply)) => return Ok(reply),
+                // Every member would say the same.
+                Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => bail!(
+                    "etcd refused: {}\n\
+                     hint: changing a model takes TAILCUT_ADMIN_TOKEN, and a node needs a \
+                     certificate that names its etcd user; see docs/security.md",
+                    status.message()
+                ),
                 Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "no answer in time".to_owned(),
@@ -91,7 +105,7 @@ impl Etcd {
         }
         Err(anyhow!(
             "cannot use etcd at {}: {problem}\n\
-             hint: check `--store`, and that most of etcd's members are up",
+             hint: check `--store` and `--cluster-tls`, and that most of etcd's members are up",
             self.0.endpoints.join(",")
         ))
     }
@@ -157,6 +171,10 @@ impl Etcd {
             }
         }
     }
+}
+
+fn is_forbidden(status: &tonic::Status) -> bool {
+    status.code() == Code::PermissionDenied || status.message().contains("authentication failed")
 }
 
 fn entry(prefix: &str, pair: &KeyValue) -> (String, String) {

@@ -1,6 +1,7 @@
 //! The little that the fleet asks of a store, and the two stores that provide it.
 
 mod address;
+mod credentials;
 mod etcd;
 mod folder;
 mod local_etcd;
@@ -13,6 +14,7 @@ use async_trait::async_trait;
 use tokio::sync::mpsc;
 
 pub use address::{Address, StoreArgs};
+pub use credentials::Credentials;
 pub use local_etcd::LocalEtcd;
 
 /// Keys are grouped by who needs them, so that each node watches as little as it can.

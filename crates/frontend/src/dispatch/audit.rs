@@ -1,6 +1,7 @@
 //! Names each reconstruction, and records enough for anyone to compute it again.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -12,6 +13,8 @@ use tailcut_core::frontend::Reconstruction;
 pub struct Audit {
     /// The frontend's name and a random boot id, because group numbers restart with the process.
     prefix: String,
+    /// Hides the core's group numbers, which would tell a client how much the others have sent.
+    scrambler: RandomState,
     log: Option<File>,
     /// Whether the log may end in part of a line, which the next line must not be glued to.
     torn: bool,
@@ -25,12 +28,12 @@ impl Audit {
             })
         });
         let prefix = format!("{name}-{:012x}", rand::random::<u64>() >> 16);
-        Ok(Self { prefix, log: log.transpose()?, torn: false })
+        Ok(Self { prefix, scrambler: RandomState::new(), log: log.transpose()?, torn: false })
     }
 
     /// Returns the group's name once its line is with the kernel, where it outlives this process.
     pub fn record(&mut self, bundle: &Bundle, made: &Reconstruction<Input>) -> io::Result<String> {
-        let group = format!("{}-{}", self.prefix, made.group);
+        let group = format!("{}-{}", self.prefix, self.scrambler.hash_one(made.group));
         let Some(log) = &mut self.log else { return Ok(group) };
         let members = made.members.iter().zip(&made.arrived).map(|(member, arrived)| {
             json!({ "id": member.id.as_deref(), "row": member.row, "arrived": arrived })

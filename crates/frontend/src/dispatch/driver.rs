@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::TcpStream;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
@@ -13,6 +12,7 @@ use tailcut_core::frontend::{
 use tailcut_core::protocol::ToFrontend;
 use tailcut_core::{Digest, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
+use tailcut_secure::{Dialer, Stream};
 use tailcut_wire::{Heard, LinkError, Links, now, prepare_socket};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -49,20 +49,22 @@ struct Peer {
 
 pub struct Driver {
     core: Frontend<Bundle, Client>,
-    links: Links<ToFrontend<Arc<[f32]>>>,
+    links: Links<ToFrontend<Arc<[f32]>>, Stream>,
     peers: HashMap<LinkId, Peer>,
-    dials: JoinSet<(LinkId, io::Result<TcpStream>)>,
+    dialer: Dialer,
+    dials: JoinSet<(LinkId, io::Result<Stream>)>,
     audit: Audit,
     reporter: Reporter,
 }
 
 impl Driver {
-    pub fn new(config: Config, audit: Audit) -> io::Result<Self> {
+    pub fn new(config: Config, dialer: Dialer, audit: Audit) -> io::Result<Self> {
         let (core, links) = (Frontend::new(config), Links::new()?);
         Ok(Self {
             core,
             links,
             peers: HashMap::new(),
+            dialer,
             dials: JoinSet::new(),
             audit,
             reporter: Reporter::new(),
@@ -144,7 +146,7 @@ impl Driver {
         }
     }
 
-    fn connected(&mut self, link: LinkId, socket: io::Result<TcpStream>) {
+    fn connected(&mut self, link: LinkId, socket: io::Result<Stream>) {
         match socket {
             Ok(socket) if self.peers.contains_key(&link) => self.links.insert(link.0, socket),
             Ok(_no_longer_wanted) => {}
@@ -155,6 +157,9 @@ impl Driver {
     fn lost(&mut self, link: LinkId, why: &LinkError) {
         let Some(Peer { address, .. }) = self.peers.remove(&link) else { return };
         match why {
+            LinkError::Io(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!("no TLS with server {address}: {why}; check both `--cluster-tls`");
+            }
             // Servers come and go all day, and one that is down is tried many times a second.
             LinkError::Closed | LinkError::Io(_) => tracing::debug!("lost server {address}: {why}"),
             _ => self.reporter.unreadable(&address, why),
@@ -167,7 +172,7 @@ impl Driver {
         while let Some(action) = self.core.poll_action() {
             match action {
                 Action::Connect { link, address } => {
-                    let socket = dial(Arc::clone(&address));
+                    let socket = dial(self.dialer.clone(), Arc::clone(&address));
                     let dialling = self.dials.spawn(async move { (link, socket.await) });
                     self.peers.insert(link, Peer { address, dialling });
                 }
@@ -210,8 +215,8 @@ fn watch(links: &impl AsFd) -> io::Result<AsyncFd<OwnedFd>> {
     Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
 }
 
-async fn dial(address: Arc<str>) -> io::Result<TcpStream> {
-    let socket = tokio::net::TcpStream::connect(&*address).await?.into_std()?;
-    prepare_socket(&socket)?;
-    Ok(socket)
+async fn dial(dialer: Dialer, address: Arc<str>) -> io::Result<Stream> {
+    let stream = dialer.dial(&address).await?;
+    prepare_socket(stream.socket())?;
+    Ok(stream)
 }

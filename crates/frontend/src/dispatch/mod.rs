@@ -16,8 +16,9 @@ use std::time::Instant;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Digest;
 pub use tailcut_core::frontend::Refusal;
-use tailcut_core::frontend::{Config, Query, Ring};
+use tailcut_core::frontend::{Config, Query, Ring, Tenant};
 use tailcut_observe::metrics::FrontendSnapshot;
+use tailcut_secure::Dialer;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
@@ -29,6 +30,7 @@ pub struct Request {
     /// The version that must answer.
     pub bundle: Arc<Bundle>,
     pub input: Input,
+    pub tenant: Tenant,
     /// When the client needs the response in hand.
     pub deadline: Instant,
     pub exact_only: bool,
@@ -61,11 +63,12 @@ impl Dispatcher {
     /// `Dispatcher` is dropped and every query has its response.
     pub fn start(
         config: Config,
+        dialer: Dialer,
         audit_log: Option<&Path>,
     ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
         let audit = Audit::open(&config.name, audit_log)?;
         let (commands, inbox) = mpsc::unbounded_channel();
-        let task = tokio::spawn(Driver::new(config, audit)?.run(inbox));
+        let task = tokio::spawn(Driver::new(config, dialer, audit)?.run(inbox));
         Ok((Self { commands, meter: Arc::default() }, task))
     }
 
@@ -74,12 +77,13 @@ impl Dispatcher {
         &self,
         request: Request,
     ) -> impl Future<Output = Result<Prediction, Refusal>> + Send + use<> {
-        let Request { bundle, input, deadline, exact_only, min_confidence } = request;
+        let Request { bundle, input, tenant, deadline, exact_only, min_confidence } = request;
         let (reply, response) = oneshot::channel();
         self.send(Command::Query(Query {
             client: Client { reply, bundle: Arc::clone(&bundle) },
             code: bundle,
             input,
+            tenant,
             deadline: tailcut_wire::time_of(deadline),
             exact_only,
             min_confidence,

@@ -12,7 +12,6 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 /// What one connection has been doing.
 #[derive(Default)]
@@ -79,12 +78,12 @@ impl Observer {
 }
 
 /// An HTTP/1 socket that reports when the first bytes of a request's head arrive.
-pub struct Watched<'a> {
-    pub socket: &'a mut TcpStream,
+pub struct Watched<'a, S> {
+    pub socket: &'a mut S,
     pub activity: &'a Activity,
 }
 
-impl AsyncRead for Watched<'_> {
+impl<S: AsyncRead + Unpin> AsyncRead for Watched<'_, S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -98,7 +97,7 @@ impl AsyncRead for Watched<'_> {
     }
 }
 
-impl AsyncWrite for Watched<'_> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<'_, S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,

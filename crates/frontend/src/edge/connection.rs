@@ -13,7 +13,8 @@ use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tailcut_secure::EdgeTls;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -35,6 +36,12 @@ const STREAMS: u32 = 4096;
 /// Descriptors kept for links to servers, files, and telling clients that there is no room.
 const SPARE_DESCRIPTORS: usize = 1024;
 const TURNED_AWAY_AT_ONCE: usize = 64;
+/// The first byte that a TLS client sends.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// A client's connection, with or without TLS.
+trait Socket: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
 
 #[derive(Clone, Copy)]
 pub enum Protocol {
@@ -100,7 +107,7 @@ impl Acceptor {
         }
     }
 
-    fn admit(&self, mut socket: TcpStream, protocol: Protocol) {
+    fn admit(&self, socket: TcpStream, protocol: Protocol) {
         // Nagle's algorithm and a delayed acknowledgement would hold a response for 40 ms.
         let _ = socket.set_nodelay(true);
         let Ok(place) = self.places.clone().try_acquire_owned() else {
@@ -108,19 +115,49 @@ impl Acceptor {
         };
         let this = self.clone();
         tokio::spawn(async move {
-            match protocol {
-                Protocol::Http => this.serve_http(&mut socket).await,
-                // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
-                Protocol::Grpc => Box::pin(this.serve_grpc(&mut socket)).await,
+            match this.edge.access.tls(protocol) {
+                None => this.serve(socket, protocol).await,
+                Some(tls) => Box::pin(this.serve_tls(socket, protocol, tls)).await,
             }
-            let _ = timeout(this.edge.settings.read_timeout(), linger(socket)).await;
             drop(place);
         });
     }
 
-    /// A gRPC client is only hung up on, which it reports as `UNAVAILABLE`.
+    async fn serve_tls(&self, mut socket: TcpStream, protocol: Protocol, tls: &EdgeTls) {
+        let handshake = async move {
+            let mut first = [0];
+            socket.peek(&mut first).await.ok()?;
+            if first != [TLS_HANDSHAKE] && matches!(protocol, Protocol::Http) {
+                let error = Error::bad_input("this port speaks TLS; use https://");
+                send_last_words(&mut socket, &error).await;
+                linger(socket).await;
+                return None;
+            }
+            tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
+        };
+        let mut stopping = self.stopping.clone();
+        let secured = tokio::select! {
+            secured = timeout(self.edge.settings.read_timeout(), handshake) => secured,
+            _ = stopping.wait_for(|&stopping| stopping) => return,
+        };
+        if let Ok(Some(socket)) = secured {
+            self.serve(socket, protocol).await;
+        }
+    }
+
+    async fn serve(&self, mut socket: impl Socket, protocol: Protocol) {
+        match protocol {
+            Protocol::Http => self.serve_http(&mut socket).await,
+            // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
+            Protocol::Grpc => Box::pin(self.serve_grpc(&mut socket)).await,
+        }
+        let _ = timeout(self.edge.settings.read_timeout(), linger(socket)).await;
+    }
+
+    /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
     fn turn_away(&self, mut socket: TcpStream, protocol: Protocol) {
-        let (Protocol::Http, Ok(turn)) = (protocol, self.turning_away.clone().try_acquire_owned())
+        let turn = self.turning_away.clone().try_acquire_owned();
+        let (Protocol::Http, None, Ok(turn)) = (protocol, self.edge.access.tls(protocol), turn)
         else {
             return;
         };
@@ -135,7 +172,7 @@ impl Acceptor {
         });
     }
 
-    async fn serve_http(&self, socket: &mut TcpStream) {
+    async fn serve_http(&self, socket: &mut impl Socket) {
         let activity = Arc::new(Activity::default());
         let service = service_fn(|request| {
             let (arrived, busy) = (Instant::now(), activity.start_request());
@@ -164,7 +201,7 @@ impl Acceptor {
         }
     }
 
-    async fn serve_grpc(&self, socket: &mut TcpStream) {
+    async fn serve_grpc(&self, socket: &mut impl Socket) {
         let activity = Arc::new(Activity::default());
         let service = service_fn(|request| {
             let (arrived, busy) = (Instant::now(), activity.start_request());
@@ -225,7 +262,7 @@ impl Acceptor {
 }
 
 /// Writes an error for a client whose request hyper never got to see.
-async fn send_last_words(socket: &mut TcpStream, error: &Error) {
+async fn send_last_words(socket: &mut impl Socket, error: &Error) {
     let (status, _) = error.reason.statuses();
     let body = error.to_json();
     let response = format!(
@@ -238,7 +275,7 @@ async fn send_last_words(socket: &mut TcpStream, error: &Error) {
 
 /// Discards what the client is still sending. Closing on unread bytes would reset the connection,
 /// and the client would never learn that, say, its body was too large.
-async fn linger(mut socket: TcpStream) {
+async fn linger(mut socket: impl Socket) {
     let _ = socket.shutdown().await;
     let mut discarded = vec![0; 16 << 10];
     while let Ok(Ok(1..)) = timeout(LINGER, socket.read(&mut discarded)).await {

@@ -19,6 +19,7 @@ pub struct Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
     Refused(Refusal),
+    Unauthenticated,
     BadInput,
     TooLarge,
     Stalled,
@@ -34,6 +35,7 @@ impl Reason {
     pub fn word(self) -> &'static str {
         match self {
             Self::Refused(refusal) => refusal.reason(),
+            Self::Unauthenticated => "unauthenticated",
             Self::BadInput => "bad_input",
             Self::TooLarge => "too_large",
             Self::Stalled => "stalled",
@@ -53,6 +55,7 @@ impl Reason {
             }
             Self::Refused(Refusal::Unavailable) => (Http::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Refused(Refusal::Deadline) => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+            Self::Unauthenticated => (Http::UNAUTHORIZED, Code::Unauthenticated),
             Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
             // Not `ResourceExhausted`, which would invite a retry that cannot succeed.
             Self::TooLarge => (Http::PAYLOAD_TOO_LARGE, Code::OutOfRange),

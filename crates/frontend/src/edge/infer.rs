@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::{Refusal, Tenant};
 
 use super::Edge;
 use super::batch::Batch;
@@ -14,6 +14,7 @@ impl Edge {
     pub(super) async fn infer(
         &self,
         batch: Batch,
+        tenant: Tenant,
         arrived: Instant,
         deadline: Instant,
     ) -> Result<Reply, Error> {
@@ -31,6 +32,7 @@ impl Edge {
             self.dispatcher.submit(Request {
                 bundle: batch.bundle.clone(),
                 input,
+                tenant,
                 deadline,
                 exact_only: batch.options.exact_only,
                 min_confidence: batch.options.min_confidence,

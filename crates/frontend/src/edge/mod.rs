@@ -2,13 +2,15 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. [`connection`] accepts its socket, and closes it if the client stalls.
+//! 1. [`connection`] accepts its socket, and closes it if the client stalls. [`access`] holds the
+//!    keys for TLS, and checks its token.
 //! 2. [`body`] reads its bytes, within bounds of size, time and memory.
 //! 3. [`http`] or [`grpc`] parses them, on one of the [`workers`] if that would take long.
 //! 4. [`batch`] and [`options`] check it against the model. Bad input gets no further, so it can
 //!    never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`].
 
+mod access;
 mod activity;
 mod batch;
 mod body;
@@ -29,6 +31,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use access::{Access, AccessArgs};
 pub use connection::listen;
 pub use settings::Settings;
 use tokio::net::TcpListener;
@@ -48,6 +51,7 @@ struct Edge {
     catalog: Catalog,
     dispatcher: Dispatcher,
     settings: Settings,
+    access: Access,
     /// Still answering, but telling everyone to go elsewhere.
     draining: AtomicBool,
     memory: body::Memory,
@@ -64,6 +68,7 @@ pub async fn serve(
     catalog: Catalog,
     dispatcher: Dispatcher,
     settings: Settings,
+    access: Access,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let connections = connection::reserve_descriptors(&http, settings.max_connections as usize);
@@ -75,6 +80,7 @@ pub async fn serve(
         tensor_workers: Workers::start("tensor", settings.decode_threads.into(), TENSOR_NICENESS)?,
         photo_workers: Workers::start("photo", settings.decode_threads.into(), PHOTO_NICENESS)?,
         settings,
+        access,
     });
     let (stop, stopping) = watch::channel(false);
     let acceptor = Acceptor::new(edge.clone(), connections, stopping);

@@ -14,6 +14,7 @@ pub mod proto {
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use http_body_util::{BodyExt, Limited};
 use hyper::HeaderMap;
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -49,9 +50,15 @@ async fn respond(
     arrived: Instant,
 ) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
+    let method = head.uri.path().strip_prefix(SERVICE).unwrap_or_default();
+    // Load balancers probe without a token.
+    if let "ServerLive" | "ServerReady" = method {
+        return Ok(probe(edge, method, body).await);
+    }
+    let tenant = edge.access.tenant(&head.headers)?;
     let mut lease = edge.memory.lease();
     let frame = Frame::new(&head.headers, edge.read_body(body, arrived, &mut lease).await?)?;
-    match head.uri.path().strip_prefix(SERVICE).unwrap_or_default() {
+    match method {
         "ModelInfer" => {
             let call_timeout = call_timeout(&head.headers)?;
             let (catalog, max_batch) = (edge.catalog.clone(), edge.settings.max_batch);
@@ -62,11 +69,9 @@ async fn respond(
             let (batch, plain_bytes) = frame.parse(edge, parse).await?;
             lease.grow_to(plain_bytes.max(batch.bytes()))?;
             let timeout = batch.options.timeout.into_iter().chain(call_timeout).min();
-            let reply = edge.infer(batch, arrived, edge.deadline(arrived, timeout)).await?;
+            let reply = edge.infer(batch, tenant, arrived, edge.deadline(arrived, timeout)).await?;
             Ok(ok(infer::response(&reply)))
         }
-        "ServerLive" => Ok(ok(proto::ServerLiveResponse { live: true })),
-        "ServerReady" => Ok(ok(proto::ServerReadyResponse { ready: edge.is_ready().await })),
         "ServerMetadata" => Ok(ok(metadata::server())),
         "ModelReady" => {
             let asked: proto::ModelReadyRequest = frame.parse(edge, decode).await?;
@@ -89,6 +94,16 @@ async fn respond(
                 head.uri.path()
             ),
         )),
+    }
+}
+
+async fn probe(edge: &Edge, method: &str, body: Incoming) -> Response {
+    // Its message is empty, but answering before the call has ended would reset the stream.
+    let _ =
+        tokio::time::timeout(edge.settings.read_timeout(), Limited::new(body, 64).collect()).await;
+    match method {
+        "ServerLive" => ok(proto::ServerLiveResponse { live: true }),
+        _ => ok(proto::ServerReadyResponse { ready: edge.is_ready().await }),
     }
 }
 

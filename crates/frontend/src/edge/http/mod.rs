@@ -10,13 +10,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::body::Incoming;
-use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use serde_json::json;
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::{Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::web;
 
@@ -37,6 +37,7 @@ const LIGHT_BODY_BYTES: usize = 256 << 10;
 struct Received<'a> {
     head: Parts,
     body: Bytes,
+    tenant: Tenant,
     arrived: Instant,
     lease: Lease<'a>,
 }
@@ -107,7 +108,11 @@ pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Ins
     respond(edge, request, arrived).await.unwrap_or_else(|error| {
         edge.dispatcher.meter.count_error(error.reason.word());
         let (status, _) = error.reason.statuses();
-        json_response(status, error.to_json().into())
+        let mut response = json_response(status, error.to_json().into());
+        if error.reason == Reason::Unauthenticated {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
     })
 }
 
@@ -116,19 +121,29 @@ async fn respond(
     request: hyper::Request<Incoming>,
     arrived: Instant,
 ) -> Result<Response, Error> {
-    // The body is read even if the path is wrong, so that the connection stays fit for reuse.
     let (head, body) = request.into_parts();
+    let tenant = edge.access.tenant(&head.headers).or_else(|stranger| match route(&head) {
+        // Load balancers and kubelets probe without a token.
+        Ok(Route::Live | Route::Ready) if body.is_end_stream() => Ok(Tenant::default()),
+        _ => Err(stranger),
+    })?;
+    // The body is read even if the path is wrong, so that the connection stays fit for reuse.
     let mut lease = edge.memory.lease();
     let body = edge.read_body(body, arrived, &mut lease).await?;
     let (action, bundle) = match route(&head)? {
         Route::Live => return Ok(ok(&json!({ "live": true }))),
         Route::Ready => return Ok(readiness(edge.is_ready().await)),
         Route::ServerMetadata => return Ok(ok(&metadata::server())),
+        Route::Metrics if edge.access.has_tenants() => {
+            let advice =
+                "metrics would show you other tenants' traffic; scrape the `--metrics` port";
+            return Err(Error::new(Reason::UnknownPath, advice));
+        }
         Route::Metrics => return Box::pin(metrics(edge)).await,
         Route::Classify => (Action::Classify, photo::only_model(edge)?),
         Route::Model { name, version, action } => (action, edge.catalog.resolve(name, version)?),
     };
-    let request = Received { head, body, arrived, lease };
+    let request = Received { head, body, tenant, arrived, lease };
     match action {
         Action::Infer => infer(edge, bundle, request).await,
         Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
@@ -154,7 +169,7 @@ fn route(head: &Parts) -> Result<Route<'_>, Error> {
 }
 
 async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received<'_>) -> Result<Response, Error> {
-    let Received { head, body, arrived, mut lease } = request;
+    let Received { head, body, tenant, arrived, mut lease } = request;
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
     let heavy = encoding != Encoding::Identity
@@ -171,7 +186,7 @@ async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received<'_>) -> Resul
 
     let writing = format.time_to_write(&batch);
     let deadline = edge.deadline(arrived, batch.options.timeout) - writing.unwrap_or_default();
-    let reply = edge.infer(batch, arrived, deadline).await?;
+    let reply = edge.infer(batch, tenant, arrived, deadline).await?;
     edge.offload_if(writing.is_some(), move || Ok(encode::response(&reply, format))).await
 }
 

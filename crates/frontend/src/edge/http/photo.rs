@@ -64,7 +64,7 @@ pub async fn classify(
     bundle: Arc<Bundle>,
     request: Received<'_>,
 ) -> Result<Response, Error> {
-    let Received { head, body, arrived, mut lease } = request;
+    let Received { head, body, tenant, arrived, mut lease } = request;
     let Asked { options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     if head.headers.get("content-type").is_some_and(|t| t.as_bytes().starts_with(b"multipart/")) {
@@ -86,7 +86,7 @@ pub async fn classify(
         Some(_) => arrived,
         None => Instant::now().min(arrived + DECODING_ALLOWANCE),
     };
-    let reply = edge.infer(batch, start, edge.deadline(start, options.timeout)).await?;
+    let reply = edge.infer(batch, tenant, start, edge.deadline(start, options.timeout)).await?;
     let mut body = to_json(&Classified::new(&reply, top));
     body.push(b'\n');
     Ok(json_response(StatusCode::OK, body))

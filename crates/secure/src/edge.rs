@@ -1,0 +1,40 @@
+//! TLS for clients.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rustls::ServerConfig;
+use rustls::sign::SingleCertAndKey;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use crate::certificates::{files, identity, provider};
+use crate::reload::Reloading;
+
+/// What one listener shows its clients.
+pub struct EdgeTls(Reloading<ServerConfig>);
+
+impl EdgeTls {
+    /// `protocol` is the listener's ALPN name, such as `h2`.
+    pub fn new(dir: &Path, protocol: &'static str) -> Result<Self> {
+        let dir = dir.to_owned();
+        let config = Reloading::new(files(&dir).into(), move || {
+            let mut config = ServerConfig::builder_with_provider(provider())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity(&dir)?)));
+            config.alpn_protocols = vec![protocol.into()];
+            Ok(config)
+        });
+        config.map(Self)
+    }
+
+    /// Takes as long as the client does, so it needs a time-out around it.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        let acceptor = TlsAcceptor::from(self.0.get().clone());
+        acceptor.accept(socket).await
+    }
+}

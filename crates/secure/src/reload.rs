@@ -1,0 +1,57 @@
+//! Values made from files, which follow changes to them.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use arc_swap::{ArcSwap, Guard};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Reloading<T>(Arc<ArcSwap<T>>);
+
+impl<T: Send + Sync + 'static> Reloading<T> {
+    /// Runs `load` now, and again whenever one of `files` changes. A later failure leaves the last
+    /// good value in place, since a certificate and its key are seldom replaced at the same instant.
+    pub fn new(files: Vec<PathBuf>, load: impl Fn() -> Result<T> + Send + 'static) -> Result<Self> {
+        // By content, because Kubernetes swaps a secret's files behind links.
+        let name = files[0].display().to_string();
+        let contents = move || files.iter().map(|file| fs::read(file).ok()).collect::<Vec<_>>();
+        let mut seen = contents();
+        let value = Arc::new(ArcSwap::from_pointee(load()?));
+        let wanted = Arc::downgrade(&value);
+        thread::Builder::new().name("reload".into()).spawn(move || {
+            while let Some(value) = wanted.upgrade() {
+                let now = contents();
+                if now != seen {
+                    seen = now;
+                    match load().map(|new| value.store(Arc::new(new))) {
+                        Ok(()) => tracing::info!("reloaded `{name}`"),
+                        Err(error) => tracing::warn!("kept the old `{name}`: {error:#}"),
+                    }
+                }
+                drop(value);
+                thread::sleep(LOOK_EVERY);
+            }
+        })?;
+        Ok(Self(value))
+    }
+
+    pub fn get(&self) -> Guard<Arc<T>> {
+        self.0.load()
+    }
+}
+
+impl<T> Clone for Reloading<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+pub fn read(file: &Path) -> Result<Vec<u8>> {
+    fs::read(file).with_context(|| {
+        format!("cannot read `{}`\nhint: docs/security.md shows how to make it", file.display())
+    })
+}

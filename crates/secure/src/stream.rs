@@ -1,0 +1,110 @@
+//! A link's socket, encrypted or not.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::mem;
+use std::net::TcpStream;
+use std::os::fd::{AsRawFd, RawFd};
+
+use rustls::Connection;
+
+/// Behaves like a non-blocking socket, with one more rule: after a write that would block, the next
+/// must start with the same bytes.
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<Tls>>,
+}
+
+struct Tls {
+    session: Connection,
+    /// Bytes that are encrypted but not all on the socket. Until they are, the caller is not told
+    /// that they were taken, or it would never call again to push them out.
+    unreported: usize,
+}
+
+impl Stream {
+    pub(crate) fn encrypted(socket: TcpStream, session: Connection) -> Self {
+        Self { socket, tls: Some(Box::new(Tls { session, unreported: 0 })) }
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+}
+
+impl From<TcpStream> for Stream {
+    fn from(socket: TcpStream) -> Self {
+        Self { socket, tls: None }
+    }
+}
+
+impl Read for Stream {
+    /// Fills `buffer` unless nothing more is waiting.
+    #[inline]
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            None => self.socket.read(buffer),
+            Some(tls) => tls.read(&mut self.socket, buffer),
+        }
+    }
+}
+
+impl Write for Stream {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            None => self.socket.write(bytes),
+            Some(tls) => tls.write(&mut self.socket, bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl AsRawFd for Stream {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
+
+impl Tls {
+    fn read(&mut self, socket: &mut TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            let step = match self.session.reader().read(&mut buffer[filled..]) {
+                Ok(0) => break,
+                Ok(read) => Ok(read),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.pull(socket).map(|()| 0)
+                }
+                Err(error) => Err(error),
+            };
+            match step {
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == ErrorKind::WouldBlock && filled > 0 => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                // Frames carry their own lengths, so an end without TLS's goodbye hides nothing.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn pull(&mut self, socket: &mut TcpStream) -> io::Result<()> {
+        self.session.read_tls(socket)?;
+        let decrypted = self.session.process_new_packets();
+        decrypted.map(drop).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+    }
+
+    fn write(&mut self, socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+        if self.unreported == 0 {
+            self.unreported = self.session.writer().write(bytes)?;
+        }
+        while self.session.wants_write() {
+            self.session.write_tls(socket)?;
+        }
+        Ok(mem::take(&mut self.unreported))
+    }
+}
