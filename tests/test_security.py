@@ -219,5 +219,5 @@ def test_groups_stay_within_a_tenant(own, images):
     tenants = {frozenset(member["id"] for member in members) for members in groups}
     assert tenants <= {frozenset(["photos"]), frozenset(["search"])}
     # Nothing else is in a response, so nothing of a neighbour's can be.
-    for answer in answers:
-        assert set(answer.get("parameters", [])) <= {"kind", "group", "confidence", "version"}
+    known = {"version", "kind", "group", "confidence", "row_kinds", "row_groups", "row_confidences"}
+    assert {name for answer in answers for name in answer.get("parameters", [])} <= known

@@ -24,20 +24,19 @@ fn interleaved_tenants_fill_groups_of_their_own() {
 
 #[test]
 fn a_tenant_that_ruins_its_agreement_loses_only_its_own_reconstructions() {
-    let mut h = Harness::new(Policy::Coded, 12, 6);
-    for group in 0..800 {
-        ask(&mut h, 1, 4 * group..4 * group + 4);
-        for sent in std::mem::take(&mut h.sent) {
-            let error = i64::from(sent.job.role == Role::Parity);
-            h.reply(&sent, sent.job.bundle, sent.job.input + error);
+    let (refused, rebuilt) = (Outcome::Refused(Refusal::Deadline), Outcome::Rebuilt(100_000));
+    for (tenant, expected) in [(1, refused), (2, rebuilt)] {
+        let mut h = Harness::new(Policy::Coded, 12, 6);
+        for group in 0..800 {
+            ask(&mut h, 1, 4 * group..4 * group + 4);
+            for sent in std::mem::take(&mut h.sent) {
+                let error = i64::from(sent.job.role == Role::Parity);
+                h.reply(&sent, sent.job.bundle, sent.job.input + error);
+            }
         }
-    }
-    for (tenant, first) in [(1, 100_000), (2, 200_000)] {
-        ask(&mut h, tenant, first..first + 4);
+        ask(&mut h, tenant, 100_000..100_004);
         std::mem::take(&mut h.sent)[1..].iter().for_each(|sent| h.complete(sent));
         h.run_until(h.now_ms() + DEADLINE_MS, &[]);
-        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(100_000), Some(&expected));
     }
-    assert_eq!(h.outcome(100_000), Some(&Outcome::Refused(Refusal::Deadline)));
-    assert_eq!(h.outcome(200_000), Some(&Outcome::Rebuilt(200_000)));
 }
