@@ -2,7 +2,7 @@
 //!
 //! A run ([`run`]) starts a [`cluster`], sends it [`load`] through the public protocol and injects
 //! the workload's faults. All it leaves is a [`record`]. The checker ([`check`]) is a pure function
-//! of records, and every figure in the [`report`] comes from it.
+//! of records, and every figure in the [`report`] comes from it. A large run is [`split`] over hosts.
 
 pub mod assets;
 pub mod check;
@@ -11,9 +11,11 @@ pub mod commands;
 mod external;
 mod interrupt;
 pub mod load;
+mod machine;
 mod plot;
 pub mod record;
 pub mod report;
 mod rollouts;
 pub mod run;
+pub mod split;
 mod system;

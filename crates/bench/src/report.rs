@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tailcut_bundle::Bundle;
-use tailcut_workload::{Row, Summary, table};
+use tailcut_workload::{Counts, Row, Summary, Tally, Workload, table};
 
 use crate::check::{Verdict, check};
 use crate::record::{Record, Usage};
+use crate::split::{Kind, share};
 
 #[derive(Serialize)]
 pub struct Report {
@@ -24,14 +25,42 @@ pub struct Report {
     /// For each rollout that finished, the time from its order to its end.
     pub rollout_s: Vec<f64>,
     pub crashes: Vec<String>,
+    pub hosts: Vec<Host>,
     #[serde(skip)]
     pub verdict: Verdict,
+}
+
+#[derive(Serialize)]
+pub struct Host {
+    /// Empty if the run was not split.
+    pub parts: Vec<String>,
+    /// From its start until all of its nodes were ready.
+    pub ready_s: f64,
+    /// Shares of all its cores' measured time.
+    pub busy: f64,
+    pub stolen: f64,
+    /// The queries that its frontends got.
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+impl Host {
+    fn new(record: &Record, workload: &Workload, tally: &Tally) -> Self {
+        Self {
+            parts: record.parts.iter().map(ToString::to_string).collect(),
+            ready_s: record.startup.as_secs_f64(),
+            busy: record.machine.busy(),
+            stolen: record.machine.stolen(),
+            counts: tally.of_frontends(share(&record.parts, Kind::Frontends, workload)),
+        }
+    }
 }
 
 impl Report {
     /// Checks and merges the records of one run.
     pub fn new(records: &[Record], bundles: &[Bundle]) -> Result<Self> {
         let verdict = check(records, bundles)?;
+        let workload = records[0].workload()?;
         let usage = records.iter().map(|record| record.usage).fold(Usage::default(), Usage::plus);
         let rollouts = records.iter().flat_map(|record| &record.rollouts);
         let rollout_s: Vec<_> = rollouts.map(Duration::as_secs_f64).collect();
@@ -53,6 +82,10 @@ impl Report {
             generator_lag_p999_ms: verdict.generator_lag.quantile_ms(0.999).unwrap_or(0.0),
             rollout_s,
             crashes: records.iter().flat_map(|record| record.crashes.clone()).collect(),
+            hosts: records
+                .iter()
+                .map(|record| Host::new(record, &workload, &verdict.tally))
+                .collect(),
             summary,
             verdict,
         })
@@ -61,12 +94,15 @@ impl Report {
     pub fn rows(&self) -> Vec<Row> {
         let mut rows = self.summary.rows();
         let slowest = self.rollout_s.iter().copied().reduce(f64::max);
+        let most = |figure: fn(&Host) -> f64| self.hosts.iter().map(figure).fold(0.0, f64::max);
         rows.extend([
             ("slowest rollout", slowest.map_or("-".into(), |seconds| format!("{seconds:.1} s"))),
             ("frontend CPU per query", format!("{:.0} us", self.frontend_cpu_us)),
             ("server CPU per query", format!("{:.0} us", self.server_cpu_us)),
             ("largest frontend", format!("{:.0} MB", self.frontend_rss_mb)),
             ("largest server", format!("{:.0} MB", self.server_rss_mb)),
+            ("time to be ready", format!("{:.1} s", most(|host| host.ready_s))),
+            ("busiest machine", format!("{:.0}%", most(|host| host.busy) * 100.0)),
             ("generator lag, p99.9", format!("{:.2} ms", self.generator_lag_p999_ms)),
         ]);
         rows

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tailcut_fleet::store::LocalEtcd;
 use tailcut_workload::{Change, FaultEvent, Node};
@@ -15,25 +15,32 @@ use crate::cluster::{Cluster, Setup};
 use crate::external::External;
 use crate::interrupt;
 use crate::load::{Load, Player, Progress};
-use crate::record::{Record, Usage};
+use crate::machine::Ticks;
+use crate::record::{Record, Usage, digest_of};
 use crate::rollouts::Operator;
 use crate::system::System;
 
 /// Time for the frontends to accept the clients' connections before the first query.
 const SETTLE: Duration = Duration::from_millis(300);
+/// How long a host of a split run stays after the last deadline, for hosts whose clocks are behind.
+const STAY_ON: Duration = Duration::from_secs(2);
 
 /// `workload_text` is the file that `setup.workload` came from.
 pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Record> {
     let workload = setup.workload;
-    let faults = workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
+    let mut faults = workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
+    faults.retain(|event| setup.is_here(event.node));
+    let (servers, homes) = (setup.servers_here().len(), setup.frontends_here());
     eprintln!(
-        "starting a fleet (servers: {}, frontends: {}, policy: {})",
-        setup.servers(),
-        workload.fleet.frontends,
+        "starting a fleet (servers: {servers}, frontends: {}, policy: {})",
+        homes.len(),
         setup.policy
     );
+    let launched = Instant::now();
     let mut cluster = Cluster::start(setup, &faults)?;
-    let mut record = play(&mut cluster, setup, &faults, workload_text, images)?;
+    let startup = launched.elapsed();
+    let mut record =
+        Record { startup, ..play(&mut cluster, setup, &faults, workload_text, images)? };
     record.crashes.extend(cluster.crashes());
     record.audit_logs = cluster.audit_logs()?;
     Ok(record)
@@ -60,38 +67,41 @@ fn play(
     workload_text: &str,
     images: &[Bytes],
 ) -> Result<Record> {
-    let workload = setup.workload;
+    let (workload, homes) = (setup.workload, setup.frontends_here());
     let manifest = setup.bundles[0].manifest();
     let load = Load {
         workload,
         manifest,
         images,
         frontends: system.frontends(),
+        first_frontend: homes.start,
         progress: Progress::default(),
     };
     let out_of_sockets =
         "the clients cannot connect\nhint: if they are out of files, raise `ulimit -n`";
-    let players =
-        load.players(&Vec::from_iter(0..workload.fleet.frontends)).context(out_of_sockets)?;
+    let players = load.players(&Vec::from_iter(homes.clone())).context(out_of_sockets)?;
     let mut record = Record {
         workload: workload_text.into(),
         seed: workload.seed,
         policy: setup.policy.to_string(),
         bundles: setup.bundles.iter().map(|bundle| bundle.digest().to_string()).collect(),
         images: images.to_vec(),
-        servers: setup.servers(),
+        images_digest: digest_of(images),
+        parts: setup.parts().to_vec(),
+        start_at: setup.split.map(|split| split.start_at),
+        servers: setup.servers_here().len(),
         ..Record::default()
     };
 
     let store = system.cluster().map(|cluster| cluster.store().clone());
-    let operator = store.map(|store| Operator {
+    let operator = store.filter(|_| homes.contains(&0)).map(|store| Operator {
         workload,
         store,
         model: &manifest.model,
         servers: setup.servers(),
     });
 
-    let (start, stop) = (Instant::now() + SETTLE, &load.progress.stop);
+    let (start, stop) = (wait_for_start(setup)?, &load.progress.stop);
     thread::scope(|scope| {
         let play = |player: Player| player.play(start).inspect_err(|_| stop.store(true, Relaxed));
         let threads: Vec<_> =
@@ -113,12 +123,30 @@ fn play(
     Ok(record)
 }
 
+/// Returns the run's start, shortly before it comes.
+fn wait_for_start(setup: &Setup) -> Result<Instant> {
+    let Some(split) = setup.split else { return Ok(Instant::now() + SETTLE) };
+    ensure!(
+        Instant::now() < split.start,
+        "this host was ready {:.1?} after the start time\n\
+         hint: start all hosts again with a later `--start-at`",
+        split.start.elapsed()
+    );
+    eprintln!("ready, with {:.1?} to go", split.start - Instant::now());
+    while Instant::now() + SETTLE < split.start {
+        interrupt::check()?;
+        thread::sleep(interrupt::POLL_EVERY);
+    }
+    Ok(split.start)
+}
+
 enum Step {
     Fault(Node, Change),
     Drain(Node),
     StartMeasuring,
     StopMeasuring,
     ShowProgress,
+    Leave,
 }
 
 /// Does what the run's timeline says, on time.
@@ -132,7 +160,7 @@ struct Director<'a> {
 
 impl Director<'_> {
     fn direct(mut self, faults: &[FaultEvent]) -> Result<()> {
-        let mut before = Usage::default();
+        let (mut before, mut ticks) = (Usage::default(), Ticks::default());
         for (at, step) in self.timeline(faults) {
             while let Some(wait) = (self.start + at).checked_duration_since(Instant::now()) {
                 interrupt::check()?;
@@ -149,9 +177,13 @@ impl Director<'_> {
                     .cluster()
                     .context("only a tailcut fleet can be drained")?
                     .drain(node)?,
-                Step::StartMeasuring => before = self.system.usage()?,
-                Step::StopMeasuring => self.record.usage = self.system.usage()?.since(before),
+                Step::StartMeasuring => (before, ticks) = (self.system.usage()?, Ticks::now()),
+                Step::StopMeasuring => {
+                    self.record.usage = self.system.usage()?.since(before);
+                    self.record.machine = Ticks::now().since(ticks);
+                }
                 Step::ShowProgress => self.show_progress(at),
+                Step::Leave => {}
             }
         }
         Ok(())
@@ -171,7 +203,8 @@ impl Director<'_> {
                 let gap_s = workload.duration_s / nodes.len() as f64;
                 let turn =
                     |(index, node)| (workload.moment(index as f64 * gap_s), Step::Drain(node));
-                steps.extend(nodes.into_iter().enumerate().map(turn));
+                let turns = nodes.into_iter().enumerate();
+                steps.extend(turns.filter(|&(_, node)| self.setup.is_here(node)).map(turn));
             }
         }
 
@@ -194,6 +227,7 @@ impl Director<'_> {
         let cures =
             paused.into_iter().chain(cut).filter(|(node, _)| matches!(node, Node::Frontend(_)));
         steps.extend(cures.map(|(node, cure)| (last_deadline, Step::Fault(node, cure))));
+        steps.extend(self.setup.split.map(|_| (last_deadline + STAY_ON, Step::Leave)));
         steps.sort_by_key(|&(at, _)| at);
         steps
     }

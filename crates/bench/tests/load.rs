@@ -55,6 +55,7 @@ fn violations_of_a_frontend_that_sends(reply: String) -> Vec<Violation> {
         manifest,
         images: &images,
         frontends,
+        first_frontend: 0,
         progress: Progress::default(),
     };
     let log = load.players(&[0]).unwrap().remove(0).play(Instant::now()).unwrap();

@@ -121,6 +121,13 @@ impl Tally {
         self.refusals.merge(&other.refusals);
     }
 
+    /// The queries that went to these frontends.
+    pub fn of_frontends(&self, frontends: Range<usize>) -> Counts {
+        let mut counts = Counts::default();
+        self.frontends[frontends].iter().for_each(|frontend| counts.add(frontend));
+        counts
+    }
+
     /// The latencies of the answers that came in time.
     pub fn answers(&self) -> &Histogram {
         &self.answers

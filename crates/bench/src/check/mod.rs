@@ -31,11 +31,13 @@ pub struct Verdict {
 pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     let first = records.first().context("there is no record to check")?;
     let run = |record: &Record| {
-        (record.workload.clone(), record.seed, record.policy.clone(), record.images.clone())
+        let Record { workload, seed, policy, bundles, images_digest, start_at, .. } = record;
+        (workload.clone(), *seed, policy.clone(), bundles.clone(), *images_digest, *start_at)
     };
     ensure!(
         records.iter().all(|record| run(record) == run(first)),
-        "the records are not all of one run"
+        "the records are not all of one run\n\
+         hint: give every host the same workload, seed, policy, bundles, images and start time"
     );
     let workload = first.workload()?;
 

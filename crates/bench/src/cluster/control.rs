@@ -1,17 +1,19 @@
-//! The fleet's store: a folder, or a real etcd when a fault has to reach it.
+//! The fleet's store: a folder, a real etcd when a fault has to reach it, or the etcd of a split run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 use tailcut_fleet::Model;
 use tailcut_fleet::store::{Address, LocalEtcd};
 use tailcut_workload::{Change, FaultEvent, Node};
 use tokio::runtime::Runtime;
 
+use super::port::LOOPBACK;
 use super::process::Process;
 use super::relay::Relay;
 use super::{READY_LIMIT, Setup, tether};
@@ -46,8 +48,13 @@ impl ControlPlane {
         let needs_etcd = |event: &FaultEvent| {
             matches!(event.node, Node::Control(_)) || event.change == Change::Cut
         };
-        let etcd = faults.iter().any(needs_etcd).then(|| LocalEtcd::new(&dir)).transpose()?;
-        let address = etcd.as_ref().map_or(Address::Folder(dir.join("store")), LocalEtcd::address);
+        let own_etcd = setup.split.is_none() && faults.iter().any(needs_etcd);
+        let etcd = own_etcd.then(|| LocalEtcd::new(&dir)).transpose()?;
+        let (address, bundle_store) = match (setup.split, &etcd) {
+            (Some(split), _) => (split.store.clone(), Some(split.bundle_store.clone())),
+            (None, Some(etcd)) => (etcd.address(), Some(dir.join("bundles"))),
+            (None, None) => (Address::Folder(dir.join("store")), None),
+        };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (members, paused, cut) = Default::default();
         let mut control = Self { address, dir, logs, etcd, members, paused, cut, runtime };
@@ -56,7 +63,6 @@ impl ControlPlane {
             control.wait_for_quorum()?;
         }
 
-        let bundle_store = control.etcd.as_ref().map(|_| control.dir.join("bundles"));
         let bundle_store = bundle_store.as_ref().and_then(|dir| dir.to_str());
         for bundle in setup.bundles {
             let deploy = tailcut_fleet::deploy(&control.address, bundle, bundle_store);
@@ -100,9 +106,14 @@ impl ControlPlane {
 
     /// One relay to each member of etcd, for a node that will be cut off.
     pub fn relays(&self) -> Result<Vec<Relay>> {
-        let etcd = self.etcd.as_ref().context("this fleet has no etcd")?;
-        let relay = |member| Ok(Relay::start(etcd.endpoint(member).parse()?)?);
-        (0..LocalEtcd::MEMBERS).map(relay).collect()
+        let Address::Etcd { endpoints, .. } = &self.address else {
+            bail!("this fleet has no etcd")
+        };
+        let relay = |endpoint: &String| {
+            let member = endpoint.to_socket_addrs()?.find(SocketAddr::is_ipv4);
+            Ok(Relay::start(LOOPBACK, member.context("etcd has no IPv4 address")?)?)
+        };
+        endpoints.iter().map(relay).collect()
     }
 
     /// All that a node keeps on disk.

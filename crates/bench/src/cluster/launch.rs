@@ -14,7 +14,7 @@ use tailcut_fleet::store::Address;
 use tailcut_workload::{Node, Workload};
 
 use super::control::ControlPlane;
-use super::port::Port;
+use super::port::{Doors, LOOPBACK, Port};
 use super::process::Process;
 use super::relay::Relay;
 use super::{Setup, tether};
@@ -29,20 +29,33 @@ pub struct Home {
     /// Between such a node and each member of etcd.
     store_relays: Vec<Relay>,
     store: Address,
+    /// For a server that other hosts reach.
+    host: Option<String>,
     pub disk: PathBuf,
 }
 
 impl Home {
-    pub fn reserve(node: Node, will_be_cut: bool, control: &ControlPlane) -> Result<Self> {
-        let main = Port::reserve()?;
+    pub fn reserve(
+        node: Node,
+        will_be_cut: bool,
+        control: &ControlPlane,
+        doors: &mut Doors,
+    ) -> Result<Self> {
+        // A frontend's clients are on its own host.
+        let host = doors.host.clone().filter(|_| matches!(node, Node::Server(_)));
+        let door = if host.is_some() { doors.next() } else { LOOPBACK };
+        let main = Port::reserve_at(if will_be_cut { LOOPBACK } else { door })?;
         let grpc = matches!(node, Node::Frontend(_)).then(Port::reserve).transpose()?;
         let (store, disk) = (control.address.clone(), control.disk(node));
-        let mut home = Self { main, grpc, relay: None, store_relays: Vec::new(), store, disk };
+        let mut home =
+            Self { main, grpc, relay: None, store_relays: Vec::new(), store, host, disk };
         if will_be_cut {
-            home.relay = Some(Relay::start(home.main.address)?);
+            home.relay = Some(Relay::start(door, home.main.address)?);
             home.store_relays = control.relays()?;
             let endpoints = home.store_relays.iter().map(|relay| relay.address.to_string());
-            home.store = Address::etcd(endpoints.collect());
+            if let Address::Etcd { endpoints: direct, .. } = &mut home.store {
+                *direct = endpoints.collect();
+            }
         }
         Ok(home)
     }
@@ -56,6 +69,11 @@ impl Home {
     /// Where others reach it.
     pub fn address(&self) -> SocketAddr {
         self.relay.as_ref().map_or(self.main.address, |relay| relay.address)
+    }
+
+    fn advertised(&self) -> String {
+        let address = self.address();
+        self.host.as_ref().map_or(address.to_string(), |host| format!("{host}:{}", address.port()))
     }
 }
 
@@ -115,7 +133,7 @@ impl Launcher {
         command.args([
             "server".into(),
             format!("--listen={}", home.main.address),
-            format!("--advertise={}", home.address()),
+            format!("--advertise={}", home.advertised()),
             format!("--rack={}", rack_name(&self.workload, index)),
             format!("--lanes={}", service.lanes),
         ]);
@@ -126,11 +144,16 @@ impl Launcher {
                 self.work_log.as_raw_fd()
             ));
         }
+        // `--host` is only taken together with the same flag.
+        command.args(home.host.as_ref().map(|_| "--insecure"));
         if service.median_ms > 0.0 {
             command.args([
                 format!("--inject-median-ms={}", service.median_ms),
                 format!("--inject-sigma={}", service.sigma),
-                format!("--seed={}", self.workload.seed.rotate_left(32) ^ self.launches),
+                format!(
+                    "--seed={}",
+                    self.workload.seed.rotate_left(40) ^ (self.launches << 20) ^ index as u64
+                ),
             ]);
         }
     }

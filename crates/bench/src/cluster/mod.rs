@@ -9,6 +9,7 @@ pub mod tether;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -22,8 +23,10 @@ use tailcut_workload::{Change, FaultEvent, Node, Workload};
 
 use self::control::ControlPlane;
 use self::launch::{Home, Launcher, rack_name};
+use self::port::Doors;
 use self::process::{Footprint, Process};
 use crate::record::Usage;
+use crate::split::{Kind, Part, Split, share};
 use crate::{interrupt, load};
 
 const READY_LIMIT: Duration = Duration::from_secs(60);
@@ -39,12 +42,35 @@ pub struct Setup<'a> {
     pub audited: bool,
     /// Whether each node is drained and started again, in turn, during the measured time.
     pub rolling_restart: bool,
+    /// `None` if the whole fleet runs here.
+    pub split: Option<&'a Split>,
 }
 
 impl Setup<'_> {
     /// All model servers that run under this policy.
     pub fn servers(&self) -> usize {
         self.policy.server_count(self.workload.fleet.servers, self.workload.fleet.spare)
+    }
+
+    pub fn servers_here(&self) -> Vec<Node> {
+        (0..self.servers()).map(Node::Server).filter(|&node| self.is_here(node)).collect()
+    }
+
+    pub fn frontends_here(&self) -> Range<usize> {
+        share(self.parts(), Kind::Frontends, self.workload)
+    }
+
+    pub fn is_here(&self, node: Node) -> bool {
+        let racks = share(self.parts(), Kind::Racks, self.workload);
+        match node {
+            Node::Server(index) => racks.contains(&self.workload.fleet.rack_of(index)),
+            Node::Frontend(index) => self.frontends_here().contains(&index),
+            Node::Control(_) => self.split.is_none(),
+        }
+    }
+
+    pub fn parts(&self) -> &[Part] {
+        self.split.map_or(&[], |split| &split.parts)
     }
 }
 
@@ -73,14 +99,14 @@ impl Cluster {
     pub fn start(setup: &Setup, faults: &[FaultEvent]) -> Result<Self> {
         raise_open_file_limit()?;
 
-        let servers: Vec<_> = (0..setup.servers()).map(Node::Server).collect();
-        let frontends: Vec<_> = (0..setup.workload.fleet.frontends).map(Node::Frontend).collect();
+        let servers = setup.servers_here();
+        let frontends: Vec<_> = setup.frontends_here().map(Node::Frontend).collect();
         let control = ControlPlane::start(setup, faults)?;
-        let mut homes = BTreeMap::new();
+        let (mut homes, mut doors) = (BTreeMap::new(), Doors::new(setup.split));
         for &node in servers.iter().chain(&frontends) {
             let will_be_cut =
                 faults.iter().any(|event| event.node == node && event.change == Change::Cut);
-            let home = Home::reserve(node, will_be_cut, &control)
+            let home = Home::reserve(node, will_be_cut, &control, &mut doors)
                 .with_context(|| format!("cannot get a port for {node}"));
             homes.insert(node, home?);
         }
@@ -136,7 +162,7 @@ impl Cluster {
         &self.control.address
     }
 
-    /// Each frontend's HTTP address, by index.
+    /// The HTTP address of each frontend on this host, in order.
     pub fn frontends(&self) -> Vec<SocketAddr> {
         self.homes
             .range(Node::Frontend(0)..Node::Control(0))
@@ -253,8 +279,9 @@ impl Cluster {
     }
 
     pub fn audit_logs(&self) -> Result<Vec<String>> {
-        let read = |index| std::fs::read_to_string(self.launcher.audit_log(Node::Frontend(index)));
-        (0..self.frontends().len())
+        let read = |(&node, _)| std::fs::read_to_string(self.launcher.audit_log(node));
+        self.homes
+            .range(Node::Frontend(0)..Node::Control(0))
             .map(read)
             .collect::<Result<_, _>>()
             .context("cannot read an audit log")

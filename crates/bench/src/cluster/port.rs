@@ -1,9 +1,33 @@
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use tokio::net::TcpSocket;
 
-/// A loopback port that stays ours for the whole run, even while its node is dead.
+use crate::split::Split;
+
+pub const LOOPBACK: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// Says where the next socket that other hosts must reach is to listen.
+pub struct Doors {
+    /// How other hosts know this one. Without it, all is on loopback.
+    pub host: Option<String>,
+    next_port: Option<u16>,
+}
+
+impl Doors {
+    pub fn new(split: Option<&Split>) -> Self {
+        let host = split.and_then(|split| split.host.clone());
+        Self { host, next_port: split.and_then(|split| split.first_port) }
+    }
+
+    pub fn next(&mut self) -> SocketAddr {
+        let port = self.next_port.unwrap_or(0);
+        self.next_port = self.next_port.map(|port| port.saturating_add(1));
+        if self.host.is_some() { (Ipv4Addr::UNSPECIFIED, port).into() } else { LOOPBACK }
+    }
+}
+
+/// A port that stays ours for the whole run, even while its node is dead.
 ///
 /// It is held by a socket that is bound but never listens. Linux hands such a port to nobody who
 /// asks for any free one, yet lets a node that names it listen there, given `SO_REUSEADDR` on both.
@@ -13,10 +37,15 @@ pub struct Port {
 }
 
 impl Port {
+    /// Any free port on loopback.
     pub fn reserve() -> io::Result<Self> {
+        Self::reserve_at(LOOPBACK)
+    }
+
+    pub fn reserve_at(address: SocketAddr) -> io::Result<Self> {
         let holder = TcpSocket::new_v4()?;
         holder.set_reuseaddr(true)?;
-        holder.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        holder.bind(address)?;
         Ok(Self { address: holder.local_addr()?, _holder: holder })
     }
 }

@@ -4,7 +4,7 @@
 //! with TCP over a real outage, what was sent meanwhile arrives afterwards.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -18,12 +18,13 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn start(node: SocketAddr) -> io::Result<Self> {
+    pub fn start(listen: SocketAddr, node: SocketAddr) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let listener = {
             let _context = runtime.enter();
             let socket = TcpSocket::new_v4()?;
-            socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(listen)?;
             socket.listen(4096)?
         };
         let (address, (cut, gate)) = (listener.local_addr()?, watch::channel(false));
@@ -81,11 +82,12 @@ mod tests {
     use std::time::Duration;
 
     use super::Relay;
+    use crate::cluster::port::LOOPBACK;
 
     #[test]
     fn a_cut_holds_bytes_and_closes_until_it_ends() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let relay = Relay::start(listener.local_addr().unwrap()).unwrap();
+        let relay = Relay::start(LOOPBACK, listener.local_addr().unwrap()).unwrap();
         let mut peer = TcpStream::connect(relay.address).unwrap();
         let (mut node, _) = listener.accept().unwrap();
 

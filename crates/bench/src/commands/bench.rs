@@ -8,8 +8,8 @@ use tailcut_workload::Workload;
 
 use crate::assets::{self, BundleArgs};
 use crate::cluster::Setup;
-use crate::interrupt;
 use crate::report::Report;
+use crate::{interrupt, split};
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -35,17 +35,20 @@ pub struct Args {
     rolling_restart: bool,
     /// Plays the workload on another serving system, which this shell command runs. See
     /// docs/benchmarking.md.
-    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "rolling_restart"])]
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "rolling_restart", "parts"])]
     external: Option<String>,
     /// Prints the summary as one JSON object.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    split: split::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
     interrupt::catch()?;
     let (mut workload, text) = Workload::load_with_text(&args.workload)?;
     workload.seed = args.seed.unwrap_or(workload.seed);
+    let split = args.split.resolve(&workload)?;
     let bundles = args.bundles.open(&workload)?;
     let images = assets::images(&bundles[0], args.data.as_deref(), workload.seed)?;
 
@@ -58,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         dir,
         audited: true,
         rolling_restart: args.rolling_restart,
+        split: split.as_ref(),
     };
     let record = match &args.external {
         Some(command) => crate::run::run_external(command, &setup, &text, &images)?,
@@ -65,6 +69,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     if let Some(out) = &args.out {
         record.save(&out.join("record.bin"))?;
+    }
+
+    if split.is_some() {
+        eprintln!("this part is done: give `tailcut check` the record.bin of every host");
+        return Ok(());
     }
 
     eprintln!("checking every response");

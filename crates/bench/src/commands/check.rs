@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use crate::assets::BundleArgs;
-use crate::record::Record;
+use crate::assets::{self, BundleArgs};
+use crate::record::{Record, digest_of};
 use crate::report::Report;
+use crate::split;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -15,14 +16,41 @@ pub struct Args {
     records: Vec<PathBuf>,
     #[command(flatten)]
     bundles: BundleArgs,
+    /// For a split run, the `--data` that its hosts were given.
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Checks a split run even though some hosts left no record. Their queries go uncounted.
+    #[arg(long)]
+    partial: bool,
     /// Prints the summary as one JSON object.
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let records = args.records.iter().map(|path| Record::load(path)).collect::<Result<Vec<_>>>()?;
-    let report = Report::new(&records, &args.bundles.open(&records[0].workload()?)?)?;
+    let mut records =
+        args.records.iter().map(|path| Record::load(path)).collect::<Result<Vec<_>>>()?;
+    let workload = records[0].workload()?;
+    let bundles = args.bundles.open(&workload)?;
+    let parts: Vec<_> = records.iter().flat_map(|record| record.parts.clone()).collect();
+    if !parts.is_empty() {
+        let unplayed = split::unplayed(&parts, &workload)?.join(", ");
+        ensure!(
+            unplayed.is_empty() || args.partial,
+            "no record holds {unplayed}\n\
+             hint: pass every host's record, or `--partial` if some are lost"
+        );
+        if !unplayed.is_empty() {
+            eprintln!("warning: no record holds {unplayed}");
+        }
+        let images = assets::images(&bundles[0], args.data.as_deref(), workload.seed)?;
+        ensure!(
+            digest_of(&images) == records[0].images_digest,
+            "the run sent other images than these\nhint: pass the `--data` and `--bundle` that it had"
+        );
+        records[0].images = images;
+    }
+    let report = Report::new(&records, &bundles)?;
     report.print(args.json)?;
     report.conclude()
 }

@@ -63,6 +63,7 @@ pub fn run(args: Args) -> Result<()> {
             dir: dir.path(),
             audited: true,
             rolling_restart: false,
+            split: None,
         };
         reports.push((title, Report::new(&[crate::run::run(&setup, &text, &images)?], &bundles)?));
     }

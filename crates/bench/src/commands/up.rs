@@ -53,6 +53,7 @@ pub fn run(args: Args) -> Result<()> {
         dir: &args.state,
         audited: false,
         rolling_restart: false,
+        split: None,
     };
     let mut cluster = match Cluster::start(&setup, &[]) {
         Err(_) if interrupt::requested() => return Ok(()),

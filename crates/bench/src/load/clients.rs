@@ -66,13 +66,14 @@ impl<'a> Clients<'a> {
         now: Duration,
     ) -> io::Result<()> {
         self.load.progress.sent.fetch_add(1, Relaxed);
-        let frontend = self.balancer.choose(query.home as usize, now);
+        let first = self.load.first_frontend;
+        let frontend = self.balancer.choose(query.home as usize - first, now);
         self.log.push(Entry::Sent {
             query,
             due,
             at: now,
             image,
-            frontend: frontend.map(|index| index as u32),
+            frontend: frontend.map(|index| (first + index) as u32),
         });
         match frontend {
             Some(frontend) => {
@@ -151,7 +152,8 @@ impl<'a> Clients<'a> {
                 ) => (query, response, length, closes),
                 _ => {
                     let bytes = &inbox[..inbox.len().min(STRAY_BYTES_KEPT)];
-                    self.log.push(Entry::Stray { frontend: frontend as u32, bytes });
+                    let in_fleet = (self.load.first_frontend + frontend) as u32;
+                    self.log.push(Entry::Stray { frontend: in_fleet, bytes });
                     self.fail(frontend, task, now);
                     return false;
                 }

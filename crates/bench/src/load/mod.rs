@@ -47,8 +47,10 @@ pub struct Load<'a> {
     pub workload: &'a Workload,
     pub manifest: &'a Manifest,
     pub images: &'a [Bytes],
-    /// The HTTP address of every frontend in the fleet.
+    /// The HTTP address of every frontend on this host. Their clients know of no others.
     pub frontends: Vec<SocketAddr>,
+    /// The place of the first of them in the whole fleet.
+    pub first_frontend: usize,
     pub progress: Progress,
 }
 
@@ -67,7 +69,7 @@ impl Load<'_> {
         let peak_qps: f64 = homes.iter().map(|&home| self.peak_qps(home)).sum();
         let cores = std::thread::available_parallelism()?.get();
         let threads =
-            ((peak_qps / QPS_PER_THREAD).ceil() as usize).min(cores / 2).min(homes.len()).max(1);
+            ((peak_qps / QPS_PER_THREAD).ceil() as usize).min(cores / 2).max(1).min(homes.len());
 
         let mut hands = vec![(0.0, Vec::new()); threads];
         for &home in homes {
@@ -81,7 +83,7 @@ impl Load<'_> {
 
     fn peak_qps(&self, home: usize) -> f64 {
         let traffic = &self.workload.traffic;
-        traffic.peak_qps() * traffic.share_of(home, self.frontends.len())
+        traffic.peak_qps() * traffic.share_of(home, self.workload.fleet.frontends)
     }
 
     /// Enough connections for every query at the peak to take its whole deadline.
@@ -96,6 +98,11 @@ impl Load<'_> {
 fn run_before_the_fleet() {
     let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
     let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
+}
+
+/// Logs keep time in whole microseconds, which is a fraction of the bytes in a record's file.
+fn since(start: Instant) -> Duration {
+    Duration::from_micros(start.elapsed().as_nanos().div_ceil(1000) as u64)
 }
 
 struct Stream {
@@ -134,7 +141,9 @@ impl<'a> Player<'a> {
         );
 
         let mut clients = Clients::new(load, poll.registry().try_clone()?, log);
-        homes.iter().try_for_each(|&home| clients.open_pool(home, load.pool_size(home)))?;
+        homes.iter().try_for_each(|&home| {
+            clients.open_pool(home - load.first_frontend, load.pool_size(home))
+        })?;
         let mut player = Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new() };
         (0..homes.len()).for_each(|stream| player.queue_next(stream));
         Ok(player)
@@ -170,7 +179,7 @@ impl<'a> Player<'a> {
                 polled => polled?,
             }
             for event in events.iter().filter(|event| event.token() != TIMER) {
-                self.clients.handle(event, start.elapsed());
+                self.clients.handle(event, since(start));
             }
             self.send_due(start)?;
         }
@@ -193,11 +202,7 @@ impl<'a> Player<'a> {
             && start + due <= until
         {
             self.upcoming.pop();
-            self.clients.send(
-                self.streams[stream].next,
-                Arrival { due, image },
-                start.elapsed(),
-            )?;
+            self.clients.send(self.streams[stream].next, Arrival { due, image }, since(start))?;
             self.streams[stream].next.number += 1;
             self.queue_next(stream);
         }

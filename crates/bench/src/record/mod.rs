@@ -1,18 +1,27 @@
 //! Everything that a run leaves behind. It holds what was seen and passes no judgement.
 
+mod packing;
+
 use std::fmt;
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::{Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tailcut_workload::{FaultEvent, Workload};
 
-/// A record file is this line, then a [`Record`] in postcard's encoding.
-const MAGIC: &[u8] = b"tailcut record 2\n";
+use crate::machine::Ticks;
+use crate::split::Part;
+
+/// A record file is this line, then a [`Saved`] in postcard's encoding, gzipped.
+const MAGIC: &[u8] = b"tailcut record 3\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,7 +32,14 @@ pub struct Record {
     pub policy: String,
     /// The digests of the bundles that may have answered.
     pub bundles: Vec<String>,
+    /// The file of a split run's record has only their digest.
     pub images: Vec<Bytes>,
+    pub images_digest: [u8; 32],
+    /// For a split run, what this host played, and the start time that names the run.
+    pub parts: Vec<Part>,
+    pub start_at: Option<u64>,
+    /// How long this host's nodes took to be ready.
+    pub startup: Duration,
     /// What the clients saw, one log for each thread of load.
     pub logs: Vec<Log>,
     /// What the frontends wrote about their reconstructions.
@@ -37,6 +53,7 @@ pub struct Record {
     pub rollouts: Vec<Duration>,
     /// What the nodes used in the measured time.
     pub usage: Usage,
+    pub machine: Ticks,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -77,9 +94,20 @@ impl Record {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         let write = || -> Result<()> {
-            let mut file = BufWriter::new(File::create(path)?);
+            let (workload, count) = (self.workload()?, self.images.len());
+            let logs = self.logs.iter().map(|log| packing::pack(log, &workload, count));
+            // Every host has the same images, and they would be half of each one's record.
+            let images = if self.parts.is_empty() { self.images.clone() } else { Vec::new() };
+            let saved = Saved {
+                record: Self { images, logs: Vec::new(), ..self.clone() },
+                logs: logs.collect::<Result<_>>()?,
+                image_count: count,
+            };
+            let mut file = File::create(path)?;
             file.write_all(MAGIC)?;
-            Ok(postcard::to_io(self, file)?.flush()?)
+            let mut body = GzEncoder::new(file, Compression::default());
+            body.write_all(&postcard::to_stdvec(&saved)?)?;
+            Ok(body.finish()?.sync_all()?)
         };
         write().with_context(|| format!("cannot write `{}`", path.display()))
     }
@@ -87,13 +115,29 @@ impl Record {
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
             let file = fs::read(path)?;
-            let body = file
+            let zipped = file
                 .strip_prefix(MAGIC)
                 .context("it is not from this version of `tailcut bench --out`")?;
-            Ok(postcard::from_bytes(body)?)
+            let mut body = Vec::new();
+            GzDecoder::new(zipped).read_to_end(&mut body)?;
+            let Saved { record, logs, image_count } = postcard::from_bytes(&body)?;
+            let workload = record.workload()?;
+            let logs = logs.iter().map(|log| packing::unpack(log, &workload, image_count));
+            Ok(Self { logs: logs.collect::<Result<_>>()?, ..record })
         };
         read().with_context(|| format!("cannot read the record `{}`", path.display()))
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    record: Record,
+    logs: Vec<packing::Packed>,
+    image_count: usize,
+}
+
+pub fn digest_of(images: &[Bytes]) -> [u8; 32] {
+    images.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into()
 }
 
 /// The `number`th arrival meant for the frontend `home`, wherever it was sent in the end.
@@ -149,7 +193,7 @@ pub struct Response<'a> {
     pub scores: &'a [u8],
 }
 
-/// Entries in the order they happened, packed: about 120 bytes for a query of the demo model.
+/// Entries in the order they happened: about 120 bytes for a query of the demo model.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Log(Bytes);
 

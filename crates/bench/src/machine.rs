@@ -1,0 +1,44 @@
+//! How busy the whole machine is. Its kernel and its other programs take time from the fleet too.
+
+use std::fs;
+
+use serde::{Deserialize, Serialize};
+
+/// Clock ticks, summed over all cores.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Ticks {
+    idle: u64,
+    /// Those in which a virtual machine wanted to run, and its host ran something else.
+    stolen: u64,
+    all: u64,
+}
+
+impl Ticks {
+    /// Since boot. See proc_stat(5).
+    pub fn now() -> Self {
+        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        let fields = stat.split_whitespace().skip(1).take(8);
+        match fields.filter_map(|field| field.parse().ok()).collect::<Vec<u64>>()[..] {
+            ref all @ [_, _, _, idle, waiting, _, _, stolen] => {
+                Self { idle: idle + waiting, stolen, all: all.iter().sum() }
+            }
+            _ => Self::default(),
+        }
+    }
+
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            idle: self.idle.saturating_sub(earlier.idle),
+            stolen: self.stolen.saturating_sub(earlier.stolen),
+            all: self.all.saturating_sub(earlier.all),
+        }
+    }
+
+    pub fn busy(self) -> f64 {
+        self.all.saturating_sub(self.idle) as f64 / self.all.max(1) as f64
+    }
+
+    pub fn stolen(self) -> f64 {
+        self.stolen as f64 / self.all.max(1) as f64
+    }
+}

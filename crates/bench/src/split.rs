@@ -1,0 +1,181 @@
+//! A run that is split over hosts. Each is started by its owner, and none talks to another: they
+//! share only the workload file, an etcd and a start time.
+//!
+//! Clients run beside their frontends, so every time that the checker compares comes from one
+//! clock. If hosts' clocks differ, that only shifts one's faults against another's traffic.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tailcut_fleet::store::Address;
+use tailcut_workload::{Target, Workload};
+
+#[derive(clap::Args, Debug)]
+#[command(next_help_heading = "Splitting a run over hosts")]
+#[group(id = "split")]
+pub struct Args {
+    /// This host's part, counted from 0: `racks:2/30` is the third of 30 shares of the racks, and
+    /// `frontends:0/8` the first of 8 shares of the frontends, with their clients. Give both to
+    /// run both here.
+    #[arg(long = "part", value_name = "KIND:I/N", requires_all = ["store", "start_at", "out"])]
+    parts: Vec<Part>,
+    /// The etcd that all hosts share: `etcd://HOST:PORT,HOST:PORT`.
+    #[arg(long, value_name = "ADDRESS", requires = "parts")]
+    store: Option<Address>,
+    /// When the warm-up begins, in seconds since 1970, the same on all hosts. Leave them time to
+    /// start their nodes: `$(($(date +%s) + 60))`.
+    #[arg(long, value_name = "TIME", requires = "parts")]
+    start_at: Option<u64>,
+    /// The name or address by which other hosts reach this one. Its servers then listen on every
+    /// interface [default: loopback, for parts that share a machine].
+    #[arg(long, value_name = "HOST", requires_all = ["parts", "insecure"])]
+    host: Option<String>,
+    /// Lets them, though the run's traffic is not encrypted. Only for a network that you trust.
+    #[arg(long, requires = "host")]
+    insecure: bool,
+    /// This host's servers take the ports from this one up [default: any].
+    #[arg(long, value_name = "PORT", requires = "host")]
+    first_port: Option<u16>,
+    /// A folder that each host fills with the bundles for its own nodes. Its path is the same on all.
+    #[arg(long, value_name = "DIR", default_value = "/tmp/tailcut-bundles")]
+    bundle_store: PathBuf,
+}
+
+/// What one host knows of a split run.
+pub struct Split {
+    pub parts: Vec<Part>,
+    /// Has a cluster name of the run's own, so that runs never meet each other's keys.
+    pub store: Address,
+    pub start_at: u64,
+    /// Read from the wall clock once, so that setting that clock does not disturb the run.
+    pub start: Instant,
+    pub host: Option<String>,
+    pub first_port: Option<u16>,
+    pub bundle_store: PathBuf,
+}
+
+impl Args {
+    pub fn resolve(self, workload: &Workload) -> Result<Option<Split>> {
+        let Self { parts, store, start_at, host, first_port, bundle_store, .. } = self;
+        let Some((store, start_at)) = store.zip(start_at) else { return Ok(None) };
+        let Address::Etcd { endpoints, cluster } = store else {
+            bail!("hosts cannot share a folder\nhint: pass `--store etcd://HOST:PORT`");
+        };
+        let store = Address::Etcd { endpoints, cluster: format!("{cluster}-{start_at}") };
+        ensure!(
+            workload.faults.iter().all(|fault| fault.target != Some(Target::Control)),
+            "a split run cannot fault an etcd that it did not start\n\
+             hint: take the faults on `control` out of the workload, and make them by hand"
+        );
+        for (place, part) in parts.iter().enumerate() {
+            ensure!(
+                parts[..place].iter().all(|other| other.kind != part.kind),
+                "a host takes one part of each kind, and `{part}` is a second"
+            );
+            ensure!(
+                !part.range(workload).is_empty(),
+                "`{part}` is empty in this workload\nhint: split it into fewer parts"
+            );
+        }
+        let now = SystemTime::UNIX_EPOCH.elapsed()?;
+        let wait = Duration::from_secs(start_at).checked_sub(now);
+        let start = wait.and_then(|wait| Instant::now().checked_add(wait)).with_context(|| {
+            format!(
+                "`--start-at` is {start_at}, and by this host's clock it is already {}\n\
+                 hint: start all hosts again with a later time",
+                now.as_secs()
+            )
+        })?;
+        Ok(Some(Split { parts, store, start_at, start, host, first_port, bundle_store }))
+    }
+}
+
+/// The racks or the frontends that run on a host with these parts. With none, it runs them all.
+pub fn share(parts: &[Part], kind: Kind, workload: &Workload) -> Range<usize> {
+    match parts.iter().find(|part| part.kind == kind) {
+        Some(part) => part.range(workload),
+        None if parts.is_empty() => 0..kind.count(workload),
+        None => 0..0,
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Racks,
+    Frontends,
+}
+
+impl Kind {
+    const ALL: [Self; 2] = [Self::Racks, Self::Frontends];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Racks => "racks",
+            Self::Frontends => "frontends",
+        }
+    }
+
+    fn count(self, workload: &Workload) -> usize {
+        match self {
+            Self::Racks => workload.fleet.racks,
+            Self::Frontends => workload.fleet.frontends,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    kind: Kind,
+    index: u16,
+    of: u16,
+}
+
+impl Part {
+    fn range(self, workload: &Workload) -> Range<usize> {
+        let edge = |index| usize::from(index) * self.kind.count(workload) / usize::from(self.of);
+        edge(self.index)..edge(self.index + 1)
+    }
+}
+
+/// The racks and frontends that none of `parts` played. It is an error if two played the same.
+pub fn unplayed(parts: &[Part], workload: &Workload) -> Result<Vec<String>> {
+    let mut unplayed = Vec::new();
+    for kind in Kind::ALL {
+        for index in 0..kind.count(workload) {
+            let plays = |part: &&Part| part.kind == kind && part.range(workload).contains(&index);
+            let name = format!("{}-{index}", kind.name().trim_end_matches('s'));
+            match parts.iter().filter(plays).count() {
+                0 => unplayed.push(name),
+                1 => {}
+                _ => bail!("two records hold {name}\nhint: pass each host's record once"),
+            }
+        }
+    }
+    Ok(unplayed)
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || {
+            let (name, share) = text.split_once(':')?;
+            let kind = Kind::ALL.into_iter().find(|kind| kind.name() == name)?;
+            let (index, of) = share.split_once('/')?;
+            Some(Self { kind, index: index.parse().ok()?, of: of.parse().ok()? })
+        };
+        let part = parse().filter(|part| part.index < part.of);
+        part.context("write `racks:I/N` or `frontends:I/N`, with I from 0 to N-1")
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}/{}", self.kind.name(), self.index, self.of)
+    }
+}
