@@ -93,11 +93,12 @@ impl Follower {
         }
         let live = || self.models.values().flat_map(Model::live);
         self.loader.host.keep(live().map(|version| version.digest.clone()).collect());
+        let serving = !self.served.is_empty();
         let mut old = std::mem::take(&mut self.slots);
         for version in live() {
             let slot = old.remove(&version.digest).unwrap_or_else(|| {
                 let (sender, attempts) = watch::channel(None);
-                let task = tokio::spawn(self.loader.clone().load(version.clone(), sender));
+                let task = tokio::spawn(self.loader.clone().load(version.clone(), serving, sender));
                 Slot { attempts, task: task.abort_handle() }
             });
             self.slots.insert(version.digest.clone(), slot);

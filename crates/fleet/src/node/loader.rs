@@ -17,6 +17,9 @@ use crate::bundles::{self, BadBundle, BundleStore};
 use crate::member::Problem;
 use crate::store::Address;
 
+/// Every node hears of a new version at the same moment. If all loaded it then, they would slow
+/// down together, which is the one kind of fault that parity cannot cover.
+const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 
@@ -30,8 +33,16 @@ pub struct Loader {
 pub type Attempt = Option<Result<Arc<Bundle>, Problem>>;
 
 impl Loader {
-    /// Tries until it succeeds.
-    pub async fn load(self: Arc<Self>, version: Version, attempts: watch::Sender<Attempt>) {
+    /// Tries until it succeeds. `serving` says whether the node has queries to mind meanwhile.
+    pub async fn load(
+        self: Arc<Self>,
+        version: Version,
+        serving: bool,
+        attempts: watch::Sender<Attempt>,
+    ) {
+        if serving {
+            sleep(SPREAD.mul_f64(rand::random())).await;
+        }
         let mut backoff = Backoff::default();
         loop {
             let error = match self.try_once(&version).await {

@@ -83,12 +83,6 @@ pub struct Node {
     _stop: oneshot::Sender<()>,
 }
 
-/// Every server loads a new version at the same moment, on the cores that it serves with. On Linux
-/// this lowers the priority of the calling thread only.
-fn yield_to_queries() {
-    let _ = rustix::process::nice(10);
-}
-
 impl Node {
     pub fn start(args: &NodeArgs, me: Member, host: impl Host) -> Result<Self> {
         crate::check_name(&me.name)?;
@@ -101,10 +95,7 @@ impl Node {
         let (standing_sender, standing) = watch::channel(Standing::Joining);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
         let (stop, stopped) = oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .on_thread_start(yield_to_queries)
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
             let (follower, states) = Follower::new(me.clone(), loader);
             if me.kind == Kind::Frontend {
