@@ -63,10 +63,11 @@ impl Args {
     pub fn resolve(self, workload: &Workload) -> Result<Option<Split>> {
         let Self { parts, store, start_at, host, first_port, bundle_store, .. } = self;
         let Some((store, start_at)) = store.zip(start_at) else { return Ok(None) };
-        let Address::Etcd { endpoints, cluster } = store else {
+        let Address::Etcd { endpoints, cluster, credentials } = store else {
             bail!("hosts cannot share a folder\nhint: pass `--store etcd://HOST:PORT`");
         };
-        let store = Address::Etcd { endpoints, cluster: format!("{cluster}-{start_at}") };
+        let store =
+            Address::Etcd { endpoints, cluster: format!("{cluster}-{start_at}"), credentials };
         ensure!(
             workload.faults.iter().all(|fault| fault.target != Some(Target::Control)),
             "a split run cannot fault an etcd that it did not start\n\
