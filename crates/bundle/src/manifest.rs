@@ -77,13 +77,30 @@ pub struct CodeSpec {
     /// The most members a group can have.
     pub k: usize,
     pub losses_covered: usize,
+    /// The learned encoder of `parity` and `slots`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<FilterSpec>,
+    /// For groups of 1 to k members, points of (gap between the two top classes, confidence).
+    /// Without them every reconstruction's confidence is `measured.agreement`.
+    #[serde(default)]
+    pub confidence: Vec<Vec<(f32, f32)>>,
+}
+
+/// One convolution, in 1/1024ths.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FilterSpec {
+    /// By output channel, input channel, row and column.
+    pub weights: Vec<i16>,
+    pub bias: Vec<i32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum CodeName {
-    Sum,
+    Parity,
+    Slots,
     Tile,
+    Sum,
 }
 
 /// What training measured on held-out data, as shares from 0 to 1.

@@ -2,8 +2,14 @@
 //!
 //! A code is an [`Encoder`], which makes one image out of a group's, and a [`Decoder`], which gets a
 //! lost member's output back from the parity model's. [`Scheme::new`] pairs them by the code's name.
-//! Each encoder has a twin in `python/tailcut`, and the two must agree on every pixel.
+//! Each has a twin in `python/tailcut/train/codes.py`, and `tests/twins.json` holds both to the same
+//! pixels and scores.
 
+mod confidence;
+mod filter;
+mod grid;
+mod pairs;
+mod slots;
 mod subtract;
 mod sum;
 mod tile;
@@ -15,7 +21,7 @@ use bytes::Bytes;
 use tailcut_core::{Code, Digest, Rebuilt, Role};
 
 use crate::manifest::require;
-use crate::{Bundle, CodeName, Form, Manifest, top_class};
+use crate::{Bundle, CodeName, Form, Manifest};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
@@ -69,12 +75,21 @@ pub(crate) struct Scheme {
 impl Scheme {
     /// The code that `manifest` names, or why there can be none.
     pub fn new(manifest: &Manifest) -> Result<Self, String> {
-        let code = &manifest.code;
+        let Manifest { input, output, code, .. } = manifest;
+        let grid = || grid::Grid::new(input.size(), code.k);
         let encoder: Box<dyn Encoder> = match code.name {
             CodeName::Sum => Box::new(sum::Sum),
-            CodeName::Tile => Box::new(tile::Tile::new(manifest.input.size(), code.k)?),
+            CodeName::Tile => Box::new(tile::Tile::new(grid()?)),
+            CodeName::Parity | CodeName::Slots => {
+                Box::new(filter::Filter::new(grid()?, code.filter.as_ref())?)
+            }
         };
-        let decoder = Box::new(subtract::Subtract::new(manifest.output.classes));
+        let decoder: Box<dyn Decoder> = match code.name {
+            CodeName::Sum | CodeName::Tile => Box::new(subtract::Subtract::new(output.classes)),
+            CodeName::Parity => Box::new(pairs::Pairs::new(output, code.k)),
+            CodeName::Slots => Box::new(slots::Slots::new(output.classes, code.k)),
+        };
+        confidence::check(&code.confidence, code.k)?;
 
         let (claimed, most) = (code.losses_covered, decoder.losses_covered());
         require!(
@@ -161,7 +176,7 @@ impl Code for Bundle {
 
         let scores = self.scheme.decoder.decode(slot, parity, outputs);
         let probabilities = self.probabilities(&scores);
-        let confidence = probabilities[top_class(&probabilities)];
+        let confidence = confidence::estimate(self.manifest(), outputs.len(), &probabilities);
         // A client of a model that gives probabilities should never see a negative one.
         let output = match self.manifest().output.form {
             Form::Logits => scores,

@@ -3,40 +3,29 @@
 use std::ops::Range;
 
 use super::Encoder;
-use crate::manifest::require;
-use crate::tensor::Size;
+use super::grid::Grid;
 
 #[derive(Debug)]
 pub struct Tile {
-    size: Size,
-    grid_columns: usize,
+    grid: Grid,
     /// For each row of a tile, the member's rows that it averages. Likewise for columns.
     rows: Vec<Range<usize>>,
     columns: Vec<Range<usize>>,
 }
 
 impl Tile {
-    pub fn new(size: Size, k: usize) -> Result<Self, String> {
-        // The squarest grid that holds k: 1x2, 2x2, 2x3, 3x3 and so on.
-        let grid_columns = (k - 1).isqrt() + 1;
-        let grid_rows = k.div_ceil(grid_columns);
-        let Size { height, width, .. } = size;
-        require!(
-            height >= grid_rows && width >= grid_columns,
-            "an image of {height}x{width} is too small for {k} tiles"
-        );
-        Ok(Self {
-            size,
-            grid_columns,
-            rows: windows(height, height / grid_rows),
-            columns: windows(width, width / grid_columns),
-        })
+    pub fn new(grid: Grid) -> Self {
+        Self {
+            grid,
+            rows: windows(grid.image.height, grid.tile_height),
+            columns: windows(grid.image.width, grid.tile_width),
+        }
     }
 
     /// Shrinks one channel of a member into the tile whose top left pixel starts `corner`.
     fn shrink(&self, plane: &[u8], corner: &mut [u8], column_totals: &mut [u32]) {
-        let width = self.size.width;
-        if (self.size.height, width) == (2 * self.rows.len(), 2 * self.columns.len()) {
+        let width = self.grid.image.width;
+        if (self.grid.image.height, width) == (2 * self.rows.len(), 2 * self.columns.len()) {
             return halve(plane, corner, width);
         }
         for (rows, tile_row) in self.rows.iter().zip(corner.chunks_mut(width)) {
@@ -55,13 +44,11 @@ impl Tile {
 
 impl Encoder for Tile {
     fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
-        let plane = self.size.plane();
-        let mut column_totals = vec![0; self.size.width];
+        let plane = self.grid.image.plane();
+        let mut column_totals = vec![0; self.grid.image.width];
         for (slot, member) in members.iter().enumerate() {
-            let top = slot / self.grid_columns * self.rows.len();
-            let left = slot % self.grid_columns * self.columns.len();
             for (from, to) in member.chunks_exact(plane).zip(parity.chunks_exact_mut(plane)) {
-                self.shrink(from, &mut to[top * self.size.width + left..], &mut column_totals);
+                self.shrink(from, &mut to[self.grid.corner(slot)..], &mut column_totals);
             }
         }
     }

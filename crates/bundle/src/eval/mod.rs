@@ -1,6 +1,7 @@
 //! `tailcut eval`: how good a bundle's reconstructions are, measured with the very encoder, decoder
 //! and runtime that serve.
 
+mod calibration;
 mod summary;
 mod worker;
 

@@ -5,13 +5,14 @@ use std::fmt;
 use serde::Serialize;
 
 use super::worker::{Counts, Tally};
-use crate::{Bundle, Dataset};
+use crate::{Bundle, CodeName, Dataset};
 
 /// Shares are from 0 to 1. *Agreement* is how often a reconstruction has the model's own label.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Summary {
     pub model: String,
     pub version: String,
+    pub code: CodeName,
     pub k: usize,
     pub images: usize,
     /// Files that could not be read as photos.
@@ -28,6 +29,8 @@ pub struct Summary {
     pub agreement_by_members: Vec<f64>,
     /// In full groups of one class: the true one, or else the model's. `None` if no class fills one.
     pub agreement_one_class: Option<f64>,
+    /// The expected calibration error of `confidence` against agreement, in random full groups.
+    pub calibration_error: f64,
     /// One parity inference's time over one base inference's.
     pub parity_cost: f64,
 }
@@ -53,6 +56,7 @@ impl Summary {
         Self {
             model: manifest.model.clone(),
             version: manifest.version.clone(),
+            code: manifest.code.name,
             k,
             images,
             skipped: data.len() - images,
@@ -62,6 +66,7 @@ impl Summary {
             agreement_partial: by_members[..k - 1].iter().copied().fold(1.0, f64::min),
             agreement_by_members: by_members,
             agreement_one_class: one_class.by_size.get(&k).map(agreement),
+            calibration_error: full.calibration.error(full.rebuilt),
             parity_cost,
         }
     }
@@ -92,9 +97,10 @@ impl fmt::Display for Summary {
         row(f, "in partial groups, at worst", Some(self.agreement_partial))?;
         row(f, "in groups of one class", self.agreement_one_class)?;
 
+        writeln!(f, "\nIts confidence is off by {:.3} on average.", self.calibration_error)?;
         writeln!(
             f,
-            "\nA parity inference takes {:.2} times as long as the model's.",
+            "A parity inference takes {:.2} times as long as the model's.",
             self.parity_cost
         )
     }

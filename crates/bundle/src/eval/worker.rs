@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use tailcut_core::{Code, Role};
 
+use super::calibration::Calibration;
 use crate::{Bundle, Dataset, Input, Runtime, RuntimeError, top_class};
 
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub struct Counts {
     pub agreed: usize,
     /// Those with the true label.
     pub right: usize,
+    pub calibration: Calibration,
 }
 
 impl Tally {
@@ -33,6 +35,7 @@ impl Tally {
             total.rebuilt += counts.rebuilt;
             total.agreed += counts.agreed;
             total.right += counts.right;
+            total.calibration.merge(&counts.calibration);
         }
     }
 }
@@ -94,9 +97,12 @@ impl<'a> Worker<'a> {
         for (slot, lost) in group.iter().enumerate() {
             let mut outputs: Vec<_> = group.iter().map(|m| Some(m.output.clone())).collect();
             outputs[slot] = None;
-            let label = top_class(&self.bundle.decode(slot, &parity, &outputs).output);
+            let rebuilt = self.bundle.decode(slot, &parity, &outputs);
+            let label = top_class(&rebuilt.output);
+            let agreed = label == top_class(&lost.output);
             counts.rebuilt += 1;
-            counts.agreed += usize::from(label == top_class(&lost.output));
+            counts.agreed += usize::from(agreed);
+            counts.calibration.record(rebuilt.confidence, agreed);
             counts.right += usize::from(Some(label) == self.data.label(lost.image));
         }
         Ok(())

@@ -7,7 +7,7 @@ use serde_json::json;
 use tailcut_bundle::{Bundle, Input, InputError};
 use tailcut_core::{Code, Role};
 
-use crate::{Scratch, bytes_of};
+use crate::{Scratch, assert_refused, bytes_of};
 
 fn encode(bundle: &Bundle, members: &[&[u8]]) -> Vec<u8> {
     let members: Vec<Input> =
@@ -78,7 +78,6 @@ fn subtraction_recovers_the_lost_member() {
     let outputs = [scores([1.0, 2.0, 3.0]), None, scores([0.5, 0.5, -4.0])];
     let rebuilt = three_classes("logits").decode(1, &[1.5, 4.5, -1.0].into(), &outputs);
     assert_eq!(*rebuilt.output, [0.0, 2.0, 0.0]);
-    assert!((rebuilt.confidence - 0.787).abs() < 1e-3);
 }
 
 #[test]
@@ -96,6 +95,76 @@ fn rebuilt_probabilities_are_a_distribution_with_the_same_top_class() {
 #[should_panic(expected = "not decodable")]
 fn two_losses_are_never_decoded_by_subtraction() {
     three_classes("logits").decode(0, &[0.0; 3].into(), &[None, None, scores([0.0; 3])]);
+}
+
+/// A learned code for three members of four classes, whose filter does not matter.
+fn learned(code: &str, losses_covered: usize) -> Scratch {
+    let output = json!({"name": "scores", "classes": 4, "form": "probabilities", "labels": null});
+    let curve = [[0.25, 0.5], [0.75, 0.9]];
+    let code = json!({"name": code, "k": 3, "losses_covered": losses_covered,
+                      "filter": {"weights": vec![64; 16], "bias": [0]},
+                      "confidence": [[[0.5, 0.1]], curve, curve]});
+    Scratch::new().set("/output", output).set("/code", code)
+}
+
+#[test]
+fn pairs_recover_each_member_from_a_perfect_parity_output_and_need_every_sibling() {
+    let bundle = learned("parity", 1).open().unwrap();
+    let members = [[0.1, 0.2, 0.3, 0.4], [0.7, 0.1, 0.1, 0.1], [0.05, 0.15, 0.6, 0.2]];
+    let [a, b, c] = members;
+    let parity =
+        [a[0] + c[2], a[1] + b[3], b[0] + a[2], b[1] + c[3], c[0] + b[2], c[1] + a[3]].into();
+    for slot in 0..3 {
+        let mut outputs = members.map(|member| Some(Arc::from(member)));
+        outputs[slot] = None;
+        let is_right = |outputs: &[_]| {
+            let rebuilt = bundle.decode(slot, &parity, outputs).output;
+            rebuilt.iter().zip(members[slot]).all(|(found, exact)| (found - exact).abs() < 1e-6)
+        };
+        assert!(is_right(&outputs));
+        for sibling in (0..3).filter(|&sibling| sibling != slot) {
+            let mut changed = outputs.clone();
+            changed[sibling] = Some([0.25; 4].into());
+            assert!(!is_right(&changed));
+        }
+    }
+}
+
+#[test]
+fn only_slots_may_claim_to_cover_several_losses() {
+    assert_refused(learned("parity", 2).open(), &["this code covers 1"]);
+    assert_refused(learned("slots", 4).open(), &["this code covers 3"]);
+
+    let parity = [[1.0, 0.0, 0.0, 0.0], [0.0, 0.25, 0.75, 0.0], [0.25; 4]].concat().into();
+    let rebuilt = learned("slots", 3).open().unwrap().decode(1, &parity, &[None, None, None]);
+    assert_eq!(*rebuilt.output, [0.0, 0.25, 0.75, 0.0]);
+}
+
+#[test]
+fn confidence_follows_the_curve_for_the_size_of_the_group() {
+    let bundle = learned("slots", 3).open().unwrap();
+    let confidence = |top: f32, members| {
+        let parity = [1.0 - top, top, 0.0, 0.0].repeat(3).into();
+        bundle.decode(0, &parity, &vec![None; members]).confidence
+    };
+    for (top, members, expected) in [(0.5, 3, 0.5), (0.75, 3, 0.7), (1.0, 3, 0.9), (1.0, 1, 0.1)] {
+        assert!((confidence(top, members) - expected).abs() < 1e-6);
+    }
+}
+
+#[test]
+fn a_filter_or_curve_that_does_not_fit_is_refused() {
+    for (pointer, value, phrase) in [
+        ("/code/filter", json!(null), "needs a `code.filter`"),
+        ("/code/filter/weights", json!([1, 2]), "16 weights"),
+        ("/code/filter/bias", json!([i32::MIN]), "a bias"),
+        ("/code/confidence", json!([[[0.5, 0.5]]]), "3 lists"),
+        ("/code/confidence/1", json!([]), "3 lists"),
+        ("/code/confidence/1", json!([[0.5, 0.5], [0.5, 0.6]]), "rising gap"),
+        ("/code/confidence/1", json!([[0.5, 1.5]]), "from 0 to 1"),
+    ] {
+        assert_refused(learned("parity", 1).set(pointer, value).open(), &[phrase]);
+    }
 }
 
 #[test]

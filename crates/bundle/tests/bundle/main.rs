@@ -5,6 +5,7 @@ mod damage;
 mod datasets;
 mod photos;
 mod runtime;
+mod twins;
 
 use std::fmt::Display;
 use std::fs;

@@ -1,0 +1,65 @@
+//! The decoder of `parity`. Each value of the parity output is the sum of two probabilities, from
+//! two members, and taking away the one that arrived leaves the one that was lost.
+//!
+//! The parity model's numbers are estimates, so whatever is taken away leaves its error behind.
+//! With one sum over the whole group, every sibling's error lands on the lost member, and in an
+//! album they all land on the same few classes. Here a score meets one sibling, and another class.
+
+use std::sync::Arc;
+
+use super::Decoder;
+use crate::manifest::{Form, OutputSpec};
+use crate::scores::probabilities;
+
+/// The least probability that a class is given, so that it has a logarithm.
+const FLOOR: f32 = 1e-6;
+
+#[derive(Debug)]
+pub struct Pairs {
+    form: Form,
+    /// For each slot and class, the value of the parity output that it is added to.
+    places: Vec<Vec<usize>>,
+    shape: [usize; 1],
+}
+
+impl Pairs {
+    /// The first half of a member's classes have places of their own. Each of the rest shares a
+    /// place with a sibling's, taking the siblings in turn.
+    pub fn new(output: &OutputSpec, k: usize) -> Self {
+        let half = output.classes.div_ceil(2);
+        let place = |slot: usize, class: usize| {
+            let column = class % half;
+            let owner = if class < half { slot } else { (slot + 1 + column % (k - 1)) % k };
+            owner * half + column
+        };
+        let places = (0..k).map(|slot| (0..output.classes).map(|c| place(slot, c)).collect());
+        Self { form: output.form, places: places.collect(), shape: [k * half] }
+    }
+}
+
+impl Decoder for Pairs {
+    fn parity_output(&self) -> (&'static str, &[usize]) {
+        ("pairs", &self.shape)
+    }
+
+    fn losses_covered(&self) -> usize {
+        1
+    }
+
+    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Arc<[f32]>>]) -> Vec<f32> {
+        let mut rest = parity.to_vec();
+        for (places, output) in self.places.iter().zip(outputs) {
+            let Some(output) = output else { continue };
+            for (&place, share) in places.iter().zip(probabilities(self.form, output)) {
+                rest[place] -= share;
+            }
+        }
+
+        let shares = self.places[slot].iter().map(|&place| rest[place].max(FLOOR));
+        let total: f32 = shares.clone().sum();
+        match self.form {
+            Form::Logits => shares.map(|share| share.ln() - total.ln()).collect(),
+            Form::Probabilities => shares.map(|share| share / total).collect(),
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The decoder of `slots`, whose parity model gives a whole output for each member. It reads no
+//! sibling, so it covers any number of losses: it is a cheap backup model, not an erasure code.
+
+use std::sync::Arc;
+
+use super::Decoder;
+
+#[derive(Debug)]
+pub struct Slots {
+    shape: [usize; 2],
+}
+
+impl Slots {
+    pub fn new(classes: usize, k: usize) -> Self {
+        Self { shape: [k, classes] }
+    }
+}
+
+impl Decoder for Slots {
+    fn parity_output(&self) -> (&'static str, &[usize]) {
+        ("slots", &self.shape)
+    }
+
+    fn losses_covered(&self) -> usize {
+        self.shape[0]
+    }
+
+    fn decode(&self, slot: usize, parity: &[f32], _outputs: &[Option<Arc<[f32]>>]) -> Vec<f32> {
+        let [_, classes] = self.shape;
+        parity[slot * classes..][..classes].to_vec()
+    }
+}
