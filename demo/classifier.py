@@ -37,8 +37,8 @@ random = np.random.default_rng(args.seed)
 
 shape, layers = TASKS[args.task]
 images = Images(args.data, shape)
-network = Classifier(shape[0], layers, classes=10).to(memory_format=torch.channels_last)
-optimiser = Optimiser(network, muon_rate=0.04)
+network = Classifier(shape, layers, classes=10).to(memory_format=torch.channels_last)
+optimiser = Optimiser(network, adam_rate=3e-3, muon_rate=0.04)
 for step in range(args.steps):
     pixels, indices = images.read(random.integers(len(images), size=BATCH))
     scores = network(torch.from_numpy(augment(pixels, random)))

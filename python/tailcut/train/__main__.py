@@ -6,32 +6,59 @@ from pathlib import Path
 
 from . import Unusable, train
 from .codes import CODES, GRIDS
+from .run import MINUTES, STEPS
 
 
 def numbers(text: str) -> list[float]:
     return [float(number) for number in text.split(",")]
 
 
+def height_x_width(text: str) -> tuple[int, int]:
+    height, _, width = text.partition("x")
+    return int(height), int(width or height)
+
+
 def lines(path: str) -> list[str]:
-    return Path(path).read_text().splitlines()
+    try:
+        return Path(path).read_text().strip().splitlines()
+    except OSError as error:
+        raise argparse.ArgumentTypeError(error) from None
 
 
-parser = argparse.ArgumentParser(prog="tailcut train", description="Train a parity model.")
-parser.add_argument("--model", required=True, help="the classifier, as an ONNX file")
-parser.add_argument("--data", required=True, help="a folder of images or of IDX files")
-parser.add_argument("--out", required=True, help="the bundle folder to write")
-parser.add_argument("--code", choices=CODES, default="tile")
-parser.add_argument("--k", type=int, choices=GRIDS, default=4, help="queries in a group")
-parser.add_argument("--mean", type=numbers, help="for float input, on the 0-255 scale")
-parser.add_argument("--std", type=numbers, help="for float input, on the 0-255 scale")
-parser.add_argument("--name", help="the name to serve the model under")
-parser.add_argument("--version", default="1")
-parser.add_argument("--labels", type=lines, help="a file of class names, one a line")
-parser.add_argument("--steps", type=int, default=8000)
-parser.add_argument("--threads", type=int, default=2)
-parser.add_argument("--seed", type=int, default=0)
+parser = argparse.ArgumentParser(
+    prog="tailcut train",
+    description="Train the parity model for an ONNX image classifier, and write a bundle. "
+    "After an interruption, run the same command to carry on.",
+    argument_default=argparse.SUPPRESS,
+)
+add = parser.add_argument
+add("--model", required=True, metavar="M.onnx", help="the classifier")
+add("--data", required=True, metavar="DIR", help="images like those you serve; needs no labels")
+add("--out", required=True, metavar="BUNDLE", help="the folder to write")
+add("--code", choices=CODES, help="see docs/training.md (default: parity)")
+add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
 
+add = parser.add_argument_group("what the ONNX file does not say").add_argument
+add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
+add("--std", type=numbers, nargs="+", help="of 0-255: one number each, or one for each channel")
+add("--size", type=height_x_width, metavar="HxW", help="if the model takes any size")
+add("--output", metavar="NAME", help="the class scores, if the model has several outputs")
+add("--labels", type=lines, metavar="FILE", help="class names, one a line (default: the folders')")
+add("--name", help="the name that clients ask for (default: the file's)")
+add("--version", help="(default: 1)")
+
+add = parser.add_argument_group("effort: training ends at the first limit").add_argument
+add("--minutes", type=float, help=f"for the whole run (default: {MINUTES:g})")
+add("--steps", type=int, help=f"(default: {STEPS})")
+add("--threads", type=int, help="(default: one for each core)")
+add("--seed", type=int, help="(default: 0)")
+
+arguments = vars(parser.parse_args())
+for flag in {"mean", "std"} & arguments.keys():
+    arguments[flag] = [number for word in arguments[flag] for number in word]
 try:
-    train(**vars(parser.parse_args()))
+    print(train(**arguments))
 except Unusable as error:
     sys.exit(f"error: {error}")
+except KeyboardInterrupt:
+    sys.exit(130)

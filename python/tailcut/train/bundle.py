@@ -3,6 +3,8 @@
 import hashlib
 import io
 import json
+import os
+import re
 import warnings
 from pathlib import Path
 
@@ -11,14 +13,47 @@ import onnx
 import torch
 
 from .codes import Code
+from .confidence import Curve
+from .errors import Unusable
 from .model import Model
+
+MANIFEST_FILE = "manifest.json"
+
+
+def check_name(flag: str, name: str) -> None:
+    if not re.fullmatch(r"[A-Za-z0-9_-][A-Za-z0-9._-]{0,127}", name):
+        raise Unusable(
+            f"`{name}` cannot be part of a URL",
+            f"pass `{flag}` with only letters, digits, `.`, `_` and `-`",
+        )
+
+
+def check_free(out: Path) -> None:
+    if (out / MANIFEST_FILE).exists():
+        raise Unusable(
+            f"`{out}` already holds a bundle, and a bundle never changes",
+            "pass another `--out`, or delete that folder",
+        )
+
+
+def make_folder(out: Path) -> None:
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+        if not os.access(out, os.W_OK):
+            raise PermissionError("permission denied")
+    except OSError as error:
+        raise Unusable(f"cannot write to `{out}`: {error}", "pass another `--out`") from None
 
 
 def parity_feed(code: Code) -> dict[str, np.ndarray]:
     return {
-        "parity": np.zeros((1, *code.shape), np.uint8),
+        "parity": np.zeros((1, *code.task.shape), np.uint8),
         "present": np.ones((1, code.k), np.uint8),
     }
+
+
+def parity_onnx(code: Code) -> bytes:
+    return to_onnx(code, parity_feed(code), code.output_name)
 
 
 def to_onnx(network: torch.nn.Module, feed: dict[str, np.ndarray], output: str) -> bytes:
@@ -42,17 +77,18 @@ def to_onnx(network: torch.nn.Module, feed: dict[str, np.ndarray], output: str) 
 
 def write(
     out: Path,
+    model: Model,
+    code: Code,
+    *,
     name: str,
     version: str,
     labels: list[str] | None,
-    model: Model,
-    code: Code,
+    curves: list[Curve],
     measured: dict,
 ) -> None:
-    parity = onnx.load_from_string(to_onnx(code, parity_feed(code), "sum"))
+    parity = onnx.load_from_string(parity_onnx(code))
     onnx.helper.set_model_props(parity, {"tailcut.trained_for": sha256(model.bytes)})
     files = {"model.onnx": model.bytes, "parity.onnx": parity.SerializeToString()}
-    shape = model.sample_feed()[model.input_name].shape[1:]
     manifest = {
         "format": 1,
         "model": name,
@@ -60,7 +96,7 @@ def write(
         "input": {
             "name": model.input_name,
             "datatype": model.datatype,
-            "shape": shape,
+            "shape": model.sample_feed()[model.input_name].shape[1:],
             "layout": model.layout,
             "mean": model.mean,
             "std": model.std,
@@ -71,14 +107,29 @@ def write(
             "form": model.form,
             "labels": labels,
         },
-        "code": {"name": code.name, "k": code.k, "losses_covered": 1},
+        "code": code.spec() | {"confidence": curves},
         "files": {file: sha256(content) for file, content in files.items()},
         "measured": measured,
     }
-    out.mkdir(parents=True, exist_ok=True)
-    for file, content in files.items():
-        (out / file).write_bytes(content)
-    (out / "manifest.json").write_text(json.dumps(manifest, indent=2) + "\n")
+    # The manifest goes last: a folder that has one is a whole bundle.
+    for file, content in (files | {MANIFEST_FILE: readable_json(manifest).encode()}).items():
+        draft = out / f"{file}.draft"
+        with draft.open("wb") as handle:
+            handle.write(content)
+            handle.flush()
+            os.fsync(handle.fileno())
+        draft.replace(out / file)
+
+
+def readable_json(value: object, indent: str = "") -> str:
+    """JSON with a line for each field, but not for each number."""
+    inner = indent + "  "
+    if isinstance(value, dict):
+        lines = (f'{inner}"{key}": {readable_json(item, inner)}' for key, item in value.items())
+        text = "{\n" + ",\n".join(lines) + f"\n{indent}}}"
+    else:
+        text = json.dumps(value)
+    return text if indent else text + "\n"
 
 
 def sha256(content: bytes) -> str:

@@ -27,10 +27,15 @@ class Groups:
     def batch(self, step: int) -> Batch:
         """Depends only on the seed and the step, so a resumed run sees what it would have seen."""
         random = np.random.default_rng([self.seed, step])
-        groups = (256 if self.model.height * self.model.width <= 64 * 64 else 64) // self.k
+        groups = (256 if self.model.is_small else 64) // self.k
         pixels, _ = self.images.read(random.choice(self.indices, groups * self.k))
-        pixels = augment(np.resize(pixels, (groups * self.k, *self.images.shape)), random)
-        exact = self.model.run(pixels)
+        # Repeats stand in for any that could not be read.
+        pixels = np.resize(pixels, (groups * self.k, *self.images.shape))
+        # Some stay as they are: real images are often centred, and a filter can make use of that.
+        altered = random.random(len(pixels)) < 0.7
+        pixels[altered] = augment(pixels[altered], random)
+        # One image that the model fails on must not turn every weight to NaN.
+        exact = np.nan_to_num(self.model.run(pixels), posinf=0, neginf=0)
 
         # A parity model that never saw a partial group collapses on one.
         sizes = np.where(random.random(groups) < 0.25, random.integers(1, self.k, groups), self.k)

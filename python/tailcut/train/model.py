@@ -33,20 +33,28 @@ class Model:
         mean: Sequence[float] | None = None,
         std: Sequence[float] | None = None,
         size: tuple[int, int] | None = None,
+        output: str | None = None,
         gpu: bool = False,
     ):
         self.path = path
         try:
-            self.bytes = path.read_bytes()
+            self.bytes = _as_one_file(path)
             self.session = open_session(self.bytes, gpu)
-        except Exception as error:  # noqa: BLE001 - onnxruntime has no base error
+        except Exception as error:
             raise Unusable(
                 f"cannot load `{path}`: {error}",
-                "pass an ONNX model saved as one file, with its weights inside",
+                "pass an ONNX model of under 2 GB that onnxruntime can run",
             ) from None
         self._read_input(size)
         self._read_normalisation(mean, std)
-        self._read_output()
+        self._read_output(output)
+
+    def __str__(self) -> str:
+        colour = "colour" if self.channels == 3 else "grey"
+        return (
+            f"{self.path.name}: {self.datatype} {self.layout} images of {self.height}x{self.width} "
+            f"in {colour}, {self.classes} classes as {self.form}"
+        )
 
     def _read_input(self, size: tuple[int, int] | None) -> None:
         inputs = self.session.get_inputs()
@@ -92,7 +100,7 @@ class Model:
                 f"`{self.path}` takes uint8 pixels, which are not normalised",
                 "leave out `--mean` and `--std`",
             )
-        if self.datatype == "FP32" and (mean is None or std is None):
+        if self.datatype == "FP32" and mean is None and std is None:
             raise Unusable(
                 f"`{self.path}` takes floats, and its file does not say how pixels are scaled",
                 "pass `--mean` and `--std` on the 0-255 scale: `--mean 0 --std 255` for 0 to 1, "
@@ -100,8 +108,11 @@ class Model:
             )
         self.mean = self._per_channel("--mean", 0 if mean is None else mean)
         self.std = self._per_channel("--std", 1 if std is None else std)
-        if min(self.std) <= 0:
-            raise Unusable(f"`--std` is {self.std}", "pass values above 0")
+        if min(self.std) < 1:
+            raise Unusable(
+                f"`--std` is {self.std}, too small for pixels of 0-255",
+                "if `--mean` and `--std` are for pixels of 0-1, multiply both by 255",
+            )
 
     def _per_channel(self, flag: str, values: float | Sequence[float]) -> list[float]:
         values = np.atleast_1d(np.array(values, float))
@@ -112,18 +123,19 @@ class Model:
             )
         return np.broadcast_to(values, self.channels).tolist()
 
-    def _read_output(self) -> None:
-        outputs = self.session.get_outputs()
-        if len(outputs) != 1 or outputs[0].type != "tensor(float)":
+    def _read_output(self, wanted: str | None) -> None:
+        outputs = {output.name: output.type for output in self.session.get_outputs()}
+        fit = [n for n, kind in outputs.items() if kind == "tensor(float)" and wanted in (None, n)]
+        if len(fit) != 1:
             raise Unusable(
-                f"`{self.path}` gives {[output.type for output in outputs]}",
-                "export it with one float32 output, the class scores",
+                f"`{self.path}` gives {outputs}",
+                "name the float32 output that holds the class scores with `--output`",
             )
-        self.output_name = outputs[0].name
+        self.output_name = fit[0]
         noise = np.random.default_rng(0).integers(256, size=(4, *self.image_shape), dtype=np.uint8)
         try:
             scores = self.run(noise)
-        except Exception as error:  # noqa: BLE001 - onnxruntime has no base error
+        except Exception as error:
             raise Unusable(
                 f"`{self.path}` fails on a batch of images: {error}",
                 "check that it runs in onnxruntime at the batch size that it declares",
@@ -141,6 +153,10 @@ class Model:
     def image_shape(self) -> tuple[int, int, int]:
         return self.channels, self.height, self.width
 
+    @property
+    def is_small(self) -> bool:
+        return self.height * self.width <= 64 * 64
+
     def tensor(self, pixels: np.ndarray) -> np.ndarray:
         """The pixels as the model takes them."""
         if self.datatype == "FP32":
@@ -152,10 +168,20 @@ class Model:
         # A few images at a time stay in the cache, and bound the memory that a large model takes.
         most = max(1, 2**15 // (self.height * self.width)) if self.batches else 1
         parts = (self.tensor(pixels[at : at + most]) for at in range(0, len(pixels), most))
-        return np.concatenate([self.session.run(None, {self.input_name: x})[0] for x in parts])
+        outputs = (self.session.run([self.output_name], {self.input_name: x}) for x in parts)
+        return np.concatenate([scores for (scores,) in outputs])
 
     def sample_feed(self) -> dict[str, np.ndarray]:
         return {self.input_name: self.tensor(np.zeros((1, *self.image_shape), np.uint8))}
+
+
+def _as_one_file(path: Path) -> bytes:
+    """PyTorch saves weights in a second file by default. A bundle needs them inside."""
+    content = path.read_bytes()
+    tensors = onnx.load_from_string(content).graph.initializer
+    if any(tensor.data_location == onnx.TensorProto.EXTERNAL for tensor in tensors):
+        return onnx.load(path).SerializeToString()
+    return content
 
 
 def multiply_adds(model: bytes, feed: dict[str, np.ndarray]) -> int:

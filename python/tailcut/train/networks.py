@@ -1,8 +1,14 @@
 """Small convolutional classifiers, sized to a budget of multiply-adds."""
 
+import math
+from itertools import pairwise
+
 import torch
 import torch.nn.functional as F
 from torch import nn
+
+Shape = tuple[int, int, int]
+"""Channels, height and width."""
 
 Layers = list[tuple[int, int]]
 """The (channels, stride) of each 3x3 convolution."""
@@ -23,17 +29,39 @@ class Block(nn.Module):
 class Classifier(nn.Module):
     """Pixels from 0 to 255 in, logits out."""
 
-    def __init__(self, channels: int, layers: Layers, classes: int):
+    def __init__(self, shape: Shape, layers: Layers, classes: int):
         super().__init__()
-        blocks = []
-        for width, stride in layers:
-            blocks.append(Block(channels, width, stride))
-            channels = width
-        self.blocks = nn.Sequential(*blocks)
-        self.head = nn.Linear(channels, classes)
+        maps = _maps(shape, layers)
+        self.blocks = nn.Sequential(
+            *(Block(before[0], *layer) for before, layer in zip(maps, layers, strict=False))
+        )
+        self.head = nn.Linear(_features(maps[-1]), classes)
+        self.pools = self.head.in_features != math.prod(maps[-1])
 
     def forward(self, pixels: torch.Tensor) -> torch.Tensor:
         x = (pixels.float() - 128) / 64
         if self.training:
             x = x.contiguous(memory_format=torch.channels_last)
-        return self.head(self.blocks(x).mean((2, 3)))
+        x = self.blocks(x)
+        return self.head(x.mean((2, 3)) if self.pools else x.flatten(1))
+
+
+def classifier_multiply_adds(shape: Shape, layers: Layers, classes: int) -> int:
+    maps = _maps(shape, layers)
+    filters = sum(9 * before[0] * math.prod(after) for before, after in pairwise(maps))
+    return filters + _features(maps[-1]) * classes
+
+
+def _maps(shape: Shape, layers: Layers) -> list[Shape]:
+    """The input's shape, then each layer's output's."""
+    maps = [shape]
+    for channels, stride in layers:
+        _, height, width = maps[-1]
+        maps.append((channels, math.ceil(height / stride), math.ceil(width / stride)))
+    return maps
+
+
+def _features(shape: Shape) -> int:
+    """The head reads a map of up to 2x2 whole, and a larger one's averages."""
+    channels, height, width = shape
+    return channels * height * width if height * width <= 4 else channels

@@ -11,7 +11,7 @@ from .networks import Block
 class Optimiser:
     """Steps at a rate set by progress, so that a run can be bounded by steps or by time."""
 
-    def __init__(self, network: nn.Module, adam_rate: float = 3e-3, muon_rate: float = 0.02):
+    def __init__(self, network: nn.Module, adam_rate: float = 6e-3, muon_rate: float = 0.02):
         self.adam_rate, self.muon_rate = adam_rate, muon_rate
         self.network = network
         self.filters = [m.conv.weight for m in network.modules() if isinstance(m, Block)]
