@@ -1,4 +1,4 @@
-//! Running a bundle's two models, one row at a time, on the calling thread.
+//! Running a bundle's two models on the calling thread.
 
 use std::path::PathBuf;
 
@@ -77,17 +77,22 @@ impl Runtime {
 
     /// Runs one query, or one parity query.
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Vec<f32>, RuntimeError> {
+        self.run_batch(role, &[input])
+    }
+
+    /// Runs several as one batch, if the model takes that, and gives their outputs end to end.
+    pub fn run_batch(&mut self, role: Role, inputs: &[&[u8]]) -> Result<Vec<f32>, RuntimeError> {
         let (result, model) = match role {
             Role::Model => {
-                self.input.check(input)?;
-                (self.run_model(input), &self.model)
+                inputs.iter().try_for_each(|input| self.input.check(input))?;
+                (self.run_model(inputs), &self.model)
             }
             Role::Parity => {
                 let expected = self.input.size().values() + self.k;
-                if input.len() != expected {
+                if let Some(input) = inputs.iter().find(|input| input.len() != expected) {
                     return Err(InputError::Length { found: input.len(), expected }.into());
                 }
-                (self.run_parity(input), &self.parity)
+                (self.run_parity(inputs), &self.parity)
             }
         };
         result.map_err(|error| RuntimeError::Failed {
@@ -96,30 +101,34 @@ impl Runtime {
         })
     }
 
-    fn run_model(&mut self, row: &[u8]) -> ort::Result<Vec<f32>> {
+    fn run_model(&mut self, rows: &[&[u8]]) -> ort::Result<Vec<f32>> {
         let [a, b, c] = self.input.shape;
-        let shape = [1, a, b, c];
+        let (shape, data) = ([rows.len(), a, b, c], rows.concat());
         let Model { session, output, .. } = &mut self.model;
-        output.read(&match self.input.datatype {
+        let outputs = match self.input.datatype {
             Datatype::Uint8 => {
-                session.run(ort::inputs![TensorRef::from_array_view((shape, row))?])?
+                session.run(ort::inputs![TensorRef::from_array_view((shape, &data[..]))?])?
             }
             Datatype::Fp32 => {
-                let values: Vec<f32> = floats(row).collect();
+                let values: Vec<f32> = floats(&data).collect();
                 session.run(ort::inputs![Tensor::from_array((shape, values))?])?
             }
-        })
+        };
+        output.read(&outputs, rows.len())
     }
 
-    fn run_parity(&mut self, query: &[u8]) -> ort::Result<Vec<f32>> {
-        let size = self.input.size();
-        let shape = [1, size.channels, size.height, size.width];
-        let (pixels, present) = query.split_at(size.values());
+    fn run_parity(&mut self, queries: &[&[u8]]) -> ort::Result<Vec<f32>> {
+        let (size, rows) = (self.input.size(), queries.len());
+        let shape = [rows, size.channels, size.height, size.width];
+        let (pixels, present): (Vec<_>, Vec<_>) =
+            queries.iter().map(|query| query.split_at(size.values())).unzip();
+        let (pixels, present) = (pixels.concat(), present.concat());
         let Model { session, output, .. } = &mut self.parity;
-        output.read(&session.run(ort::inputs![
-            PARITY_INPUT => TensorRef::from_array_view((shape, pixels))?,
-            PRESENT_INPUT => TensorRef::from_array_view(([1, self.k], present))?,
-        ])?)
+        let outputs = session.run(ort::inputs![
+            PARITY_INPUT => TensorRef::from_array_view((shape, &pixels[..]))?,
+            PRESENT_INPUT => TensorRef::from_array_view(([rows, self.k], &present[..]))?,
+        ])?;
+        output.read(&outputs, rows)
     }
 }
 
@@ -200,9 +209,9 @@ impl Port {
         Ok(())
     }
 
-    fn read(&self, outputs: &SessionOutputs<'_>) -> ort::Result<Vec<f32>> {
+    fn read(&self, outputs: &SessionOutputs<'_>, rows: usize) -> ort::Result<Vec<f32>> {
         let (_, values) = outputs[self.name.as_str()].try_extract_tensor::<f32>()?;
-        let (found, expected) = (values.len(), self.shape.iter().product::<usize>());
+        let (found, expected) = (values.len(), rows * self.shape.iter().product::<usize>());
         if found != expected {
             return Err(ort::Error::new(format!("it gave {found} scores, not {expected}")));
         }

@@ -14,6 +14,7 @@ use tailcut_secure::Stream;
 use tailcut_wire::{Heard, LinkError, Links, Waker, now};
 use tokio::sync::oneshot;
 
+use crate::batch;
 use crate::delay::Delay;
 use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
@@ -100,13 +101,14 @@ impl Driver {
 
     pub fn run(mut self) -> io::Result<()> {
         while !(self.stopping && self.core.is_idle()) {
-            // One at a time, so that a burst delays no message by more than one inference.
-            match self.inline.pop_front() {
-                Some(inference) => {
-                    self.delay.hold(inference.run(0), now());
-                    self.links.check()?;
+            // One batch at a time, so that a burst delays no message for long.
+            if self.inline.is_empty() {
+                self.links.wait()?;
+            } else {
+                for outcome in Inference::run_together(batch::take(&mut self.inline)) {
+                    self.delay.hold(outcome, now());
                 }
-                None => self.links.wait()?,
+                self.links.check()?;
             }
             self.hear();
             // After a freeze, the cancellations of what is queued are still on the sockets.

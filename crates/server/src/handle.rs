@@ -27,6 +27,7 @@ pub struct Settings {
     pub lanes: Option<u16>,
     /// A model that runs faster than this stays on the network thread, which saves two thread
     /// wake-ups a query but uses one core at most. 0 sends every model to worker threads.
+    /// Such a model runs the queries in its lanes as one batch, if that takes no longer than this.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 500)]
     pub inline_below_us: u64,
     /// For benchmarks: hold each output back for a lognormal time with this median, as a stand-in

@@ -5,6 +5,7 @@
 //! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
 //! reaches the loop through a [`Handle`]. The `shelf` holds the bundles that the fleet wants.
 
+mod batch;
 mod command;
 mod delay;
 mod driver;

@@ -1,4 +1,4 @@
-//! A bundle that is loaded and warm, and one inference on it.
+//! A bundle that is loaded and warm, and inferences on it.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,11 +10,15 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest, Runtime};
 use tailcut_core::{Code, Digest, Role};
 
+use crate::batch;
+
 const TIMED_RUNS: usize = 5;
 
 pub struct Model {
     bundle: Arc<Bundle>,
     inline: bool,
+    /// The largest batch of queries, and of parity queries.
+    most_rows: [usize; 2],
     used: AtomicBool,
     /// One for each thread that may run this model, so no lock is ever contended.
     runtimes: Vec<Mutex<Runtime>>,
@@ -30,12 +34,22 @@ impl Model {
         let cost =
             cost(&mut first, bundle, Role::Model)?.max(cost(&mut first, bundle, Role::Parity)?);
         let inline = cost < inline_below;
+        // A batch may hold up the loop for no longer than a single inference may.
+        let most_rows = [Role::Model, Role::Parity].map(|role| {
+            if inline { batch::most_rows(&mut first, bundle, role, inline_below) } else { 1 }
+        });
         let mut runtimes = vec![Mutex::new(first)];
         while !inline && runtimes.len() < threads {
             runtimes.push(Mutex::new(Runtime::load(bundle)?));
         }
-        tracing::debug!(bundle = %bundle.dir().display(), ?cost, inline, "loaded");
-        Ok(Self { bundle: Arc::clone(bundle), inline, used: AtomicBool::new(false), runtimes })
+        tracing::debug!(bundle = %bundle.dir().display(), ?cost, inline, ?most_rows, "loaded");
+        Ok(Self {
+            bundle: Arc::clone(bundle),
+            inline,
+            most_rows,
+            used: AtomicBool::new(false),
+            runtimes,
+        })
     }
 
     pub fn digest(&self) -> Digest {
@@ -51,18 +65,24 @@ impl Model {
         self.inline
     }
 
+    pub fn most_rows(&self, role: Role) -> usize {
+        self.most_rows[usize::from(role == Role::Parity)]
+    }
+
     /// Whether it has run a job since the last call.
     pub fn take_used(&self) -> bool {
         self.used.swap(false, Relaxed)
     }
 
-    fn run(&self, thread: usize, role: Role, input: &[u8]) -> anyhow::Result<Arc<[f32]>> {
+    fn run(&self, thread: usize, role: Role, inputs: &[&[u8]]) -> anyhow::Result<Vec<Arc<[f32]>>> {
         self.used.store(true, Relaxed);
         let mut runtime = self.runtimes[thread].lock().map_err(|_| anyhow!("it has crashed"))?;
-        let output = runtime.run(role, input)?.into();
+        let values = runtime.run_batch(role, inputs)?;
+        let outputs: Vec<_> = values.chunks(values.len() / inputs.len()).map(Arc::from).collect();
         // A frontend would take this for a broken server, so one odd query could cut off many.
-        ensure!(self.bundle.is_plausible(role, &output), "its output is out of range");
-        Ok(output)
+        let is_plausible = |output| self.bundle.is_plausible(role, output);
+        ensure!(outputs.iter().all(is_plausible), "its output is out of range");
+        Ok(outputs)
     }
 }
 
@@ -96,9 +116,26 @@ impl Inference {
     /// `thread` is the worker's number, or 0 on the serving loop.
     pub fn run(self, thread: usize) -> Outcome {
         let Self { lane, model, role, input } = self;
-        let output = model.run(thread, role, &input).inspect_err(|error| {
+        let outputs = model.run(thread, role, &[&input]).inspect_err(|error| {
             tracing::warn!(bundle = %model.digest(), ?role, "the model failed: {error:#}");
         });
-        Outcome { lane, result: output.ok().map(|output| (model.digest(), output)) }
+        let output = outputs.ok().and_then(|mut outputs| outputs.pop());
+        Outcome { lane, result: output.map(|output| (model.digest(), output)) }
+    }
+
+    /// Runs a batch from [`batch::take`] on the serving loop.
+    pub fn run_together(batch: Vec<Self>) -> Vec<Outcome> {
+        if let [Self { model, role, .. }, _, ..] = &batch[..] {
+            let inputs: Vec<&[u8]> = batch.iter().map(|inference| &inference.input[..]).collect();
+            if let Ok(outputs) = model.run(0, *role, &inputs) {
+                let outcome = |(&Self { lane, .. }, output)| Outcome {
+                    lane,
+                    result: Some((model.digest(), output)),
+                };
+                return batch.iter().zip(outputs).map(outcome).collect();
+            }
+        }
+        // Alone, a bad input fails no job but its own.
+        batch.into_iter().map(|inference| inference.run(0)).collect()
     }
 }

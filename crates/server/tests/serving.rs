@@ -146,6 +146,18 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
 }
 
 #[test]
+fn a_bad_input_fails_no_other_job_of_its_batch() {
+    let settings = Settings { lanes: Some(8), inline_below_us: u64::MAX, ..one_lane(0.0) };
+    let (server, bundle) = (Server::start(&settings), bundle(1));
+    let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
+    let mut jobs: Vec<_> = (0..8).map(|id| job(id, &bundle, Role::Model)).collect();
+    jobs[7].input.truncate(5);
+    frontend.run(jobs.clone());
+    jobs[..7].iter().for_each(|job| _ = frontend.hear_done(job, &mut direct));
+    assert_eq!(frontend.hear(), dropped(7, DropReason::Failed));
+}
+
+#[test]
 fn the_injected_delay_is_paid_and_can_be_slowed() {
     let (server, bundle) = (Server::start(&one_lane(3.0)), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());

@@ -1,0 +1,66 @@
+//! Runs jobs together that happen to be ready together. Most of a small model's time goes on
+//! calling it, so a batch of four costs about as much as two alone. No job ever waits for a batch.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg32;
+use tailcut_bundle::{Bundle, Runtime};
+use tailcut_core::Role;
+
+use crate::model::Inference;
+
+/// Beyond this a row gets no cheaper.
+const MOST_ROWS: usize = 8;
+
+/// Takes the oldest inference, and those behind it that can run with it.
+pub fn take(ready: &mut VecDeque<Inference>) -> Vec<Inference> {
+    let Some(oldest) = ready.front() else { return Vec::new() };
+    let (model, role) = (Arc::clone(&oldest.model), oldest.role);
+    let fits = |other: &Inference| other.role == role && Arc::ptr_eq(&other.model, &model);
+    let next = || ready.remove(ready.iter().position(fits)?);
+    std::iter::from_fn(next).take(model.most_rows(role)).collect()
+}
+
+/// The largest batch that takes less than `limit`, and gives each row the very bits that it gets
+/// alone. Some models take one row only, and some let rows affect each other: a dynamically
+/// quantised one scales the whole batch by its largest value.
+pub fn most_rows(runtime: &mut Runtime, bundle: &Bundle, role: Role, limit: Duration) -> usize {
+    let probes = probes(bundle, role);
+    let probes: Vec<&[u8]> = probes.iter().map(Vec::as_slice).collect();
+    let alone = probes.iter().map(|probe| runtime.run(role, probe));
+    let Ok(alone) = alone.collect::<Result<Vec<_>, _>>() else { return 1 };
+    // The first two runs of each size also plan and allocate its memory.
+    let is_fit = |&rows: &usize| {
+        let expected = alone[..rows].concat();
+        let mut fastest = Duration::MAX;
+        let agrees = (0..3).all(|_| {
+            let start = Instant::now();
+            let outputs = runtime.run_batch(role, &probes[..rows]);
+            fastest = fastest.min(start.elapsed());
+            outputs.is_ok_and(|outputs| outputs == expected)
+        });
+        agrees && fastest < limit
+    };
+    (2..=MOST_ROWS).take_while(is_fit).last().unwrap_or(1)
+}
+
+/// Noise, with each image brighter than the one before.
+fn probes(bundle: &Bundle, role: Role) -> Vec<Vec<u8>> {
+    let (spec, mut rng) = (&bundle.manifest().input, Pcg32::seed_from_u64(0));
+    let probe = |index: usize| {
+        let brightest = (255 * index / MOST_ROWS) as u8;
+        let noise = (0..spec.size().values()).map(|_| rng.random_range(0..=brightest));
+        let mut pixels: Vec<u8> = noise.collect();
+        match role {
+            Role::Model => spec.row_from_interleaved(&pixels).into(),
+            Role::Parity => {
+                pixels.resize(bundle.input_bytes(role), 1);
+                pixels
+            }
+        }
+    };
+    (1..=MOST_ROWS).map(probe).collect()
+}
