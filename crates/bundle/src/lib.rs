@@ -22,7 +22,7 @@ pub use dataset::{Dataset, DatasetError, Split};
 pub use demo::demo_dir;
 pub use library::python_prefixes;
 pub use manifest::{CodeName, Datatype, Form, Layout, Manifest};
-pub use photo::PhotoError;
+pub use photo::{PhotoError, is_small_photo};
 pub use runtime::{Runtime, RuntimeError};
 pub use scores::top_class;
 pub use tensor::{InputError, Size};

@@ -18,6 +18,8 @@ const MAX_PIXELS: u64 = 64_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
+const SMALL_PIXELS: u64 = 1_000_000;
+const SMALL_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PhotoError {
@@ -37,6 +39,24 @@ impl From<image::ImageError> for PhotoError {
     fn from(error: image::ImageError) -> Self {
         Self::Damaged(error.to_string().trim().to_owned())
     }
+}
+
+/// Whether decoding will take a few milliseconds at most. It reads only the header's plain fields,
+/// so it is safe to ask on a thread that must not be held up.
+pub fn is_small_photo(file: &[u8]) -> bool {
+    let number = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+    let sides = match image::guess_format(file) {
+        _ if file.len() > SMALL_BYTES => None,
+        Ok(ImageFormat::Png) => file.get(16..24),
+        Ok(ImageFormat::Jpeg) => jpeg_segments(file).take(1000).find_map(|segment| match segment {
+            // The frame headers of baseline, extended and progressive files.
+            [0xFF, 0xC0..=0xC2, ..] => segment.get(5..9),
+            _ => None,
+        }),
+        _ => None,
+    };
+    let sides = sides.map(|sides| sides.split_at(sides.len() / 2));
+    sides.is_some_and(|(one, other)| number(one) * number(other) <= SMALL_PIXELS)
 }
 
 pub(crate) fn to_row(file: &[u8], spec: &InputSpec) -> Result<Bytes, PhotoError> {
@@ -74,19 +94,21 @@ fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
 /// The decoder paints the missing part of a cut-off JPEG grey, and the model would then label a
 /// photo that nobody sent.
 fn jpeg_is_whole(file: &[u8]) -> bool {
-    const START_OF_SCAN: u8 = 0xDA;
+    const START_OF_SCAN: [u8; 2] = [0xFF, 0xDA];
     const END_OF_IMAGE: [u8; 2] = [0xFF, 0xD9];
-    // Step over the segments before the scan: a thumbnail in one has an end marker of its own.
-    let mut rest = &file[2..];
-    loop {
-        let step = match *rest {
-            [0xFF, START_OF_SCAN, ..] => return rest.windows(2).any(|pair| pair == END_OF_IMAGE),
-            [0xFF, 0xC0..=0xFE, high, low, ..] => 2 + usize::from(u16::from_be_bytes([high, low])),
-            _ => 1,
-        };
-        let Some(next) = rest.get(step..) else { return false };
-        rest = next;
-    }
+    // Look only after the segments before the scan: a thumbnail in one has an end marker of its own.
+    let scan = jpeg_segments(file).find(|segment| segment.starts_with(&START_OF_SCAN));
+    scan.is_some_and(|scan| scan.windows(2).rev().any(|pair| pair == END_OF_IMAGE))
+}
+
+/// The rest of the file from each segment's start, and from each stray byte between segments.
+fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::successors(file.get(2..), |rest| match **rest {
+        [0xFF, 0xC0..=0xFE, high, low, ..] => {
+            rest.get(2 + usize::from(u16::from_be_bytes([high, low]))..)
+        }
+        _ => rest.get(1..),
+    })
 }
 
 /// Converts, resizes, turns upright and normalises an image that is not empty.

@@ -90,6 +90,16 @@ impl InputSpec {
     pub fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
         let channels = self.size().channels;
         let mut row = vec![0; self.row_bytes()];
+        if (self.datatype, self.layout, channels) == (Datatype::Uint8, Layout::Chw, 3) {
+            // The usual case, which is several times faster with its strides fixed.
+            let (reds, rest) = row.split_at_mut(self.size().plane());
+            let (greens, blues) = rest.split_at_mut(reds.len());
+            let planes = reds.iter_mut().zip(greens).zip(blues);
+            for (((red, green), blue), pixel) in planes.zip(pixels.as_chunks().0) {
+                [*red, *green, *blue] = *pixel;
+            }
+            return row.into();
+        }
         for channel in 0..channels {
             let (mean, std) = self.normalisation(channel);
             let (start, step) = self.channel_stride(channel);

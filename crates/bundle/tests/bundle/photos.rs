@@ -6,7 +6,7 @@ use image::codecs::jpeg::JpegEncoder;
 use image::{DynamicImage, GrayImage, ImageEncoder, ImageFormat, Rgb, RgbImage};
 use rand::{Rng, SeedableRng};
 use serde_json::json;
-use tailcut_bundle::{Bundle, PhotoError};
+use tailcut_bundle::{Bundle, PhotoError, is_small_photo};
 
 use crate::{Scratch, assert_refused, bytes_of};
 
@@ -83,6 +83,16 @@ fn a_bomb_is_refused_from_its_header() {
     for bomb in [jpeg, png, thin] {
         let result = bundle.input_from_photo(&bomb);
         assert!(matches!(result, Err(PhotoError::TooLarge { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn a_photo_is_small_by_its_pixels_and_not_only_its_bytes() {
+    for format in [ImageFormat::Jpeg, ImageFormat::Png] {
+        let small = file(pattern(), format);
+        assert!(is_small_photo(&small));
+        assert!(!is_small_photo(&small[..20]));
+        assert!(!is_small_photo(&file(GrayImage::new(2000, 1000), format)));
     }
 }
 

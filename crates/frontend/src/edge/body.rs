@@ -16,7 +16,7 @@ use super::error::{Error, Reason};
 
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
 /// uploads cannot shut out ordinary queries.
-const SMALL_BYTES: usize = 64 << 10;
+const SMALL_BYTES: usize = 256 << 10;
 
 /// The bytes that all requests under way may hold.
 pub struct Memory {

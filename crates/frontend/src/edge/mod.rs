@@ -42,9 +42,9 @@ use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
-/// Tensors are parsed against their deadlines, while photos can make do with idle time.
-const TENSOR_NICENESS: i32 = 5;
-const PHOTO_NICENESS: i32 = 19;
+/// Tensors and small photos are decoded against their deadlines. Large photos get the time left over.
+const NICENESS: i32 = 5;
+const LARGE_PHOTO_NICENESS: i32 = 19;
 
 /// What every connection shares.
 struct Edge {
@@ -55,9 +55,10 @@ struct Edge {
     /// Still answering, but telling everyone to go elsewhere.
     draining: AtomicBool,
     memory: body::Memory,
-    // Two pools, so that a large tensor never waits behind a photo.
+    // Three pools, so that nothing waits behind work that takes fifty times as long.
     tensor_workers: Workers,
     photo_workers: Workers,
+    large_photo_workers: Workers,
 }
 
 /// Serves until `shutdown` and through the drain after it. Then it stops accepting, and returns
@@ -72,13 +73,15 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let connections = connection::reserve_descriptors(&http, settings.max_connections as usize);
+    let threads = settings.decode_threads.into();
     let edge = Arc::new(Edge {
         catalog,
         dispatcher,
         draining: AtomicBool::new(false),
         memory: body::Memory::new(settings.max_buffered_bytes()),
-        tensor_workers: Workers::start("tensor", settings.decode_threads.into(), TENSOR_NICENESS)?,
-        photo_workers: Workers::start("photo", settings.decode_threads.into(), PHOTO_NICENESS)?,
+        tensor_workers: Workers::start("tensor", threads, NICENESS)?,
+        photo_workers: Workers::start("photo", threads, NICENESS)?,
+        large_photo_workers: Workers::start("large-photo", threads, LARGE_PHOTO_NICENESS)?,
         settings,
         access,
     });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use hyper::StatusCode;
 use hyper::header::CONTENT_ENCODING;
 use serde::Serialize;
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, is_small_photo};
 
 use super::{Received, Response, json_response, to_json};
 use crate::catalog::NotFound;
@@ -73,13 +73,15 @@ pub async fn classify(
         ));
     }
     let max_bytes = edge.settings.max_body_bytes();
+    let is_small = encoding == Encoding::Identity && is_small_photo(&body);
+    let workers = if is_small { &edge.photo_workers } else { &edge.large_photo_workers };
     let decode = move || {
         let photo = encoding.decode(body, max_bytes)?;
         let row = bundle.input_from_photo(&photo)?;
         Batch::new(bundle, id.as_deref(), options, 1, row)
     };
     let start_by = arrived + options.timeout.unwrap_or(DECODING_ALLOWANCE);
-    let batch = edge.photo_workers.run(start_by, decode).await?;
+    let batch = workers.run(start_by, decode).await?;
     lease.grow_to(batch.bytes())?;
 
     let start = match options.timeout {
