@@ -1,4 +1,4 @@
-"""What a query costs a frontend and a server. Results are in cost.md.
+"""What a query costs a frontend and a server at a given rate. Results are in cost.md.
 
 Each scenario is a run of `tailcut bench`, so every answer is checked, with nodes pinned to cores.
 Needs `make build` and eight cores. With `perf` installed it also splits off the model's share.
@@ -10,6 +10,7 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -48,10 +49,6 @@ class Scenario:
 
 SCENARIOS = {
     "25k": Scenario(25_000),
-    "25k-wide": Scenario(25_000, servers=12),
-    "40k": Scenario(40_000, servers=8),
-    "60k": Scenario(60_000, servers=8),
-    "busy-servers": Scenario(48_000, frontends=2),
     # Kestrel's rate for each frontend and each server, and its model's speed.
     "sparse": Scenario(4800, frontends=8, servers=24, lanes=10, median_ms=32),
     "idle": Scenario(0, servers=12),
@@ -82,8 +79,12 @@ def give_out_cores(bench: int, frontends: list[int], servers: list[int]):
 
 
 def cpu_s(pids: list[int]) -> float:
-    threads = [file for pid in pids for file in Path(f"/proc/{pid}/task").glob("*/schedstat")]
-    return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
+    # These are the clocks of `clock_getcpuclockid`, which count threads that have ended too.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+
+
+def peak_mb(pid: int) -> int:
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
 
 
 def model_share(servers: list[int], folder: Path) -> float:

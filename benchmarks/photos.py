@@ -21,7 +21,7 @@ from pathlib import Path
 
 import numpy as np
 import photo_model
-from cost import cpu_s, pin
+from cost import cpu_s, peak_mb, pin
 
 from fleets import running_fleet
 
@@ -83,7 +83,7 @@ def play(address: str, photos: list[bytes], rate: float) -> list[tuple[Upload, f
             upload.response += received
             if upload.is_answered():
                 done.append((busy.pop(link), time.monotonic() - upload.due))
-                link.close() if upload.unsent or b"close" in upload.response else idle.append(link)
+                idle.append(link) if b"scores" in upload.response else link.close()
     return [(upload, latency) for upload, latency in done if upload.due > start + WARMUP_S]
 
 
@@ -119,14 +119,14 @@ def run(name: str, policy: str, folder: Path):
             playing = [clients.submit(stream, fleet.http, *one) for one in streams]
             latencies, *others = [one.result() for one in playing]
         used = (cpu_s([frontend]) - before) / (WARMUP_S + SECONDS)
-        peak_mb = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{frontend}/status").read_text())[1])
+        memory = peak_mb(frontend)
 
     p50, p99 = np.percentile(latencies, [50, 99], method="higher")
     beside = "".join(f", beside {np.isfinite(big).sum() / SECONDS:.0f}/s large" for big in others)
     print(
         f"{name}: {len(latencies) / SECONDS:.0f}/s of {len(streams[0][0][0]) // 1000} kB, "
         f"p50 {p50:.1f} ms, p99 {p99:.1f} ms, refused {np.isinf(latencies).mean():.2%}, "
-        f"{used:.2f} cores, {peak_mb // 1024} MB{beside}",
+        f"{used:.2f} cores, {memory} MB{beside}",
         flush=True,
     )
 
