@@ -11,7 +11,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
+use hyper::header::{
+    CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE,
+};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use serde_json::json;
@@ -105,15 +107,17 @@ impl<'a> Route<'a> {
 }
 
 pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
-    respond(edge, request, arrived).await.unwrap_or_else(|error| {
-        edge.dispatcher.meter.count_error(error.reason.word());
-        let (status, _) = error.reason.statuses();
-        let mut response = json_response(status, error.to_json().into());
-        if error.reason == Reason::Unauthenticated {
-            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        response
-    })
+    respond(edge, request, arrived).await.unwrap_or_else(|error| error_response(edge, &error))
+}
+
+fn error_response(edge: &Edge, error: &Error) -> Response {
+    edge.dispatcher.meter.count_error(error.reason.word());
+    let (status, _) = error.reason.statuses();
+    let mut response = json_response(status, error.to_json().into());
+    if error.reason == Reason::Unauthenticated {
+        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
 }
 
 async fn respond(
@@ -129,7 +133,15 @@ async fn respond(
     })?;
     // The body is read even if the path is wrong, so that the connection stays fit for reuse.
     let mut lease = edge.memory.lease();
-    let body = edge.read_body(body, arrived, &mut lease).await?;
+    let body = match edge.read_body(body, arrived, &mut lease).await {
+        Ok(body) => body,
+        Err(error) => {
+            // Hyper closes a connection whose body is left unread. The client must not reuse it.
+            let mut response = error_response(edge, &error);
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            return Ok(response);
+        }
+    };
     let (action, bundle) = match route(&head)? {
         Route::Live => return Ok(ok(&json!({ "live": true }))),
         Route::Ready => return Ok(readiness(edge.is_ready().await)),
