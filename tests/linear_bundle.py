@@ -93,6 +93,18 @@ class Linear:
         return model.SerializeToString()
 
 
+class Entangled(Linear):
+    """Each row's scores depend on the rest of its batch, as under dynamic quantisation."""
+
+    def _model(self, shape: tuple[int, ...]) -> bytes:
+        nodes = [
+            *score_nodes("image", "own", takes_pixels=True),
+            helper.make_node("ReduceMax", ["own"], ["largest"]),
+            helper.make_node("Sub", ["own", "largest"], ["scores"]),
+        ]
+        return self._export(nodes, {"image": (TensorProto.UINT8, shape)}, "scores", {})
+
+
 def score_nodes(image: str, scores: str, takes_pixels: bool) -> list:
     def constant(name, value):
         return helper.make_node(

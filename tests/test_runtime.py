@@ -8,7 +8,7 @@ from PIL import Image, ImageOps
 
 from clients import Triton, request
 from fleets import ROOT, Oracle
-from linear_bundle import CLASSES, EXPORTS, HEIGHT, WIDTH, random_pixels
+from linear_bundle import CLASSES, EXPORTS, HEIGHT, WIDTH, Entangled, random_pixels
 
 EXACT = {"exact_only": True}
 EXIF_ORIENTATION = 0x0112
@@ -41,6 +41,15 @@ def test_tensors_and_photos_for_each_export(start_fleet, export, tmp_path):
         weights = np.exp(oracle.scores(export.rows(as_pillow_would(photo)))[0])
         expected = (weights / weights.sum())[body["classes"]]
         np.testing.assert_allclose(body["scores"], expected, atol=0.02)
+
+
+def test_a_model_whose_rows_affect_each_other_is_never_batched(start_fleet, tmp_path):
+    bundle = Entangled("UINT8", "CHW", "N").write(tmp_path / "bundle")
+    rows, oracle = random_pixels(64), Oracle(bundle)
+    with Triton(start_fleet(bundle=bundle), "http") as triton:
+        answer = triton.infer(rows, model="linear", parameters=EXACT)
+    for row, scores in zip(rows, answer.scores, strict=True):
+        oracle.check_exact(row[None], scores)
 
 
 def jpeg(orientation: int) -> bytes:
