@@ -35,7 +35,7 @@ buys nearly everything, except at night, when a frontend has no recent word of a
 pulses cost next to nothing.
 
 So the rule is a rate, not an interval: **a frontend asks for at most 1,000 pulses a second**, shared
-among the servers that it has jobs on, and no oftener than four to a slack. That is one a query at
+among the servers that it has jobs on, and no oftener than two to a slack. That is one a query at
 Kestrel's peak, and it cannot grow with the fleet.
 
 ## Slow servers

@@ -14,7 +14,7 @@ far from lognormal gets badly placed timers, never a wrong answer.
 
 ## Parity, or time to ask twice
 
-The *last call* is the last moment at which a new job is 99.5% sure to be in time. If 93% of queries
+The *last call* is the last moment at which a new job is 99.5% sure to be in time. If 84% of queries
 are answered by then, `auto` sends no parity: it copies the few that are left, and every answer is
 exact. For a 60 ms deadline the switch falls at about 24 ms. It is made for each query, so a long
 `timeout` gets exact answers from a cluster that codes for everyone else.
@@ -24,6 +24,15 @@ exact. For a 60 ms deadline the switch falls at about 24 ms. It is made for each
 | Baseline | 0.0002% | 12.4% | 1.235 |
 | `coded` | 0 | 0 | 1.251 |
 | `auto` | 0 | 0 | 1.002 |
+
+A model with a long tail of its own (8 ms, sigma 0.8) first fell between the two: no copy is 99.5%
+sure, so it got parity alone. Now stragglers are copied whenever they are few, with or without parity.
+
+| | missed | reconstructed | work |
+|---|--:|--:|--:|
+| Parity alone (`ec8f750`) | 0.023% | 0.60% | 1.23 |
+| Copies of stragglers alone | 0.029% | 0 | 1.09 |
+| **Both** | 0.004% | 0.03% | 1.33 |
 
 ## Sealing
 

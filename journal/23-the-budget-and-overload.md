@@ -30,7 +30,8 @@ over 95% busy for the last 100 ms or so. With that in place, shedding *later* wa
 | **90% and 97%** | 0.002% | 0.017% | 0.34% | 9,031 |
 
 We also tried keeping each server's last free lane from redundant jobs, a one-line change. It moved
-these figures by less than the seeds do, in both directions, so it was not kept.
+these figures by less than the seeds do, in both directions, so it was not kept. Nor was
+sending parity only to a free lane, which doubled the misses with the 40 ms model (0.011% to 0.023%).
 
 ## Overload
 

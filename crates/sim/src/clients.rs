@@ -48,13 +48,13 @@ impl World<'_> {
         }
     }
 
-    /// Like a load balancer, this passes over frontends that are dead or not yet ready.
+    /// Like a load balancer, this passes over frontends that are dead, silent or not yet ready.
     pub fn send_query(&mut self, home: usize) {
         let request = Request { home, due: self.elapsed(), input: self.rng.random() };
         let count = self.frontends.len();
         let ready = |index: &usize| {
-            let core = self.frontends[*index].core.as_ref();
-            core.is_some_and(|_| self.now >= self.frontends[*index].condition.ready_at)
+            let node = &self.frontends[*index];
+            node.core.is_some() && node.condition.looks_ready(self.now)
         };
         let from = if ready(&home) { home } else { request.input as usize % count };
         let frontend = (from..count).chain(0..from).find(ready).unwrap_or(home);

@@ -12,6 +12,8 @@ const BOOT_TIME: Duration = Duration::from_millis(100);
 const FETCH_TIME: Duration = Duration::from_millis(200);
 /// A new frontend fails its readiness probe until its links are up.
 const CONNECT_TIME: Duration = Duration::from_millis(100);
+/// Clients leave a frontend that has been silent for this long, as they do in `tailcut bench`.
+const BALANCER_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Condition {
@@ -19,13 +21,23 @@ pub struct Condition {
     pub paused: bool,
     pub cut: bool,
     pub slowdown: Option<f64>,
-    pub ready_at: Time,
+    ready_at: Time,
+    /// The last time that a pause or a cut began.
+    held_up_at: Time,
     /// The last time that a pause or a cut ended. Until then it could not keep time.
     pub last_held_up: Time,
     /// Events that wait for a pause or a cut to end. TCP delivers late, but loses nothing.
     pub backlog: Vec<Event>,
     /// The tick that is on the agenda.
     pub alarm: Option<Time>,
+}
+
+impl Condition {
+    /// Whether a load balancer would send queries here.
+    pub fn looks_ready(&self, now: Time) -> bool {
+        let silent = (self.paused || self.cut) && now - self.held_up_at > BALANCER_PATIENCE;
+        now >= self.ready_at && !silent
+    }
 }
 
 impl World<'_> {
@@ -53,8 +65,8 @@ impl World<'_> {
         let now = self.now;
         let condition = self.condition(node);
         match change {
-            Change::Pause => condition.paused = true,
-            Change::Cut => condition.cut = true,
+            Change::Pause => (condition.paused, condition.held_up_at) = (true, now),
+            Change::Cut => (condition.cut, condition.held_up_at) = (true, now),
             Change::Slow { factor } => condition.slowdown = Some(factor),
             Change::Resume => {
                 condition.paused = false;

@@ -12,13 +12,12 @@ use super::{Action, Frontend, Policy, Query, Refusal};
 use crate::{Code, Digest, Time};
 
 /// The redundancy that a query gets before any sign of trouble.
-#[derive(PartialEq)]
-enum Cover {
-    None,
+#[derive(Default)]
+struct Cover {
     /// A seat in a group.
-    Parity,
+    parity: bool,
     /// An exact copy, if it is still unanswered then.
-    CopyAt(Time),
+    copy_at: Option<Time>,
 }
 
 impl<C: Code, T> Frontend<C, T> {
@@ -31,7 +30,7 @@ impl<C: Code, T> Frontend<C, T> {
         let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
         let open_group = version.tenants.open_group(tenant);
         let cover = self.choose_cover(&schedule, exact_only, now);
-        let open_group = open_group.filter(|_| cover == Cover::Parity);
+        let open_group = open_group.filter(|_| cover.parity);
 
         let (route, joins) = match self.place(code.digest(), open_group, &schedule, now) {
             Ok(placed) => placed,
@@ -41,8 +40,8 @@ impl<C: Code, T> Frontend<C, T> {
         };
         self.budget.earn_resend();
 
-        let group = (cover == Cover::Parity)
-            .then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
+        let group =
+            cover.parity.then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
         let hold_until = if self.config.policy == Policy::Parm { now } else { expires };
         let waiting = Some(Waiting { client, deadline, min_confidence, hold_until });
         let tried = SmallVec::new();
@@ -50,34 +49,37 @@ impl<C: Code, T> Frontend<C, T> {
 
         // Members never wait for their group: only the parity query does.
         self.send(id, route, now);
-        match (group, cover) {
-            (Some(group), _) => self.join_group(group, id, now),
-            (_, Cover::CopyAt(at)) if at > now => self.timers.set(at, Timer::Copy(id)),
-            (_, Cover::CopyAt(_)) => self.copy(id, now),
-            _ => {}
+        if let Some(group) = group {
+            self.join_group(group, id, now);
+        }
+        match cover.copy_at {
+            Some(at) if at > now => self.timers.set(at, Timer::Copy(id)),
+            Some(_) => self.copy(id, now),
+            None => {}
         }
         self.probe_a_slow_server(id, now);
     }
 
     fn choose_cover(&mut self, schedule: &Schedule, exact_only: bool, now: Time) -> Cover {
-        let copy = Cover::CopyAt(schedule.last_call);
-        let can_wait = schedule.has_time_to_ask_twice();
+        let copy_at = |at| Cover { parity: false, copy_at: Some(at) };
+        let stragglers = schedule.few_are_left_at_last_call().then_some(schedule.last_call);
         // A query that is likely to run out of time would be a loss that its group cannot spare.
         let hopeless = schedule.slack.is_zero();
         let affordable = self.rng.random::<f32>() < self.budget.cover();
         match self.config.policy {
-            Policy::Parm if !exact_only => Cover::Parity,
-            _ if hopeless || !affordable => Cover::None,
-            // An exact answer is better than a rebuilt one, and few queries will need the copy.
-            Policy::Auto | Policy::Resend if can_wait => copy,
-            Policy::Auto | Policy::Coded if exact_only => copy,
-            Policy::Auto | Policy::Coded => Cover::Parity,
-            // With no other way to notice a stall, it does not wait longer than it must.
-            Policy::Hedge => {
-                Cover::CopyAt(schedule.last_call.min(now + 2 * schedule.timing.overdue))
+            Policy::Parm => Cover { parity: !exact_only, copy_at: None },
+            Policy::Plain => Cover::default(),
+            _ if hopeless || !affordable => Cover::default(),
+            Policy::Auto | Policy::Coded if exact_only => copy_at(schedule.last_call),
+            // An exact answer is better than a rebuilt one, so parity is for when time is short.
+            Policy::Auto => {
+                Cover { parity: !schedule.has_time_to_ask_twice(), copy_at: stragglers }
             }
-            Policy::Replicate => Cover::CopyAt(now),
-            Policy::Parm | Policy::Plain | Policy::Resend => Cover::None,
+            Policy::Coded => Cover { parity: true, copy_at: stragglers },
+            Policy::Resend => Cover { parity: false, copy_at: stragglers },
+            // With no other way to notice a stall, it does not wait longer than it must.
+            Policy::Hedge => copy_at(schedule.last_call.min(now + 2 * schedule.timing.overdue)),
+            Policy::Replicate => copy_at(now),
         }
     }
 

@@ -27,7 +27,7 @@ impl<C: Code, T> Frontend<C, T> {
             policy if policy.resends() => {
                 let busy = self.subset.links.iter().filter(|link| !link.flights.is_empty());
                 let affordable = Duration::from_secs(1) * busy.count() as u32 / PULSES_PER_SECOND;
-                affordable.max(schedule.slack / 4)
+                affordable.max(schedule.slack / 2)
             }
             _ => return None,
         };

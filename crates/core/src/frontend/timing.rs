@@ -22,7 +22,7 @@ pub struct Timing {
     /// One job in ten is quicker.
     quick: Duration,
     pub median: Duration,
-    /// 93% of healthy jobs are done by then.
+    /// 84% of healthy jobs are done by then.
     most: Duration,
     /// 99.5% are.
     nearly_all: Duration,
@@ -39,7 +39,7 @@ impl Timing {
         Self {
             quick: at(-Z_90),
             median,
-            most: at(1.5),
+            most: at(1.0),
             nearly_all: at(2.6),
             overdue: at(3.4),
             grace,
@@ -80,9 +80,14 @@ impl Schedule {
         }
     }
 
-    /// Whether we can wait to see if the first job is late, and still send another in time.
-    pub fn has_time_to_ask_twice(&self) -> bool {
+    /// Whether copying every query that is unanswered at the last call costs less than parity.
+    pub fn few_are_left_at_last_call(&self) -> bool {
         self.slack >= self.timing.most
+    }
+
+    /// Whether such a copy is also nearly sure to be in time, so that nothing else is needed.
+    pub fn has_time_to_ask_twice(&self) -> bool {
+        self.few_are_left_at_last_call() && self.expires - self.last_call >= self.timing.nearly_all
     }
 
     /// The longest queue after which a job is still well more likely than not to be on time.
