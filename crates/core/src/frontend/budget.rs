@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::Policy;
 use super::link::Link;
 use crate::Time;
 
@@ -9,9 +10,10 @@ use crate::Time;
 const RESENDS_PER_QUERY: f32 = 0.1;
 /// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
 const MOST_SAVED: f32 = 100.0;
-/// As servers go from the first of these to the second, cover goes from every query to none.
-const SHED_FROM_BUSY: f32 = 0.9;
-const SHED_ALL_AT_BUSY: f32 = 0.97;
+/// As servers' lanes fill from the first share to the second, cover goes from every query to none.
+const SHEDDING: (f32, f32) = (0.9, 0.97);
+/// `hedge` has no budget to hold its copies back, so it must stop sooner or queries would queue.
+const HEDGE_SHEDDING: (f32, f32) = (0.8, 0.9);
 /// Servers that are busier than this have more queries than they can answer.
 const SATURATED: f32 = 0.95;
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -20,6 +22,7 @@ const REPORT_LIFE: Duration = Duration::from_secs(1);
 pub struct Budget {
     /// The share of all lanes that belongs to spare servers.
     spare_lanes: f32,
+    shedding: (f32, f32),
     /// The share of queries that get parity or a copy at present.
     cover: f32,
     resends: f32,
@@ -28,14 +31,15 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn new(spare: f64) -> Self {
-        let spare_lanes = (spare / (1.0 + spare)) as f32;
-        Self {
-            spare_lanes,
-            cover: if spare > 0.0 { 1.0 } else { 0.0 },
-            resends: MOST_SAVED,
-            busy: 0.0,
-        }
+    pub fn new(policy: Policy, spare: f64) -> Self {
+        let (spare_lanes, shedding) = match policy {
+            // The rivals that copy every query are not held to a budget that would defeat them.
+            Policy::Hedge => (1.0, HEDGE_SHEDDING),
+            Policy::Replicate => (1.0, SHEDDING),
+            _ => ((spare / (1.0 + spare)) as f32, SHEDDING),
+        };
+        let cover = if spare_lanes > 0.0 { 1.0 } else { 0.0 };
+        Self { spare_lanes, shedding, cover, resends: MOST_SAVED, busy: 0.0 }
     }
 
     pub fn cover(&self) -> f32 {
@@ -61,7 +65,8 @@ impl Budget {
         if count == 0.0 || self.spare_lanes == 0.0 {
             return;
         }
-        let room = (SHED_ALL_AT_BUSY - self.busy) / (SHED_ALL_AT_BUSY - SHED_FROM_BUSY);
+        let (from, to) = self.shedding;
+        let room = (to - self.busy) / (to - from);
         let within_budget = self.cover.max(0.05) * self.spare_lanes / (extra / count).max(1e-3);
         // Halfway steps, because the reports lag behind what we do.
         self.cover = self.cover.midpoint(room.min(within_budget).clamp(-0.1, 1.5)).clamp(0.0, 1.0);

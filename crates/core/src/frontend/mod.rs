@@ -91,10 +91,8 @@ pub struct Frontend<C: Code, T> {
 
 impl<C: Code, T> Frontend<C, T> {
     pub fn new(config: Config) -> Self {
-        // The rivals that copy every query are not held to a budget that would defeat them.
-        let unbounded = matches!(config.policy, Policy::Hedge | Policy::Replicate);
         Self {
-            budget: Budget::new(if unbounded { 1e3 } else { config.spare }),
+            budget: Budget::new(config.policy, config.spare),
             stats: Stats::default(),
             rng: Pcg32::seed_from_u64(config.seed),
             config,
