@@ -3,12 +3,12 @@
 PYTHON ?= python3
 BIN := .venv/bin
 UV_VERSION := 0.14.0
-SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name Cargo.toml) workloads/demo.toml
+SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
 
 # Tests start whole fleets, so each test process gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: help demo build train-deps peer-deps test lint format wheel lock clean
+.PHONY: help demo live build train-deps peer-deps test lint format wheel lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -17,6 +17,9 @@ help: ## List these targets
 
 demo: build ## Run a small fleet under stalls, with and without parity
 	$(BIN)/tailcut demo
+
+live: build ## Run a fleet behind a web page where you can freeze its servers
+	$(BIN)/tailcut demo --live
 
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 

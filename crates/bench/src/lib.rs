@@ -10,6 +10,7 @@ pub mod cluster;
 pub mod commands;
 mod external;
 mod interrupt;
+mod live;
 pub mod load;
 mod machine;
 mod plot;

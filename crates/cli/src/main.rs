@@ -38,6 +38,8 @@ enum Command {
     Rollout(commands::rollout::Args),
     /// Shows the fleet's members, versions and rollouts.
     Status(commands::status::Args),
+    /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
+    Watch(tailcut_observe::live::command::Args),
     /// Runs a model server.
     Server(tailcut_server::Args),
     /// Runs a frontend, which answers clients over HTTP and gRPC.
@@ -58,6 +60,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Deploy(args) => commands::deploy::run(args),
         Command::Rollout(args) => commands::rollout::run(args),
         Command::Status(args) => commands::status::run(args),
+        Command::Watch(args) => tailcut_observe::live::command::run(args),
         Command::Server(args) => tailcut_server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),
     }

@@ -9,7 +9,8 @@ use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, Policy, Ring};
 use tailcut_fleet::store::Address;
 use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
-use tailcut_observe::metrics::{MetricsArgs, MetricsPort};
+use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
+use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -60,6 +61,8 @@ pub struct Args {
     access: edge::AccessArgs,
     #[command(flatten)]
     metrics: MetricsArgs,
+    #[command(flatten)]
+    traces: TraceArgs,
 }
 
 impl Args {
@@ -109,8 +112,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     };
     let (http, grpc) = (listen(args.http, "--http")?, listen(args.grpc, "--grpc")?);
     let metrics = MetricsPort::open(&args.metrics, &args.exposure).await?;
-    let ready = serde_json::json!({ "http": http.local_addr()?, "grpc": grpc.local_addr()?, "metrics": metrics.address });
     let address = http.local_addr()?;
+    let ready = serde_json::json!({
+        "http": address,
+        "grpc": grpc.local_addr()?,
+        "metrics": metrics.address,
+    });
     let name = args.name.clone().unwrap_or_else(|| {
         format!("{}-{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
     });
@@ -118,6 +125,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let dialer = Dialer::new(args.node.store.credentials.cluster_tls.as_deref())?;
     let (dispatcher, dispatching) =
         Dispatcher::start(args.config(&name)?, dialer, args.audit_log.as_deref())?;
+    if let Some(exporter) = Exporter::start(&args.traces, &name)? {
+        dispatcher.trace_to(exporter);
+    }
     let signalled = shutdown_signal()?;
     let view = View { catalog: Catalog::default(), dispatcher };
     let mut member = Member::frontend(&name, &address.to_string());
@@ -131,13 +141,16 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         println!("{ready}");
         std::future::pending().await
     };
+    let deadline_ms = args.edge.deadline().as_micros() as f64 / 1e3;
+    let snapshot =
+        async || Some(FrontendSnapshot { deadline_ms, ..view.dispatcher.snapshot().await? });
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
     let View { catalog, dispatcher } = view.clone();
     tokio::select! {
         served = edge::serve(http, grpc, catalog, dispatcher, args.edge, access, signalled) => served?,
         dispatched = dispatching => dispatched?.context("dispatching failed")?,
         () = announce => {}
-        _ = metrics.serve(async || view.dispatcher.snapshot().await) => {}
+        _ = metrics.serve(snapshot) => {}
     }
     // Only now, since a rollout must wait for a frontend for as long as it answers queries.
     node.leave().await;

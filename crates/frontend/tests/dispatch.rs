@@ -153,6 +153,7 @@ impl Frontend {
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
+            trace_parent: None,
         })
     }
 }

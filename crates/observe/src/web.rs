@@ -1,4 +1,4 @@
-//! A small HTTP server, for scrapers and browsers. Clients' queries never come this way.
+//! A little HTTP, for scrapers and browsers. Clients' queries never come this way.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use http_body_util::Full;
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 pub use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+pub use reqwest::Client;
 use tokio::net::TcpListener;
 
 pub type Request = hyper::Request<Incoming>;
@@ -66,4 +67,14 @@ pub fn error(status: StatusCode, advice: &str) -> Response {
     let mut response = json(&serde_json::json!({ "error": advice }));
     *response.status_mut() = status;
     response
+}
+
+/// A client for plain HTTP to our own nodes. It needs no certificates, and ignores any proxy.
+pub fn client(timeout: Duration) -> Client {
+    let builder = Client::builder().tls_certs_only([]).no_proxy().timeout(timeout);
+    builder.build().expect("there is nothing to load")
+}
+
+pub async fn read_body(request: Request, most_bytes: usize) -> Option<Bytes> {
+    Some(Limited::new(request.into_body(), most_bytes).collect().await.ok()?.to_bytes())
 }

@@ -22,7 +22,8 @@ use tailcut_fleet::store::Address;
 use tailcut_workload::{Change, FaultEvent, Node, Workload};
 
 use self::control::ControlPlane;
-use self::launch::{Home, Launcher, rack_name};
+pub use self::launch::rack_name;
+use self::launch::{Home, Launcher};
 use self::port::Doors;
 use self::process::{Footprint, Process};
 use crate::record::Usage;

@@ -36,10 +36,19 @@ pub struct Args {
     /// Where to save the latency plot.
     #[arg(long, value_name = "FILE", default_value = "demo-latency.svg")]
     plot: PathBuf,
+    /// Instead, keep a fleet running behind a web page where you can freeze servers and send photos.
+    #[arg(long, conflicts_with_all = ["workload", "plot"])]
+    live: bool,
+    /// The page's port, on loopback. 0 picks a free one.
+    #[arg(long, requires = "live", default_value_t = 8080)]
+    port: u16,
 }
 
 pub fn run(args: Args) -> Result<()> {
     interrupt::catch()?;
+    if args.live {
+        return crate::live::run(args.port);
+    }
     let (workload, text) = match &args.workload {
         Some(path) => Workload::load_with_text(path)?,
         None => (WORKLOAD.parse()?, WORKLOAD.into()),

@@ -40,7 +40,7 @@ use budget::Budget;
 use group::{Group, GroupId};
 pub use policy::{Policy, UnknownPolicy};
 pub use ring::{Ring, ServerInfo};
-pub use status::{Health, Stats, Status, VersionStatus};
+pub use status::{Health, JobStatus, Stats, Status, VersionStatus};
 use subset::Subset;
 use task::Task;
 pub use tenants::Tenant;

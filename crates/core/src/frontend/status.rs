@@ -6,8 +6,9 @@ use std::time::Duration;
 use super::agreement::Agreement;
 use super::link::State;
 use super::versions::Version;
-use super::{Frontend, ServerInfo};
+use super::{Frontend, LinkId, ServerInfo};
 use crate::Code;
+use crate::protocol::JobId;
 
 /// Counts since the frontend started.
 #[derive(Clone, Debug, Default)]
@@ -70,7 +71,28 @@ pub struct VersionStatus<C> {
     pub withheld: bool,
 }
 
+/// Where a job has gone, and what it is for.
+pub struct JobStatus<'a, T> {
+    pub server: &'a ServerInfo,
+    /// `None` for a parity query.
+    pub client: Option<&'a T>,
+    pub group: Option<u64>,
+    pub slot: Option<usize>,
+}
+
 impl<C: Code, T> Frontend<C, T> {
+    /// `None` once its output is no longer wanted.
+    pub fn job_status(&self, link: LinkId, job: JobId) -> Option<JobStatus<'_, T>> {
+        let task = self.tasks.get(&job)?;
+        let group = task.group.and_then(|id| self.groups.get(&id));
+        Some(JobStatus {
+            server: &self.subset.links[self.subset.position(link)?].server,
+            client: task.waiting.as_ref().map(|waiting| &waiting.client),
+            group: task.group.map(|id| id.0),
+            slot: group.and_then(|group| group.members.iter().position(|&member| member == job)),
+        })
+    }
+
     pub fn status(&self) -> Status<C> {
         let servers = self.subset.links.iter().map(|link| {
             let health = match link.state {

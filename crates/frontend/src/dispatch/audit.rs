@@ -31,9 +31,13 @@ impl Audit {
         Ok(Self { prefix, scrambler: RandomState::new(), log: log.transpose()?, torn: false })
     }
 
+    pub fn group_name(&self, number: u64) -> String {
+        format!("{}-{}", self.prefix, self.scrambler.hash_one(number))
+    }
+
     /// Returns the group's name once its line is with the kernel, where it outlives this process.
     pub fn record(&mut self, bundle: &Bundle, made: &Reconstruction<Input>) -> io::Result<String> {
-        let group = format!("{}-{}", self.prefix, self.scrambler.hash_one(made.group));
+        let group = self.group_name(made.group);
         let Some(log) = &mut self.log else { return Ok(group) };
         let members = made.members.iter().zip(&made.arrived).map(|(member, arrived)| {
             json!({ "id": member.id.as_deref(), "row": member.row, "arrived": arrived })

@@ -9,9 +9,10 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
     Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring,
 };
-use tailcut_core::protocol::ToFrontend;
+use tailcut_core::protocol::{ToFrontend, ToServer};
 use tailcut_core::{Digest, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
+use tailcut_observe::trace::Exporter;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_wire::{Heard, LinkError, Links, now, prepare_socket};
 use tokio::io::Interest;
@@ -21,6 +22,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::Audit;
 use super::report::Reporter;
+use super::tracer::{Ticket, Tracer};
 use super::{Prediction, Reconstructed};
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
@@ -33,12 +35,14 @@ pub enum Command {
     CanServe(Digest, oneshot::Sender<bool>),
     Fleet(Arc<Ring>),
     Snapshot(oneshot::Sender<FrontendSnapshot>),
+    Trace(Exporter),
 }
 
 /// The right to answer one query.
 pub struct Client {
     pub reply: oneshot::Sender<Result<Prediction, Refusal>>,
     pub bundle: Arc<Bundle>,
+    pub ticket: Ticket,
 }
 
 /// A link that the core has asked for, connected or not.
@@ -55,6 +59,7 @@ pub struct Driver {
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
     audit: Audit,
     reporter: Reporter,
+    tracer: Option<Tracer>,
 }
 
 impl Driver {
@@ -68,6 +73,7 @@ impl Driver {
             dials: JoinSet::new(),
             audit,
             reporter: Reporter::new(),
+            tracer: None,
         })
     }
 
@@ -95,12 +101,16 @@ impl Driver {
 
     fn obey(&mut self, command: Command) -> io::Result<()> {
         match command {
-            Command::Query(query) => {
+            Command::Query(mut query) => {
                 let now = self.catch_up()?;
+                if let Some(tracer) = &mut self.tracer {
+                    tracer.admitted(&mut query.client.ticket, now);
+                }
                 self.handle(Event::Query(query), now);
             }
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
+            Command::Trace(exporter) => self.tracer = Some(Tracer::new(exporter)),
             Command::Snapshot(reply) => _ = reply.send(self.reporter.snapshot(self.core.status())),
         }
         Ok(())
@@ -168,6 +178,9 @@ impl Driver {
     }
 
     fn handle(&mut self, event: Event<Bundle, Client>, now: Time) {
+        if let (Some(tracer), Event::Message { link, message }) = (&mut self.tracer, &event) {
+            tracer.heard(*link, &message.news, now);
+        }
         self.core.handle(event, now);
         while let Some(action) = self.core.poll_action() {
             match action {
@@ -184,9 +197,19 @@ impl Driver {
                     }
                 }
                 Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
-                Action::Send { link, message } => self.links.send(link.0, &message),
+                Action::Send { link, message } => {
+                    if let (Some(tracer), ToServer::Run(job)) = (&mut self.tracer, &message)
+                        && let Some(status) = self.core.job_status(link, job.id)
+                    {
+                        tracer.sent(link, job.id, status, now);
+                    }
+                    self.links.send(link.0, &message);
+                }
                 Action::Respond { client, outcome } => {
                     let response = outcome.and_then(|answer| self.release(answer, &client.bundle));
+                    if let Some(tracer) = &mut self.tracer {
+                        tracer.answered(&client, &response, &self.audit, now);
+                    }
                     // The client may have hung up.
                     let _ = client.reply.send(response);
                 }

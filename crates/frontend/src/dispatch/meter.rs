@@ -16,10 +16,11 @@ use super::{Prediction, Refusal};
 
 const REFUSALS: [Refusal; 3] = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline];
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
-const ERRORS: [&str; 9] = [
+const ERRORS: [&str; 10] = [
     "overloaded",
     "unavailable",
     "deadline",
+    "unauthenticated",
     "bad_input",
     "too_large",
     "stalled",
@@ -70,7 +71,7 @@ impl Meter {
             let counter = match row {
                 Ok(Prediction { reconstructed: None, .. }) => &version.counts.exact,
                 Ok(_) => &version.counts.reconstructed,
-                Err(refusal) => &version.counts.refused[*refusal as usize],
+                Err(refusal) => &version.counts.refused[place_of(*refusal)],
             };
             counter.fetch_add(1, Relaxed);
         }
@@ -114,7 +115,7 @@ impl Meter {
             exact: read(&version.counts.exact),
             reconstructed: read(&version.counts.reconstructed),
             refused: REFUSALS
-                .map(|why| (why.reason().into(), read(&version.counts.refused[why as usize])))
+                .map(|why| (why.reason().into(), read(&version.counts.refused[place_of(why)])))
                 .into(),
             latency: Histogram {
                 counts: version.counts.latency.each_ref().map(read),
@@ -122,5 +123,13 @@ impl Meter {
             },
         };
         self.versions.load().iter().map(outcomes).collect()
+    }
+}
+
+fn place_of(refusal: Refusal) -> usize {
+    match refusal {
+        Refusal::Overloaded => 0,
+        Refusal::Unavailable => 1,
+        Refusal::Deadline => 2,
     }
 }

@@ -7,6 +7,7 @@ mod audit;
 mod driver;
 mod meter;
 mod report;
+mod tracer;
 
 use std::io;
 use std::path::Path;
@@ -18,6 +19,7 @@ use tailcut_core::Digest;
 pub use tailcut_core::frontend::Refusal;
 use tailcut_core::frontend::{Config, Query, Ring, Tenant};
 use tailcut_observe::metrics::FrontendSnapshot;
+use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -25,6 +27,7 @@ use tokio::task::JoinHandle;
 use self::audit::Audit;
 use self::driver::{Client, Command, Driver};
 pub use self::meter::Meter;
+use self::tracer::Ticket;
 
 pub struct Request {
     /// The version that must answer.
@@ -35,6 +38,7 @@ pub struct Request {
     pub deadline: Instant,
     pub exact_only: bool,
     pub min_confidence: f32,
+    pub trace_parent: Option<Parent>,
 }
 
 #[derive(Clone, Debug)]
@@ -77,10 +81,15 @@ impl Dispatcher {
         &self,
         request: Request,
     ) -> impl Future<Output = Result<Prediction, Refusal>> + Send + use<> {
-        let Request { bundle, input, tenant, deadline, exact_only, min_confidence } = request;
+        let Request { bundle, input, tenant, deadline, exact_only, min_confidence, trace_parent } =
+            request;
         let (reply, response) = oneshot::channel();
         self.send(Command::Query(Query {
-            client: Client { reply, bundle: Arc::clone(&bundle) },
+            client: Client {
+                reply,
+                bundle: Arc::clone(&bundle),
+                ticket: Ticket::new(trace_parent),
+            },
             code: bundle,
             input,
             tenant,
@@ -112,6 +121,11 @@ impl Dispatcher {
             errors: self.meter.errors(),
             ..rest
         })
+    }
+
+    /// Turns traces on. Call it before the first query.
+    pub fn trace_to(&self, exporter: Exporter) {
+        self.send(Command::Trace(exporter));
     }
 
     /// Replaces the fleet's membership.

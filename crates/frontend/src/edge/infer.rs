@@ -36,6 +36,7 @@ impl Edge {
                 deadline,
                 exact_only: batch.options.exact_only,
                 min_confidence: batch.options.min_confidence,
+                trace_parent: batch.options.trace_parent,
             })
         };
         let pending: Vec<_> = batch.inputs().map(submit).collect();

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use tailcut_observe::trace::Parent;
+
 use super::error::Error;
 use super::settings::MAX_TIMEOUT;
 
@@ -13,6 +15,8 @@ pub struct Options {
     pub min_confidence: f32,
     /// Return a batch's answered rows even if others were refused.
     pub allow_partial: bool,
+    /// This one is a header.
+    pub trace_parent: Option<Parent>,
 }
 
 impl Options {

@@ -53,7 +53,7 @@ pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 const MIB: usize = 1 << 20;
 
 impl Settings {
-    pub(super) fn deadline(&self) -> Duration {
+    pub(crate) fn deadline(&self) -> Duration {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 

@@ -9,6 +9,8 @@ use super::{Histogram, Snapshot, Text};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FrontendSnapshot {
     pub uptime_s: f64,
+    /// For requests that set none. Only the live page shows it.
+    pub deadline_ms: f64,
     pub outcomes: Vec<Outcomes>,
     /// Requests that got an error response, by its reason.
     pub errors: BTreeMap<String, u64>,

@@ -31,4 +31,34 @@ impl Histogram {
         self.counts[Self::bucket(time_us)] += 1;
         self.sum_us += time_us;
     }
+
+    /// Interpolates within a bucket, as Prometheus does. `None` if nothing was counted.
+    pub fn quantile_ms(&self, share: f64) -> Option<f64> {
+        let mut rank = share * self.counts.iter().sum::<u64>() as f64;
+        let mut from = 0.0;
+        for (&count, &to) in self.counts.iter().zip(&Self::BOUNDS_US) {
+            let (count, to) = (count as f64, to as f64 / 1e3);
+            if count > 0.0 && rank <= count {
+                return Some(from + (to - from) * rank / count);
+            }
+            (rank, from) = (rank - count, to);
+        }
+        (rank > 0.0).then_some(from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quantile_lies_in_its_bucket() {
+        let mut histogram = Histogram::default();
+        assert_eq!(histogram.quantile_ms(0.5), None);
+        for ms in [31, 35, 58, 99_000] {
+            histogram.record(Duration::from_millis(ms));
+        }
+        let quantiles = [0.25, 0.75, 0.99].map(|share| histogram.quantile_ms(share).unwrap());
+        assert_eq!(quantiles, [32.5, 60.0, 10_000.0]);
+    }
 }

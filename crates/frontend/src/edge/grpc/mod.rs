@@ -19,6 +19,7 @@ use hyper::HeaderMap;
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use prost::Message;
+use tailcut_observe::trace::Parent;
 use tonic::codec::{Codec, EncodeBody};
 use tonic::metadata::MetadataValue;
 use tonic_prost::ProstCodec;
@@ -66,7 +67,8 @@ async fn respond(
                 let plain_bytes = message.len();
                 Ok((infer::request(&catalog, message, max_batch)?, plain_bytes))
             };
-            let (batch, plain_bytes) = frame.parse(edge, parse).await?;
+            let (mut batch, plain_bytes) = frame.parse(edge, parse).await?;
+            batch.options.trace_parent = Parent::of(&head.headers);
             lease.grow_to(plain_bytes.max(batch.bytes()))?;
             let timeout = batch.options.timeout.into_iter().chain(call_timeout).min();
             let reply = edge.infer(batch, tenant, arrived, edge.deadline(arrived, timeout)).await?;

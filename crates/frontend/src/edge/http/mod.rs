@@ -20,6 +20,7 @@ use serde_json::json;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
+use tailcut_observe::trace::Parent;
 use tailcut_observe::web;
 
 use super::body::{Encoding, Lease};
@@ -193,7 +194,8 @@ async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received<'_>) -> Resul
         let (batch, format) = decode::request(bundle, &body, json_length, max_batch)?;
         Ok((batch, format, body.len()))
     };
-    let (batch, format, plain_bytes) = edge.offload_if(heavy, parse).await?;
+    let (mut batch, format, plain_bytes) = edge.offload_if(heavy, parse).await?;
+    batch.options.trace_parent = Parent::of(&head.headers);
     lease.grow_to(plain_bytes.max(batch.bytes()))?;
 
     let writing = format.time_to_write(&batch);

@@ -8,6 +8,7 @@ use hyper::StatusCode;
 use hyper::header::CONTENT_ENCODING;
 use serde::Serialize;
 use tailcut_bundle::{Bundle, is_small_photo};
+use tailcut_observe::trace::Parent;
 
 use super::{Received, Response, json_response, to_json};
 use crate::catalog::NotFound;
@@ -65,7 +66,8 @@ pub async fn classify(
     request: Received<'_>,
 ) -> Result<Response, Error> {
     let Received { head, body, tenant, arrived, mut lease } = request;
-    let Asked { options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
+    let Asked { mut options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
+    options.trace_parent = Parent::of(&head.headers);
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     if head.headers.get("content-type").is_some_and(|t| t.as_bytes().starts_with(b"multipart/")) {
         return Err(Error::bad_input(
