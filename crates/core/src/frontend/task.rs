@@ -103,7 +103,8 @@ impl<C: Code, T> Frontend<C, T> {
         let patience = if policy.is_blind() {
             last_start - now
         } else if task.tried.len() < PATIENT_TRY {
-            route.wait + slack / 5
+            // The cap is for long timeouts: a job counts as overdue only after its patience.
+            route.wait + (slack / 5).min(4 * timing.median)
         } else {
             longest_wait
         };

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tailcut_core::frontend::{Event, Health, Policy, Refusal};
 use tailcut_core::protocol::News;
 
@@ -42,6 +44,15 @@ fn a_stall_too_late_to_resend_is_rebuilt_well_before_the_deadline() {
     [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
     h.run_until(start + DEADLINE_MS, &[h.jobs(100)[0].link]);
     assert_eq!(h.outcomes[&100], (Outcome::Rebuilt(100), start + 47));
+}
+
+#[test]
+fn a_long_timeout_does_not_mean_a_long_wait_for_a_frozen_server() {
+    let mut h = Harness::new(Policy::Auto, 3, 3);
+    let start = h.warm_up(32);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(60));
+    h.run_until(start + 200, &[h.jobs(1)[0].link]);
+    assert_eq!(h.jobs(1).len(), 2);
 }
 
 #[test]
