@@ -84,7 +84,9 @@ fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
     {
         return Err(PhotoError::TooLarge { width, height });
     }
-    if format == ImageFormat::Jpeg && !jpeg_is_whole(file) {
+    // Each block of 8x8 takes a bit at the least. Without this, 2 KB could cost us 64 megapixels.
+    let too_short = (file.len() as u64) < u64::from(width) * u64::from(height) / (64 * 8);
+    if format == ImageFormat::Jpeg && (too_short || !jpeg_is_whole(file)) {
         return Err(PhotoError::Damaged("the file ends before the image does".into()));
     }
     let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);

@@ -97,6 +97,16 @@ fn a_photo_is_small_by_its_pixels_and_not_only_its_bytes() {
 }
 
 #[test]
+fn a_jpeg_that_claims_more_pixels_than_its_bytes_could_hold_is_not_decoded() {
+    let mut jpeg = file(pattern(), ImageFormat::Jpeg);
+    let frame = jpeg.windows(2).position(|marker| marker == [0xFF, 0xC0]).unwrap();
+    jpeg[frame + 5..frame + 9].fill(0x10);
+    assert_refused(taking([1, 3, 4]).input_from_photo(&jpeg), &["damaged or incomplete"]);
+    let blank = file(GrayImage::new(2000, 2000), ImageFormat::Jpeg);
+    assert!(taking([1, 3, 4]).input_from_photo(&blank).is_ok());
+}
+
+#[test]
 fn a_cut_off_or_foreign_file_is_refused() {
     let bundle = taking([1, 3, 4]);
     for format in [ImageFormat::Jpeg, ImageFormat::Png] {
