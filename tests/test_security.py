@@ -10,12 +10,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
+import numpy as np
 import pytest
 import tritonclient.grpc
 from tritonclient.utils import InferenceServerException
 
-from clients import INFER, TRANSPORTS, connect, json_request
-from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, frozen, wait_until
+from clients import INFER, TRANSPORTS, Triton, connect, json_request
+from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Oracle, frozen, wait_until
+from linear_bundle import Linear, random_pixels
 from secured import Secured
 
 EXACT = {"exact_only": True}
@@ -221,3 +223,26 @@ def test_groups_stay_within_a_tenant(own, images):
     # Nothing else is in a response, so nothing of a neighbour's can be.
     known = {"version", "kind", "group", "confidence", "row_kinds", "row_groups", "row_confidences"}
     assert {name for answer in answers for name in answer.get("parameters", [])} <= known
+
+
+def test_floats_that_are_no_pixels_are_answered_outside_any_group(start_fleet, tmp_path):
+    # This model's parity is exact, so a spoiled reconstruction would show. Under `parm` the first
+    # answer wins, so reconstructions are common.
+    linear = Linear("FP32", "HWC", "N")
+    bundle = linear.write(tmp_path / "bundle")
+    fleet, oracle = start_fleet(bundle=bundle, policy="parm"), Oracle(bundle)
+    good = linear.rows(random_pixels(9))
+    odd = np.full_like(good[:1], 12)
+
+    def send(batch):
+        with Triton(fleet, "grpc") as triton:
+            return triton.infer(batch, model="linear")
+
+    rebuilt, give_up = 0, time.monotonic() + PATIENCE_S
+    with ThreadPoolExecutor(4) as pool:
+        while rebuilt < 20:
+            assert time.monotonic() < give_up
+            batches = [good[:1], odd, good[1:]] * 8
+            for batch, answer in zip(batches, pool.map(send, batches), strict=True):
+                np.testing.assert_allclose(answer.scores, oracle.scores(batch), atol=0.2)
+                rebuilt += answer.parameters["kind"] == "reconstructed"

@@ -125,7 +125,8 @@ impl InputSpec {
         }
     }
 
-    fn normalisation(&self, channel: usize) -> (f32, f32) {
+    /// A channel's mean and standard deviation.
+    pub fn normalisation(&self, channel: usize) -> (f32, f32) {
         (self.mean[channel % self.mean.len()], self.std[channel % self.std.len()])
     }
 }

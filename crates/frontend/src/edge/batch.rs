@@ -1,5 +1,6 @@
 //! A request that has been checked against its model, whichever transport brought it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +15,8 @@ const MAX_ID_BYTES: usize = 256;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;
+/// What may join a group: true pixels, with room for a resize that overshoots.
+const ORDINARY_PIXELS: [f32; 2] = [-16.0, 271.0];
 
 /// Rows that are fit to be queries. [`Batch::new`] is the only way to make one.
 pub struct Batch {
@@ -36,7 +39,7 @@ impl Batch {
     pub fn new(
         bundle: Arc<Bundle>,
         id: Option<&str>,
-        options: Options,
+        mut options: Options,
         rows: usize,
         data: Bytes,
     ) -> Result<Self, Error> {
@@ -45,7 +48,14 @@ impl Batch {
                 "the `id` is too long; keep it to {MAX_ID_BYTES} bytes"
             )));
         }
-        check_data(&bundle.manifest().input, rows, &data)?;
+        let spec = &bundle.manifest().input;
+        check_length(spec, rows, &data)?;
+        if spec.datatype != Datatype::Uint8 && !is_ordinary(spec, &data) {
+            check_floats(spec, &data)?;
+            // The encoder clamps such values and the model does not, so the decoder would subtract
+            // an output that the parity never held. They get an exact answer, outside any group.
+            options.exact_only = true;
+        }
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
         Ok(Self { bundle, id, options, rows, data })
     }
@@ -130,7 +140,7 @@ pub fn check_output(spec: &OutputSpec, name: &str, classification: bool) -> Resu
     Ok(())
 }
 
-fn check_data(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error> {
+fn check_length(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error> {
     let (name, size) = (&spec.name, spec.datatype.size());
     let values = rows * spec.size().values();
     if data.len() != values * size {
@@ -140,13 +150,31 @@ fn check_data(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error> {
             values * size
         )));
     }
-    if spec.datatype == Datatype::Uint8 {
-        return Ok(());
-    }
-    // A wild value gives a wild output, which the decoder would subtract from its neighbours'.
-    let largest = largest_value(spec);
-    let floats = data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes));
-    match floats.enumerate().find(|(_, value)| value.is_nan() || value.abs() > largest) {
+    Ok(())
+}
+
+fn floats(data: &[u8]) -> impl Iterator<Item = f32> {
+    data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
+}
+
+fn is_ordinary(spec: &InputSpec, data: &[u8]) -> bool {
+    let ordinary = ordinary_values(spec);
+    floats(data).all(|value| ordinary.contains(&value))
+}
+
+/// [`ORDINARY_PIXELS`] as the model takes them, by the most lenient channel.
+fn ordinary_values(spec: &InputSpec) -> RangeInclusive<f32> {
+    let scaled = |pixel: f32| {
+        let channels = (0..spec.size().channels).map(|channel| spec.normalisation(channel));
+        channels.map(move |(mean, std)| (pixel - mean) / std)
+    };
+    let [least, most] = ORDINARY_PIXELS.map(scaled);
+    least.fold(f32::MAX, f32::min).max(f32::MIN)..=most.fold(f32::MIN, f32::max).min(f32::MAX)
+}
+
+fn check_floats(spec: &InputSpec, data: &[u8]) -> Result<(), Error> {
+    let (name, largest) = (&spec.name, largest_value(spec));
+    match floats(data).enumerate().find(|(_, value)| value.is_nan() || value.abs() > largest) {
         None => Ok(()),
         Some((index, value)) => Err(Error::bad_input(format!(
             "row {} of `{name}` holds {value:e}; send finite values, as (pixel - mean) / std \
