@@ -26,7 +26,6 @@ def address(port):
 
 
 def route(hedge_ms):
-    # There is no timeout. One would rescue no query, and would make a frozen server look idle.
     others = typed("retry.host.previous_hosts.v3.PreviousHostsPredicate")
     retries = {
         "retry_on": "reset,connect-failure" + (",gateway-error" if hedge_ms else ""),
@@ -36,7 +35,9 @@ def route(hedge_ms):
         "retry_host_predicate": [{"name": "previous_hosts", "typed_config": others}],
         "host_selection_retry_max_attempts": 10,
     }
-    action = {"cluster": "servers", "timeout": "0s", "retry_policy": retries}
+    # A timeout at the deadline would rescue no query, and would make a frozen server look idle.
+    # With none at all, an overloaded Envoy leaves some hedged requests without a response.
+    action = {"cluster": "servers", "timeout": "5s", "retry_policy": retries}
     if hedge_ms:
         retries["per_try_timeout"] = seconds(hedge_ms)
         action["hedge_policy"] = {"hedge_on_per_try_timeout": True}
@@ -80,7 +81,6 @@ def cluster(ports, budget, check_ms, silence_ms):
         "circuit_breakers": {"thresholds": [breakers]},
     }
     if check_ms:
-        # The nearest thing to `resend`: a failed check resets the server's requests, which retry.
         check = {
             "http_health_check": {"path": "/v2/health/ready"},
             "interval": seconds(check_ms),
@@ -90,7 +90,6 @@ def cluster(ports, budget, check_ms, silence_ms):
             "healthy_threshold": 1,
         }
         servers["health_checks"] = [check]
-        servers["close_connections_on_host_health_failure"] = True
         servers["common_lb_config"] = {"update_merge_window": "0s"}
     return servers
 
