@@ -14,6 +14,9 @@ const FRACTION_BITS: u32 = 10;
 /// With no more than this, no total can overflow.
 const MAX_BIAS: u32 = 1 << 28;
 
+/// Pixels computed at once: as many as keep their totals in registers.
+const RUN: usize = 32;
+
 #[derive(Debug)]
 pub struct Filter {
     grid: Grid,
@@ -68,36 +71,54 @@ impl Filter {
             for first in 0..columns {
                 for (y, row) in plane.chunks_exact(image.width).enumerate() {
                     let deck = &mut decks[self.position(channel, y + 1, first + 1)..];
-                    for (to, pixels) in deck.iter_mut().zip(row[first..].chunks(columns)) {
-                        *to = pixels[0].into();
+                    // A group has at most 16 members, and so a grid at most 4 columns.
+                    match columns {
+                        2 => every::<2>(&row[first..], deck),
+                        3 => every::<3>(&row[first..], deck),
+                        _ => every::<4>(&row[first..], deck),
                     }
                 }
             }
         }
+    }
+
+    /// One output channel's next pixels, for windows that begin at the start of `decks`.
+    fn convolve(&self, decks: &[i16], weights: &[i16], bias: i32) -> [u8; RUN] {
+        // Starting from a half rounds half up.
+        let mut totals = [bias + (1 << (FRACTION_BITS - 1)); RUN];
+        for (&weight, &start) in weights.iter().zip(&self.starts) {
+            for (total, &pixel) in totals.iter_mut().zip(&decks[start..][..RUN]) {
+                *total += i32::from(weight) * i32::from(pixel);
+            }
+        }
+        totals.map(|total| (total >> FRACTION_BITS).clamp(0, 255) as u8)
+    }
+}
+
+/// Copies every Nth pixel. The loop vectorises only when N is a constant.
+fn every<const N: usize>(row: &[u8], deck: &mut [i16]) {
+    let (strides, rest) = row.as_chunks::<N>();
+    deck.iter_mut().zip(strides).for_each(|(to, stride)| *to = stride[0].into());
+    if let Some(&last) = rest.first() {
+        deck[strides.len()] = last.into();
     }
 }
 
 impl Encoder for Filter {
     fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
         let Grid { image, tile_height, tile_width, .. } = self.grid;
-        let mut decks = vec![0; self.position(image.channels, 0, 0)];
-        let mut totals = vec![0; tile_height * self.pitch()];
+        let mut decks = vec![0; self.position(image.channels, 0, 0) + RUN];
+        let mut tile = vec![0; (tile_height * self.pitch()).next_multiple_of(RUN)];
         for (slot, member) in members.iter().enumerate() {
             self.deal(member, &mut decks);
             let filters = self.spec.weights.chunks_exact(self.starts.len()).zip(&self.spec.bias);
             for ((weights, bias), plane) in filters.zip(parity.chunks_exact_mut(image.plane())) {
-                // Starting from a half rounds half up.
-                totals.fill(bias + (1 << (FRACTION_BITS - 1)));
-                for (&weight, &start) in weights.iter().zip(&self.starts) {
-                    for (total, &pixel) in totals.iter_mut().zip(&decks[start..]) {
-                        *total += i32::from(weight) * i32::from(pixel);
-                    }
+                for (index, run) in tile.as_chunks_mut().0.iter_mut().enumerate() {
+                    *run = self.convolve(&decks[index * RUN..], weights, *bias);
                 }
                 let rows = plane[self.grid.corner(slot)..].chunks_mut(image.width);
-                for (row, totals) in rows.zip(totals.chunks_exact(self.pitch())) {
-                    for (pixel, total) in row[..tile_width].iter_mut().zip(totals) {
-                        *pixel = (total >> FRACTION_BITS).clamp(0, 255) as u8;
-                    }
+                for (to, from) in rows.zip(tile.chunks_exact(self.pitch())).take(tile_height) {
+                    to[..tile_width].copy_from_slice(&from[..tile_width]);
                 }
             }
         }
