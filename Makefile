@@ -1,6 +1,7 @@
 # Needs Rust, Python 3.11 or later and make. Everything else is installed into .venv.
 
 PYTHON ?= python3
+IMAGE ?= tailcut
 BIN := .venv/bin
 UV_VERSION := 0.14.0
 SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
@@ -8,7 +9,7 @@ SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name '*.html'
 # Tests start whole fleets, so each test process gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: help demo live build train-deps peer-deps test lint format wheel lock clean
+.PHONY: help demo live build train-deps peer-deps test lint format wheel image lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -27,7 +28,7 @@ train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
 peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
 
-test: lint build ## Run formatting checks, lints and all tests
+test: lint build .venv/backends/installed ## Run formatting checks, lints and all tests
 	cargo test --workspace --locked
 	$(BIN)/pytest --numprocesses $(TEST_JOBS)
 
@@ -45,6 +46,9 @@ format: .venv/test.installed ## Format all code
 wheel: .venv/demo.installed ## Build the wheel into dist/
 	$(BIN)/maturin build --release --out dist
 
+image: build ## Build the container image, named tailcut unless IMAGE says otherwise
+	deploy/image/build $(IMAGE) $(BIN)/tailcut $(BIN)/python
+
 # The smaller sets are held to the largest one's versions, since all three share .venv.
 LOCK = $(BIN)/uv pip compile pyproject.toml --quiet --no-header --no-annotate \
 	--python-version 3.11 --python-platform linux --group demo
@@ -55,6 +59,8 @@ lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
 	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
 		--python-platform x86_64-manylinux_2_31 --group peers --output-file requirements/peers.txt
+	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
+		--python-platform x86_64-manylinux_2_35 --group backends --output-file requirements/backends.txt
 
 clean: ## Remove everything that was built or installed
 	rm -rf .venv target dist
@@ -69,8 +75,8 @@ $(BIN)/uv:
 	$(BIN)/uv pip install --python $(BIN)/python --no-deps --requirements $<
 	@touch $@
 
-# The peers have an environment of their own, so that their versions never hold ours back.
-.venv/peers/installed: requirements/peers.txt | $(BIN)/uv
+# The peers and the backends have environments of their own, so their versions never hold ours back.
+.venv/%/installed: requirements/%.txt | $(BIN)/uv
 	$(BIN)/uv venv --quiet --allow-existing --python $(BIN)/python $(@D)
 	$(BIN)/uv pip install --python $(@D)/bin/python --no-deps --requirements $<
 	@touch $@

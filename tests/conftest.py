@@ -5,6 +5,7 @@ from contextlib import ExitStack
 import pytest
 
 from fleets import DEMO_BUNDLE, Oracle, running_fleet, sample_images
+from nodes import Nodes
 
 
 @pytest.fixture(scope="session")
@@ -33,3 +34,10 @@ def start_fleet(tmp_path_factory):
         yield lambda **options: stack.enter_context(
             running_fleet(tmp_path_factory.mktemp("fleet"), **options)
         )
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    """An empty store, on which the test starts its own nodes."""
+    with Nodes(tmp_path) as nodes:
+        yield nodes

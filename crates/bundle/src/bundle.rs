@@ -94,7 +94,7 @@ impl Bundle {
 
     /// Reads a file that the manifest lists. It is checked on every read, because the disk can
     /// change after the bundle is opened.
-    pub(crate) fn read_verified(&self, file: &str) -> Result<Vec<u8>, BundleError> {
+    pub fn read_verified(&self, file: &str) -> Result<Vec<u8>, BundleError> {
         let path = self.dir.join(file);
         let content = read(&path)?;
         let (expected, found) = (&self.manifest.files[file], sha256(&content));

@@ -23,6 +23,6 @@ pub use demo::demo_dir;
 pub use library::python_prefixes;
 pub use manifest::{CodeName, Datatype, Form, Layout, Manifest};
 pub use photo::{PhotoError, is_small_photo};
-pub use runtime::{Runtime, RuntimeError};
+pub use runtime::{PARITY_INPUT, PRESENT_INPUT, Runtime, RuntimeError};
 pub use scores::top_class;
 pub use tensor::{InputError, Size};

@@ -12,8 +12,8 @@ use crate::manifest::{Datatype, InputSpec, require};
 use crate::tensor::{Size, floats};
 use crate::{Bundle, BundleError, InputError, MODEL_FILE, Manifest, PARITY_FILE, library};
 
-const PARITY_INPUT: &str = "parity";
-const PRESENT_INPUT: &str = "present";
+pub const PARITY_INPUT: &str = "parity";
+pub const PRESENT_INPUT: &str = "present";
 
 /// A bundle's models, loaded and warm. It starts no threads: load one for each thread that runs.
 pub struct Runtime {

@@ -24,6 +24,7 @@ use crate::workers::Workers;
 pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
+    AvailabilityChanged,
     Ran(Outcome),
     Slow(f64),
     Snapshot(oneshot::Sender<ServerSnapshot>),
@@ -154,6 +155,7 @@ impl Driver {
             }
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
+            Command::AvailabilityChanged => self.serve(self.models.clone()),
             Command::Ran(outcome) => self.delay.hold(outcome, now()),
             Command::Slow(factor) => self.delay.factor = factor,
             Command::Snapshot(reply) => {
@@ -171,7 +173,8 @@ impl Driver {
     }
 
     fn serve(&mut self, models: Vec<Arc<Model>>) {
-        let bundles = models.iter().map(|model| model.digest()).collect();
+        let available = models.iter().filter(|model| model.is_available());
+        let bundles = available.map(|model| model.digest()).collect();
         self.core.handle(Event::Serving(bundles), now());
         self.models = models;
     }

@@ -14,6 +14,7 @@ use tailcut_wire::{Links, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
+use crate::backend::{Backend, BackendArgs};
 use crate::delay::Delay;
 use crate::driver::{Command, Driver, Mailbox};
 use crate::model::Model;
@@ -44,6 +45,8 @@ pub struct Settings {
     /// a count that survives SIGKILL. Many servers may share one.
     #[arg(long, value_name = "FILE")]
     pub work_log: Option<PathBuf>,
+    #[command(flatten)]
+    pub backend: BackendArgs,
 }
 
 /// Starts a server with no bundles and no connections. The future ends once it has stopped.
@@ -52,7 +55,9 @@ pub fn start(
 ) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let lanes = settings.lanes.unwrap_or(u16::try_from(cores).unwrap_or(u16::MAX));
-    let threads = cores.min(lanes.into());
+    let backend = Backend::new(&settings.backend, lanes)?;
+    // A thread that waits for a backend needs no core.
+    let threads = if backend.is_some() { lanes.into() } else { cores.min(lanes.into()) };
     let delay = Delay::new(settings.inject_median_ms, settings.inject_sigma, settings.seed)?;
     let work_log = settings.work_log.as_ref().map(|path| {
         File::options().create(true).append(true).open(path).with_context(|| {
@@ -69,7 +74,7 @@ pub fn start(
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
     let inline_below = Duration::from_micros(settings.inline_below_us);
-    let handle = Handle { mailbox, threads, inline_below };
+    let handle = Handle { mailbox, threads, inline_below, backend };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -78,12 +83,18 @@ pub struct Handle {
     mailbox: Mailbox,
     threads: usize,
     inline_below: Duration,
+    backend: Option<Arc<Backend>>,
 }
 
 impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
     pub fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<Arc<Model>> {
-        Model::load(bundle, self.threads, self.inline_below).map(Arc::new)
+        let Some(backend) = &self.backend else {
+            return Model::load(bundle, self.threads, self.inline_below).map(Arc::new);
+        };
+        let mailbox = self.mailbox.clone();
+        let remote = backend.load(bundle, move || mailbox.post(Command::AvailabilityChanged))?;
+        Ok(Arc::new(Model::remote(bundle, remote)))
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.

@@ -4,7 +4,9 @@
 //! from there to its `model`, on the loop itself or on one of the `workers`, and then waits out any
 //! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
 //! reaches the loop through a [`Handle`]. The `shelf` holds the bundles that the fleet wants.
+//! With a `backend`, the workers pass each job to another program instead of running it.
 
+mod backend;
 mod batch;
 mod command;
 mod delay;
@@ -15,6 +17,7 @@ mod model;
 mod shelf;
 mod workers;
 
+pub use backend::BackendArgs;
 pub use command::{Args, run};
 pub use handle::{Handle, Settings, start};
 pub use model::Model;

@@ -41,7 +41,8 @@ impl Meter {
     }
 
     pub fn snapshot(&self, models: &[Arc<Model>], draining: bool) -> ServerSnapshot {
-        let manifests = models.iter().map(|model| model.manifest());
+        let manifests =
+            models.iter().filter(|model| model.is_available()).map(|model| model.manifest());
         ServerSnapshot {
             uptime_s: self.started.elapsed().as_secs_f64(),
             lanes: self.lanes,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest, Runtime};
 use tailcut_core::{Code, Digest, Role};
 
+use crate::backend::Remote;
 use crate::batch;
 
 const TIMED_RUNS: usize = 5;
@@ -20,8 +21,13 @@ pub struct Model {
     /// The largest batch of queries, and of parity queries.
     most_rows: [usize; 2],
     used: AtomicBool,
+    engine: Engine,
+}
+
+enum Engine {
     /// One for each thread that may run this model, so no lock is ever contended.
-    runtimes: Vec<Mutex<Runtime>>,
+    Embedded(Vec<Mutex<Runtime>>),
+    Remote(Remote),
 }
 
 impl Model {
@@ -43,13 +49,27 @@ impl Model {
             runtimes.push(Mutex::new(Runtime::load(bundle)?));
         }
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, inline, ?most_rows, "loaded");
-        Ok(Self {
+        let engine = Engine::Embedded(runtimes);
+        Ok(Self { bundle: Arc::clone(bundle), inline, most_rows, used: false.into(), engine })
+    }
+
+    pub(crate) fn remote(bundle: &Arc<Bundle>, remote: Remote) -> Self {
+        let engine = Engine::Remote(remote);
+        Self {
             bundle: Arc::clone(bundle),
-            inline,
-            most_rows,
-            used: AtomicBool::new(false),
-            runtimes,
-        })
+            inline: false,
+            most_rows: [1; 2],
+            used: false.into(),
+            engine,
+        }
+    }
+
+    /// False while its backend is out of service.
+    pub fn is_available(&self) -> bool {
+        match &self.engine {
+            Engine::Embedded(_) => true,
+            Engine::Remote(remote) => remote.is_trusted(),
+        }
     }
 
     pub fn digest(&self) -> Digest {
@@ -76,9 +96,17 @@ impl Model {
 
     fn run(&self, thread: usize, role: Role, inputs: &[&[u8]]) -> anyhow::Result<Vec<Arc<[f32]>>> {
         self.used.store(true, Relaxed);
-        let mut runtime = self.runtimes[thread].lock().map_err(|_| anyhow!("it has crashed"))?;
-        let values = runtime.run_batch(role, inputs)?;
-        let outputs: Vec<_> = values.chunks(values.len() / inputs.len()).map(Arc::from).collect();
+        let outputs: Vec<Arc<[f32]>> = match &self.engine {
+            Engine::Embedded(runtimes) => {
+                let mut runtime = runtimes[thread].lock().map_err(|_| anyhow!("it has crashed"))?;
+                let values = runtime.run_batch(role, inputs)?;
+                values.chunks(values.len() / inputs.len()).map(Arc::from).collect()
+            }
+            Engine::Remote(remote) => {
+                let outputs = inputs.iter().map(|input| remote.run(role, input).map(Arc::from));
+                outputs.collect::<anyhow::Result<_>>()?
+            }
+        };
         // A frontend would take this for a broken server, so one odd query could cut off many.
         let is_plausible = |output| self.bundle.is_plausible(role, output);
         ensure!(outputs.iter().all(is_plausible), "its output is out of range");

@@ -31,6 +31,7 @@ fn one_lane(inject_median_ms: f64) -> Settings {
         inject_sigma: 0.0,
         seed: 1,
         work_log: None,
+        backend: Default::default(),
     }
 }
 

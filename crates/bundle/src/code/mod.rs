@@ -110,6 +110,14 @@ impl Bundle {
         }
     }
 
+    /// The name of the output tensor of the model in `role`.
+    pub fn output_name(&self, role: Role) -> &str {
+        match role {
+            Role::Model => &self.manifest().output.name,
+            Role::Parity => self.scheme.decoder.parity_output().0,
+        }
+    }
+
     /// Scores in one output of the model in `role`.
     pub fn output_values(&self, role: Role) -> usize {
         match role {

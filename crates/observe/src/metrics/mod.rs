@@ -23,6 +23,11 @@ use crate::web::{self, Request, StatusCode};
 pub trait Snapshot: serde::Serialize {
     fn write(&self, text: &mut Text);
 
+    /// What `/ready` says. Frontends have none here: theirs is on the port that clients use.
+    fn is_ready(&self) -> Option<bool> {
+        None
+    }
+
     /// The body of `/metrics`.
     fn to_text(&self) -> String {
         let mut text = Text::default();
@@ -76,6 +81,9 @@ impl MetricsPort {
             let as_text = match request.uri().path() {
                 "/metrics" => true,
                 "/snapshot" => false,
+                "/ready" => {
+                    return readiness(snapshot().await.map_or(Some(false), |s| s.is_ready()));
+                }
                 _ => return web::error(StatusCode::NOT_FOUND, "nothing is here; GET /metrics"),
             };
             match snapshot().await {
@@ -85,6 +93,14 @@ impl MetricsPort {
             }
         };
         web::serve(self.listener, respond).await
+    }
+}
+
+fn readiness(is_ready: Option<bool>) -> web::Response {
+    match is_ready {
+        Some(true) => web::ok("text/plain", "ready\n".to_owned()),
+        Some(false) => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node takes no queries"),
+        None => web::error(StatusCode::NOT_FOUND, "GET /v2/health/ready on the `--http` port"),
     }
 }
 

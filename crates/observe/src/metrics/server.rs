@@ -28,6 +28,10 @@ pub struct JobCounts {
 }
 
 impl Snapshot for ServerSnapshot {
+    fn is_ready(&self) -> Option<bool> {
+        Some(!self.draining && !self.versions.is_empty())
+    }
+
     fn write(&self, text: &mut Text) {
         let jobs = &self.jobs;
         text.counter("tailcut_server_inferences_total", "Inferences started.")

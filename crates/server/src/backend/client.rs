@@ -1,0 +1,164 @@
+//! The few calls of the Open Inference Protocol that we make, over HTTP.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde_json::{Value, json};
+use ureq::http::{Response, Uri};
+use ureq::{Agent, Body};
+
+use super::tensors::{self, Encoding, Tensor};
+
+/// Says where the JSON ends and the binary tensors begin.
+const JSON_LENGTH: &str = "inference-header-content-length";
+/// Loading may compile a model for an accelerator.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
+/// Below uvicorn's five seconds, so that we never send on a connection that MLServer is closing.
+const IDLE: Duration = Duration::from_secs(4);
+
+/// The backend gave no answer at all, which says nothing about the bundle.
+#[derive(Debug, thiserror::Error)]
+#[error("{url} does not answer: {error}")]
+pub struct Unreachable {
+    url: String,
+    error: ureq::Error,
+}
+
+/// A model, as the backend knows it.
+pub struct Name {
+    model: String,
+    version: Option<String>,
+}
+
+impl Name {
+    pub fn new(name: &str) -> Self {
+        match name.split_once("/versions/") {
+            Some((model, version)) => Self { model: model.into(), version: Some(version.into()) },
+            None => Self { model: name.into(), version: None },
+        }
+    }
+
+    fn is_in(&self, answer: &Value) -> bool {
+        answer["model_name"] == self.model
+            && self.version.as_ref().is_none_or(|version| answer["model_version"] == *version)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.model)?;
+        self.version.iter().try_for_each(|version| write!(f, "/versions/{version}"))
+    }
+}
+
+pub struct Client {
+    url: String,
+    agent: Agent,
+}
+
+impl Client {
+    pub fn new(url: &str, lanes: u16, timeout: Duration) -> Result<Self> {
+        ensure!(
+            url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")),
+            "`--backend` is `{url}`; write it as http://HOST:PORT, with the backend's HTTP port"
+        );
+        let connections = usize::from(lanes) + 1;
+        // A timeout for each step, because one for the whole call costs a thread for each call.
+        let config = Agent::config_builder()
+            .timeout_connect(Some(timeout))
+            .timeout_send_request(Some(timeout))
+            .timeout_send_body(Some(timeout))
+            .timeout_recv_response(Some(timeout))
+            .timeout_recv_body(Some(timeout))
+            .max_idle_connections(connections)
+            .max_idle_connections_per_host(connections)
+            .max_idle_age(IDLE)
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .proxy(None);
+        Ok(Self { url: url.trim_end_matches('/').into(), agent: config.build().into() })
+    }
+
+    /// The cheapest encoding that the backend offers.
+    pub fn encoding(&self) -> Result<Encoding> {
+        let (metadata, _) = self.read(self.agent.get(format!("{}/v2", self.url)).call())?;
+        let mut extensions = metadata["extensions"].as_array().into_iter().flatten();
+        let binary = extensions.any(|extension| extension == "binary_tensor_data");
+        Ok(if binary { Encoding::Binary } else { Encoding::Json })
+    }
+
+    pub fn infer(
+        &self,
+        name: &Name,
+        inputs: &[Tensor],
+        output: &str,
+        encoding: Encoding,
+    ) -> Result<Vec<f32>> {
+        let (body, json_length) = tensors::request(inputs, output, encoding);
+        let request = self.agent.post(format!("{}/v2/models/{name}/infer", self.url));
+        let request = match encoding {
+            Encoding::Binary => request.header(JSON_LENGTH, json_length),
+            Encoding::Json => request.content_type("application/json"),
+        };
+        let (answer, binary) = self.read(request.send(&body))?;
+        ensure!(
+            name.is_in(&answer),
+            "it answered as version {} of {}",
+            answer["model_version"],
+            answer["model_name"]
+        );
+        tensors::scores(&answer, &binary, output)
+    }
+
+    pub fn is_ready(&self, name: &Name) -> bool {
+        let response = self.agent.get(format!("{}/v2/models/{name}/ready", self.url)).call();
+        response.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Loads a model from these very bytes, by Triton's model repository extension.
+    pub fn upload(&self, name: &Name, config: &str, onnx: &[u8]) -> Result<()> {
+        let file = BASE64.encode(onnx);
+        self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file }))
+    }
+
+    pub fn unload(&self, name: &Name) -> Result<()> {
+        self.manage(name, "unload", json!({}))
+    }
+
+    fn manage(&self, name: &Name, verb: &str, parameters: Value) -> Result<()> {
+        let request = self
+            .agent
+            .post(format!("{}/v2/repository/models/{}/{verb}", self.url, name.model))
+            .content_type("application/json")
+            .config()
+            .timeout_send_request(Some(LOAD_TIMEOUT))
+            .timeout_send_body(Some(LOAD_TIMEOUT))
+            .timeout_recv_response(Some(LOAD_TIMEOUT))
+            .build();
+        self.read(request.send(json!({ "parameters": parameters }).to_string())).map(drop)
+    }
+
+    /// A successful response's JSON, and the bytes that follow it.
+    fn read(&self, response: Result<Response<Body>, ureq::Error>) -> Result<(Value, Vec<u8>)> {
+        let unreachable = |error| Unreachable { url: self.url.clone(), error };
+        let mut response = response.map_err(unreachable)?;
+        let mut body = response.body_mut().read_to_vec().map_err(unreachable)?;
+        let status = response.status();
+        ensure!(
+            status.is_success(),
+            "it answered {status}: {:.300}",
+            String::from_utf8_lossy(&body)
+        );
+
+        let json_length = response.headers().get(JSON_LENGTH);
+        let json_length = json_length.and_then(|length| length.to_str().ok()?.parse().ok());
+        let binary = body.split_off(json_length.unwrap_or(usize::MAX).min(body.len()));
+        if body.is_empty() {
+            return Ok((Value::Null, binary));
+        }
+        Ok((serde_json::from_slice(&body).context("its answer is not JSON")?, binary))
+    }
+}

@@ -1,0 +1,124 @@
+//! Passing inference to an Open Inference Protocol server, such as Triton or MLServer.
+//!
+//! The protocol names a model but says nothing of its content, so we take no name on trust. A
+//! bundle is offered to frontends only while the backend answers its `probes` as the bundle's own
+//! files do. docs/backends.md says what that proves, and what it does not.
+
+mod client;
+mod probes;
+mod remote;
+mod tensors;
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Map, Value};
+use tailcut_bundle::Bundle;
+use tailcut_core::Role;
+
+use client::{Client, Name, Unreachable};
+pub use remote::Remote;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Backend (see docs/backends.md)")]
+pub struct BackendArgs {
+    /// Pass inference to this Open Inference Protocol server, as in `http://127.0.0.1:8000`.
+    #[arg(long, value_name = "URL")]
+    backend: Option<String>,
+    /// The backend's name for a bundle's model, with `/versions/V` if it has versions. `{model}`,
+    /// `{version}` and `{digest}` are filled in from the bundle.
+    #[arg(long, value_name = "NAME", default_value = "{model}-{digest}")]
+    backend_model: String,
+    /// The same for its parity model.
+    #[arg(long, value_name = "NAME", default_value = "{model}-{digest}-parity")]
+    backend_parity: String,
+    /// Send each bundle's models to the backend, and unload them when they retire. It must be a
+    /// Triton with `--model-control-mode=explicit`.
+    #[arg(long)]
+    backend_upload: bool,
+    /// Triton model configuration for the uploaded models, as JSON: instances, batching and so on.
+    #[arg(long, value_name = "FILE")]
+    backend_config: Option<PathBuf>,
+    /// How far the backend's scores may be from the bundle's own, as a share of the largest score.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
+    backend_tolerance: f32,
+    /// A backend that takes longer than this over one inference is taken out of service until it
+    /// answers again.
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    backend_timeout_ms: u64,
+}
+
+pub struct Backend {
+    args: BackendArgs,
+    client: Client,
+    /// Triton's configuration for each model, if we upload them.
+    upload: Option<String>,
+}
+
+impl Backend {
+    /// `None` without `--backend`.
+    pub fn new(args: &BackendArgs, lanes: u16) -> Result<Option<Arc<Self>>> {
+        let Some(url) = &args.backend else { return Ok(None) };
+        let tolerance = args.backend_tolerance;
+        ensure!(
+            (0.0..1.0).contains(&tolerance),
+            "`--backend-tolerance` is {tolerance}; pass a share below 1, such as 0.001"
+        );
+        let client = Client::new(url, lanes, Duration::from_millis(args.backend_timeout_ms))?;
+        let upload = args.backend_upload.then(|| triton_config(args)).transpose()?;
+        Ok(Some(Arc::new(Self { args: args.clone(), client, upload })))
+    }
+
+    /// Waits for a backend that is down: an error here would stop the whole fleet's rollout.
+    /// `changed` is called whenever the bundle goes out of service or comes back.
+    pub fn load(
+        self: &Arc<Self>,
+        bundle: &Arc<Bundle>,
+        changed: impl Fn() + Send + 'static,
+    ) -> Result<Remote> {
+        let models = remote::Models::new(self.clone(), bundle.clone())?;
+        let warned = Once::new();
+        while let Err(error) = models.admit() {
+            if !error.is::<Unreachable>() {
+                return Err(error);
+            }
+            warned.call_once(|| tracing::warn!("waiting for the backend: {error:#}"));
+            std::thread::sleep(Duration::from_millis(250));
+        }
+        Remote::watch(models, changed)
+    }
+
+    fn name(&self, bundle: &Bundle, role: Role) -> Name {
+        let template = match role {
+            Role::Model => &self.args.backend_model,
+            Role::Parity => &self.args.backend_parity,
+        };
+        let manifest = bundle.manifest();
+        let name = template
+            .replace("{model}", &manifest.model)
+            .replace("{version}", &manifest.version)
+            .replace("{digest}", &bundle.digest().to_string()[..16]);
+        Name::new(&name)
+    }
+}
+
+fn triton_config(args: &BackendArgs) -> Result<String> {
+    ensure!(
+        [&args.backend_model, &args.backend_parity].iter().all(|name| name.contains("{digest}"))
+            && args.backend_model != args.backend_parity,
+        "`--backend-upload` could replace a model that is in use\n\
+         hint: give `--backend-model` and `--backend-parity` different names that hold `{{digest}}`"
+    );
+    let mut config = Map::new();
+    if let Some(path) = &args.backend_config {
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+        config = read().with_context(|| {
+            format!("cannot use `{}`; `--backend-config` takes a JSON object", path.display())
+        })?;
+    }
+    config.entry("backend").or_insert("onnxruntime".into());
+    Ok(Value::Object(config).to_string())
+}

@@ -1,0 +1,42 @@
+"""Stands in for Triton's ONNX Runtime backend, which the Triton on PyPI does not include."""
+
+from pathlib import Path
+
+import onnxruntime
+import triton_python_backend_utils as triton
+
+TYPES = {"tensor(uint8)": "TYPE_UINT8", "tensor(float)": "TYPE_FP32"}
+
+
+def load():
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    return onnxruntime.InferenceSession(next(Path(triton.get_model_dir()).rglob("*.onnx")), options)
+
+
+def describe(port):
+    dims = [side if isinstance(side, int) else -1 for side in port.shape]
+    return {"name": port.name, "data_type": TYPES[port.type], "dims": dims}
+
+
+class TritonPythonModel:
+    @staticmethod
+    def auto_complete_config(config):
+        session = load()
+        for port in session.get_inputs():
+            config.add_input(describe(port))
+        for port in session.get_outputs():
+            config.add_output(describe(port))
+        return config
+
+    def initialize(self, _):
+        self.session = load()
+
+    def execute(self, requests):
+        return [self.answer(request) for request in requests]
+
+    def answer(self, request):
+        inputs = {tensor.name(): tensor.as_numpy() for tensor in request.inputs()}
+        names = request.requested_output_names()
+        outputs = self.session.run(names, inputs)
+        return triton.InferenceResponse(list(map(triton.Tensor, names, outputs)))

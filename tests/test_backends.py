@@ -1,0 +1,163 @@
+"""Servers that pass inference to a real Triton or MLServer."""
+
+import hashlib
+import json
+from contextlib import closing
+from http.client import HTTPConnection
+
+import numpy as np
+import pytest
+
+from backends import MlServer, Triton
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, wait_until
+from linear_bundle import CHANNELS, HEIGHT, WIDTH, Linear
+
+SECOND = DEMO_BUNDLE.with_name("2")
+THEIR_NAMES = [
+    "--backend-model={model}/versions/{version}",
+    "--backend-parity={model}-parity/versions/{version}",
+]
+
+
+@pytest.fixture
+def triton(tmp_path):
+    with Triton(tmp_path / "triton") as triton:
+        yield triton
+
+
+@pytest.fixture
+def mlserver(tmp_path):
+    with MlServer(tmp_path / "mlserver") as mlserver:
+        yield mlserver
+
+
+def answered_by(fleet, batch, bundles=DEMO_BUNDLE.parent) -> str | None:
+    """The version that answered, once its answer is checked. None for a refusal."""
+    status, answer = request(fleet, INFER, json_request(batch))
+    if status != 200:
+        assert answer["reason"] in ("unavailable", "deadline")
+        return None
+    version = answer["model_version"]
+    Oracle(bundles / version).check_exact(batch, answer["outputs"][0]["data"])
+    return version
+
+
+def is_ready(fleet) -> bool:
+    return request(fleet, "/v2/health/ready", method="GET")[0] == 200
+
+
+def readiness(metrics: str) -> int:
+    with closing(HTTPConnection(metrics, timeout=PATIENCE_S)) as connection:
+        connection.request("GET", "/ready")
+        return connection.getresponse().status
+
+
+def inferences(triton, bundle) -> int:
+    digest = hashlib.sha256((bundle / "manifest.json").read_bytes()).hexdigest()
+    statistics = triton.call(f"/v2/models/fashion-{digest[:16]}/stats")
+    return statistics["model_stats"][0]["inference_count"]
+
+
+def test_a_server_is_only_as_ready_as_its_backend(nodes, mlserver):
+    mlserver.put("fashion", "1", DEMO_BUNDLE / "model.onnx")
+    mlserver.put("fashion-parity", "1", DEMO_BUNDLE / "parity.onnx")
+    nodes.run("deploy", DEMO_BUNDLE)
+    mlserver.start()
+    metrics = nodes.server(f"--backend={mlserver.url}", *THEIR_NAMES).ready()["metrics"]
+    wait_until(lambda: readiness(metrics) == 200, "the server to be ready")
+    mlserver.kill()
+    wait_until(lambda: readiness(metrics) == 503, "the server to say so")
+
+
+def test_triton_serves_uploaded_bundles_through_a_rollout_and_a_crash(nodes, triton, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    config = nodes.folder / "config.json"
+    config.write_text(json.dumps({"instance_group": [{"kind": "KIND_CPU", "count": 1}]}))
+    server = nodes.server(
+        f"--backend={triton.url}", "--backend-upload", f"--backend-config={config}"
+    )
+    server.wait_for_log("waiting for the backend")
+    triton.start()
+    server.ready()
+    fleet = nodes.frontend()
+
+    before = inferences(triton, DEMO_BUNDLE)
+    assert [answered_by(fleet, images[i : i + 4]) for i in range(0, 100, 4)] == ["1"] * 25
+    assert inferences(triton, DEMO_BUNDLE) >= before + 100
+
+    nodes.run("deploy", SECOND)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    assert answered_by(fleet, images[:4]) == "2"
+
+    # It comes back empty, and is given the models again.
+    triton.kill()
+    assert answered_by(fleet, images[:1]) is None
+    wait_until(lambda: not is_ready(fleet), "the server to withdraw")
+    triton.start()
+    assert wait_until(lambda: answered_by(fleet, images[:4]), "an answer") == "2"
+
+
+def test_float_inputs_reach_triton_intact(nodes, triton):
+    model = Linear("FP32", "HWC", 1)
+    bundle = model.write(nodes.folder / "bundle")
+    triton.start()
+    nodes.run("deploy", bundle)
+    nodes.server(f"--backend={triton.url}", "--backend-upload").ready()
+
+    pixels = np.random.default_rng(1).integers(0, 256, (3, CHANNELS, HEIGHT, WIDTH), np.uint8)
+    rows = model.rows(pixels)
+    _, answer = request(nodes.frontend(), "/v2/models/linear/infer", json_request(rows))
+    for row, scores in zip(rows, np.reshape(answer["outputs"][0]["data"], (3, -1)), strict=True):
+        Oracle(bundle).check_exact(row[None], scores)
+
+
+@pytest.mark.parametrize("name, file", [("fashion", "model"), ("fashion-parity", "parity")])
+def test_other_weights_under_the_right_name_are_found_out(nodes, mlserver, images, name, file):
+    def replace(bundle):
+        mlserver.put(name, "1", bundle / f"{file}.onnx")
+        mlserver.call(f"/v2/repository/models/{name}/load", {})
+
+    mlserver.put("fashion", "1", DEMO_BUNDLE / "model.onnx")
+    mlserver.put("fashion-parity", "1", DEMO_BUNDLE / "parity.onnx")
+    mlserver.start()
+    nodes.run("deploy", DEMO_BUNDLE)
+    server = nodes.server(f"--backend={mlserver.url}", *THEIR_NAMES)
+    server.ready()
+    fleet = nodes.frontend()
+    assert answered_by(fleet, images[:8]) == "1"
+
+    replace(SECOND)
+    server.wait_for_log(f"`{name}/versions/1` does not answer as version 1 does")
+    assert answered_by(fleet, images[:1]) is None
+
+    replace(DEMO_BUNDLE)
+    assert wait_until(lambda: answered_by(fleet, images[:8]), "an answer") == "1"
+
+
+def test_a_rollout_stops_if_the_backend_has_the_wrong_model(nodes, mlserver, images):
+    for version in "12":
+        mlserver.put(f"fashion-{version}", version, DEMO_BUNDLE / "model.onnx")
+        mlserver.put(f"parity-{version}", version, DEMO_BUNDLE.with_name(version) / "parity.onnx")
+    mlserver.start()
+    nodes.run("deploy", DEMO_BUNDLE)
+    names = ["--backend-model={model}-{version}", "--backend-parity=parity-{version}"]
+    nodes.server(f"--backend={mlserver.url}", *names).ready()
+    fleet = nodes.frontend()
+
+    nodes.run("deploy", SECOND)
+    rollout = nodes.run("rollout", "start", "2", check=False)
+    assert rollout.returncode != 0
+    assert "`fashion-2` does not answer as version 2 does" in rollout.stderr
+    assert answered_by(fleet, images[:8]) == "1"
+
+
+@pytest.mark.parametrize(
+    "flags, hint",
+    [
+        (["--backend=localhost:8000"], "http://HOST:PORT"),
+        (["--backend=http://localhost:1", "--backend-upload", *THEIR_NAMES], "{digest}"),
+    ],
+)
+def test_bad_flags_name_the_fix(nodes, flags, hint):
+    assert hint in nodes.run("server", *flags, check=False).stderr
