@@ -1,11 +1,13 @@
 //! The `tailcut` command. Each subcommand lives in the crate that does its work.
 
 mod log;
+mod settings;
 mod train;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use tailcut_bench::cluster::tether;
 use tailcut_bench::commands::{bench, check, demo, up};
 use tailcut_fleet::commands;
@@ -44,6 +46,8 @@ enum Command {
     Server(tailcut_server::Args),
     /// Runs a frontend, which answers clients over HTTP and gRPC.
     Frontend(tailcut_frontend::Args),
+    /// Prints a shell's completion script, as in `source <(tailcut completions bash)`.
+    Completions { shell: clap_complete::Shell },
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -63,12 +67,24 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Watch(args) => tailcut_observe::live::command::run(args),
         Command::Server(args) => tailcut_server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),
+        Command::Completions { shell } => print_completions(shell),
     }
 }
 
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    let mut command = settings::with_environment(Command::command());
+    clap_complete::generate(shell, &mut command, "tailcut", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}
+
+fn parse() -> anyhow::Result<Command> {
+    let parser = settings::with_file(settings::with_environment(Command::command()))?;
+    Ok(Command::from_arg_matches(&parser.get_matches())?)
+}
+
 fn main() -> ExitCode {
-    let command = Command::parse();
-    let Err(error) = log::start().and_then(|()| run(command)) else { return ExitCode::SUCCESS };
+    let Err(error) = log::start().and_then(|()| run(parse()?)) else { return ExitCode::SUCCESS };
     log::last_words(&error);
     ExitCode::FAILURE
 }

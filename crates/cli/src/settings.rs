@@ -1,0 +1,103 @@
+//! Where a setting comes from: its flag, else its `TAILCUT_*` variable, else the config file, else
+//! its default. The file's values become the flags' defaults, so clap checks all three alike.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Arg, Command, value_parser};
+use toml::{Table, Value};
+
+/// The commands that run for long, and so take every flag from the environment too.
+const NODES: [&str; 2] = ["server", "frontend"];
+
+pub fn with_environment(mut command: Command) -> Command {
+    for node in NODES {
+        command = command.mut_subcommand(node, |node| {
+            node.mut_args(|arg| match (arg.get_env(), arg.get_long().map(variable)) {
+                (None, Some(name)) => arg.env(name),
+                _ => arg,
+            })
+        });
+    }
+    command.arg(
+        Arg::new("config")
+            .long("config")
+            .env("TAILCUT_CONFIG")
+            .value_name("FILE")
+            .value_parser(value_parser!(PathBuf))
+            .global(true)
+            .help("A TOML file of flags and their values. The environment and flags override it"),
+    )
+}
+
+fn variable(flag: &str) -> String {
+    format!("TAILCUT_{}", flag.to_uppercase().replace('-', "_"))
+}
+
+pub fn with_file(command: Command) -> Result<Command> {
+    let Some(path) = config_path() else { return Ok(command) };
+    read(&path, command).with_context(|| format!("cannot use the config file `{}`", path.display()))
+}
+
+/// Found by hand, because the command line may be incomplete until the file has been read.
+fn config_path() -> Option<PathBuf> {
+    let mut words = env::args_os().take_while(|word| word != "--");
+    while let Some(word) = words.next() {
+        if word == "--config" {
+            return words.next().map(Into::into);
+        }
+        if let Some(path) = word.to_str().and_then(|word| word.strip_prefix("--config=")) {
+            return Some(path.into());
+        }
+    }
+    env::var_os("TAILCUT_CONFIG").filter(|path| !path.is_empty()).map(OsString::into)
+}
+
+fn read(path: &Path, command: Command) -> Result<Command> {
+    apply(command, &fs::read_to_string(path)?.parse::<Table>()?)
+}
+
+/// A plain key is for every command below that has such a flag, and a table is for one command.
+fn apply(mut command: Command, table: &Table) -> Result<Command> {
+    for (flag, value) in table.iter().filter(|(_, value)| !value.is_table()) {
+        let name = command.get_name();
+        ensure!(takes(&command, flag), "`{flag}` is not a flag of `{name}`; see its `--help`");
+        command = set_default(command, flag, &words(flag, value)?);
+    }
+    for (name, table) in table.iter().filter_map(|(name, value)| Some((name, value.as_table()?))) {
+        let Some(subcommand) = command.find_subcommand_mut(name) else {
+            bail!("`[{name}]` is not a command; name a table after one, such as `[server]`");
+        };
+        *subcommand = apply(subcommand.clone(), table)?;
+    }
+    Ok(command)
+}
+
+fn takes(command: &Command, flag: &str) -> bool {
+    command.get_arguments().any(|arg| arg.get_long() == Some(flag))
+        || command.get_subcommands().any(|subcommand| takes(subcommand, flag))
+}
+
+fn set_default(command: Command, flag: &str, words: &[String]) -> Command {
+    let set = |arg: Arg| {
+        // Hidden from `--help`, since it may be a secret.
+        let hide = arg.get_action().takes_values();
+        arg.default_values(words).hide_default_value(hide).required(false)
+    };
+    command
+        .mut_args(|arg| if arg.get_long() == Some(flag) { set(arg) } else { arg })
+        .mut_subcommands(|subcommand| set_default(subcommand, flag, words))
+}
+
+fn words(flag: &str, value: &Value) -> Result<Vec<String>> {
+    let word = |value: &Value| match value {
+        Value::String(text) => Ok(text.clone()),
+        Value::Integer(number) => Ok(number.to_string()),
+        Value::Float(number) => Ok(number.to_string()),
+        Value::Boolean(switch) => Ok(switch.to_string()),
+        _ => bail!("`{flag}` is a {}; write what would follow `--{flag}`", value.type_str()),
+    };
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice).iter().map(word).collect()
+}
