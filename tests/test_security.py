@@ -19,6 +19,7 @@ from clients import INFER, TRANSPORTS, Triton, connect, json_request
 from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Oracle, frozen, wait_until
 from linear_bundle import Linear, random_pixels
 from secured import Secured
+from tailcut.client import BadRequest, Client
 
 EXACT = {"exact_only": True}
 SECOND = DEMO_BUNDLE.with_name("2")
@@ -43,6 +44,14 @@ def https(secured, method, path, body=None, token=None, frontend=None, authority
         it.request(method, path, body, {"authorization": f"Bearer {token}"} if token else {})
         response = it.getresponse()
         return response.status, json.loads(response.read())
+
+
+def test_our_own_client_speaks_tls_and_sends_its_token(secured, images, oracle):
+    address, options = secured.frontend["http"], {"tls": secured.trust(), "deadline": 20}
+    with Client(address, "fashion", token=secured.tokens["photos"], **options) as client:
+        oracle.check_exact(images[:2], client.infer(images[:2], **EXACT).scores)
+    with Client(address, "fashion", token="a guess", **options) as client:
+        assert isinstance(client.submit(images[:1]).exception(), BadRequest)
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)

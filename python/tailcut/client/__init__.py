@@ -1,0 +1,11 @@
+"""A client that keeps the deadline itself, and moves on from a frontend that freezes or dies.
+
+Each call has exactly one outcome: it returns an `Answer`, or raises `Refused` or `BadRequest`.
+See docs/client.md.
+"""
+
+from .asynchronous import AsyncClient
+from .blocking import Client
+from .outcomes import Answer, BadRequest, Refused
+
+__all__ = ["Answer", "AsyncClient", "BadRequest", "Client", "Refused"]

@@ -1,0 +1,82 @@
+"""The client for asyncio."""
+
+import ssl
+from time import monotonic
+
+import numpy as np
+
+from .messages import Request
+from .outcomes import Answer
+from .pool import Pool
+from .query import Query
+
+# The event loop's timers round up to a millisecond, so we give up that much early.
+TIMER_SLACK_S = 0.001
+
+
+class AsyncClient:
+    """Use it as `async with AsyncClient(...) as client`. Times are in seconds.
+
+    `frontends` are `[https://]HOST:PORT`, and every address of a name counts as a frontend.
+    `input` is the name of the model's input tensor. `patience` is the share of `deadline` that a
+    frontend may stay silent before it is pinged, and again before its queries move; None sends no
+    pings. `tls` is for a private authority, and `token` for frontends with `--tokens`.
+    """
+
+    def __init__(
+        self,
+        frontends: str | list[str],
+        model: str,
+        *,
+        input: str = "image",
+        deadline: float = 0.06,
+        patience: float | None = 0.1,
+        token: str | None = None,
+        tls: ssl.SSLContext | None = None,
+    ):
+        if patience is not None and not 0 < patience < 1:
+            raise ValueError(f"patience is {patience}; pass a share of the deadline, or None")
+        self.model, self.input, self.deadline = model, input, check_deadline(deadline)
+        self._token = token.strip() if token else None
+        names = [frontends] if isinstance(frontends, str) else list(frontends)
+        self._pool = Pool(names, tls, patience and patience * deadline)
+        self._is_open = False
+
+    async def __aenter__(self) -> "AsyncClient":
+        await self._pool.open()
+        self._is_open = True
+        return self
+
+    async def __aexit__(self, *_):
+        self._is_open = False
+        self._pool.close()
+
+    async def infer(
+        self,
+        batch: np.ndarray,
+        *,
+        deadline: float | None = None,
+        since: float | None = None,
+        version: str | None = None,
+        id: str | None = None,
+        **parameters,
+    ) -> Answer:
+        """Returns the answer for `batch` [rows, ...], or raises `Refused` or `BadRequest`.
+
+        The deadline counts from `since`, a `time.monotonic()`, or else from now. `parameters` are
+        the frontend's: `exact_only`, `min_confidence` and `allow_partial`.
+        """
+        if not self._is_open:
+            raise RuntimeError("the client is closed; call it inside `async with`")
+        deadline = self.deadline if deadline is None else check_deadline(deadline)
+        give_up_at = (since or monotonic()) + deadline - TIMER_SLACK_S
+        request = Request.infer(
+            self.model, version, self.input, batch, id=id, parameters=parameters, token=self._token
+        )
+        return await Query(request, give_up_at, self._pool).outcome
+
+
+def check_deadline(deadline: float) -> float:
+    if not TIMER_SLACK_S < deadline <= 60:
+        raise ValueError(f"deadline is {deadline}; pass seconds, from 0.002 to 60")
+    return deadline

@@ -1,0 +1,73 @@
+"""Requests and responses: the Open Inference Protocol over HTTP, with binary tensors."""
+
+import json
+from dataclasses import dataclass
+from urllib.parse import quote
+
+import numpy as np
+
+from .connection import Response
+from .outcomes import Answer, BadRequest, Failure, Refused
+
+DATATYPES = {np.dtype("u1"): "UINT8", np.dtype("<f4"): "FP32"}
+JSON_LENGTH = "inference-header-content-length"
+
+
+@dataclass
+class Request:
+    path: str
+    headers: str
+    description: dict
+    tensor: bytes
+
+    @classmethod
+    def infer(cls, model, version, name, batch, *, id, parameters, token) -> "Request":
+        if getattr(batch, "dtype", None) not in DATATYPES:
+            raise BadRequest("bad_input", "pass a NumPy array of uint8 or float32, as [rows, ...]")
+        path = f"/v2/models/{quote(model, safe='')}"
+        if version is not None:
+            path += f"/versions/{quote(str(version), safe='')}"
+        tensor = {
+            "name": name,
+            "datatype": DATATYPES[batch.dtype],
+            "shape": batch.shape,
+            "parameters": {"binary_data_size": batch.nbytes},
+        }
+        description = {"inputs": [tensor], "parameters": parameters | {"binary_data_output": True}}
+        if id is not None:
+            description["id"] = id
+        headers = f"authorization: Bearer {token}\r\n" if token else ""
+        return cls(f"{path}/infer", headers, description, batch.tobytes())
+
+    def encode(self, host: str, seconds_left: float) -> bytes:
+        """Each frontend is told the time that is left when it is asked."""
+        self.description["parameters"]["timeout"] = max(1, int(seconds_left * 1e6))
+        text = json.dumps(self.description).encode()
+        head = (
+            f"POST {self.path} HTTP/1.1\r\nhost: {host}\r\n{self.headers}"
+            f"content-length: {len(text) + len(self.tensor)}\r\n{JSON_LENGTH}: {len(text)}\r\n\r\n"
+        )
+        return b"".join([head.encode(), text, self.tensor])
+
+
+def decode(response: Response, frontend: str) -> Answer | Failure:
+    try:
+        return _answer(response, frontend) if response.status == 200 else _failure(response)
+    except (ValueError, LookupError, TypeError):
+        problem = f"{frontend} answered {response.status}, but not as a tailcut frontend does"
+        return Refused("unavailable", f"unavailable: {problem}")
+
+
+def _answer(response: Response, frontend: str) -> Answer:
+    length = int(response.headers[JSON_LENGTH])
+    description = json.loads(response.body[:length])
+    scores = np.frombuffer(response.body[length:], "<f4")
+    scores = scores.reshape(description["outputs"][0]["shape"])
+    marks = description["parameters"]
+    return Answer(scores, marks["kind"], description["model_version"], marks, frontend)
+
+
+def _failure(response: Response) -> Failure:
+    body = json.loads(response.body)
+    kind = Refused if response.status in (429, 503, 504) else BadRequest
+    return kind(body["reason"], body["error"])

@@ -1,0 +1,35 @@
+"""The three ways in which a call ends."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+
+@dataclass(frozen=True)
+class Answer:
+    scores: np.ndarray
+    """FP32 [rows, classes]."""
+    kind: str
+    """"exact" or "reconstructed". For a batch, the weakest among its rows."""
+    version: str
+    parameters: dict
+    """All of the response's marks, such as `confidence`, `group` and `row_kinds`."""
+    frontend: str
+    """The address that answered."""
+
+
+class Failure(Exception):
+    def __init__(self, reason: str, message: str):
+        super().__init__(reason, message)
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return self.args[1]
+
+
+class Refused(Failure):
+    """No answer in time. `reason` is "deadline", "overloaded" or "unavailable"."""
+
+
+class BadRequest(Failure):
+    """Sending it again would not help. `reason` is the frontend's, such as "bad_input"."""
