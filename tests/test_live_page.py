@@ -53,7 +53,7 @@ def page():
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(options, webdriver.ChromeService(driver, env=env)) as browser:
-        view = {"width": 1360, "height": 900, "deviceScaleFactor": 1.5, "mobile": False}
+        view = {"width": 1360, "height": 850, "deviceScaleFactor": 1.5, "mobile": False}
         browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", view)
         yield Page(browser)
 
@@ -105,7 +105,7 @@ def test_the_demo_classifies_a_photo_freezes_a_rack_and_rolls_out(page):
 
         page.find("#photo")
         wait_until(upload, "the photo to be rebuilt")
-        page.wait_for(".answer.reconstructed", "rebuilt from parity")
+        page.wait_for(".answer.reconstructed", "from parity")
 
         page.find('h3[data-name="rack-1"]').click()
         page.wait_for(".band-label", "rack-1 frozen")
@@ -136,7 +136,7 @@ def test_take_a_screenshot(page):
     with serving_page("demo", "--live", "--port=0") as address:
         page.open(address)
         page.find(".choices button").click()
-        time.sleep(25)
+        time.sleep(35)
         page.find('[data-name="server-7"]').click()
         time.sleep(27)
         page.find("#rollout").click()

@@ -5,7 +5,9 @@ import { bands, byId, element, meter, percent } from "./live.js";
 const SAMPLE_SIDE = 28;
 const LONGEST_SIDE = 224;
 
-document.head.append(Object.assign(document.createElement("link"), { rel: "stylesheet", href: "controls.css" }));
+document.head.append(
+  Object.assign(document.createElement("link"), { rel: "stylesheet", href: "controls.css" }),
+);
 
 async function control(order, body) {
   const options = { method: "POST", headers: { "tailcut-demo": "1" }, body };
@@ -20,7 +22,10 @@ async function freeze(target) {
   const from = Date.now() / 1000;
   bands.push({ from, to: from + seconds, label: `${name} frozen` });
   target.dataset.frozen = from;
-  setTimeout(() => target.dataset.frozen === `${from}` && delete target.dataset.frozen, seconds * 1000);
+  setTimeout(
+    () => target.dataset.frozen === `${from}` && delete target.dataset.frozen,
+    seconds * 1000,
+  );
 }
 
 function makeRacksFreezable() {
@@ -31,7 +36,11 @@ function makeRacksFreezable() {
 }
 
 function toggle(name, label, checked) {
-  const box = Object.assign(document.createElement("input"), { type: "checkbox", id: name, checked });
+  const box = Object.assign(document.createElement("input"), {
+    type: "checkbox",
+    id: name,
+    checked,
+  });
   box.onchange = () => control(`${name}/${box.checked}`);
   return element("label", "", box, label);
 }
@@ -47,7 +56,9 @@ function answerView(tint, title, answer) {
     row.dataset.label = label;
     view.append(row);
   });
-  const source = answer.group ? `rebuilt from parity, confidence ${percent(answer.confidence)}` : "the model's own answer";
+  const source = answer.group
+    ? `from parity, confidence ${percent(answer.confidence)}`
+    : "the model's own answer";
   view.append(element("small", "", `v${answer.model_version}: ${source}`));
   return view;
 }
@@ -65,7 +76,10 @@ let latest;
 async function tryPhoto(image) {
   const canvas = (latest = copyOf(image));
   const show = (exact, rebuilt) => {
-    const views = [answerView("exact", "exact", exact), answerView("reconstructed", "with its server frozen", rebuilt)];
+    const views = [
+      answerView("exact", "exact", exact),
+      answerView("reconstructed", "reconstructed", rebuilt),
+    ];
     if (canvas === latest) byId("result").replaceChildren(canvas, ...views);
   };
   show();
@@ -76,21 +90,41 @@ async function tryPhoto(image) {
 }
 
 function sampleButton(pixels, index) {
-  const canvas = Object.assign(document.createElement("canvas"), { width: SAMPLE_SIDE, height: SAMPLE_SIDE });
+  const canvas = Object.assign(document.createElement("canvas"), {
+    width: SAMPLE_SIDE,
+    height: SAMPLE_SIDE,
+  });
   const rgba = Uint8ClampedArray.from(pixels.flatMap((grey) => [grey, grey, grey, 255]));
   canvas.getContext("2d").putImageData(new ImageData(rgba, SAMPLE_SIDE), 0, 0);
-  return Object.assign(element("button", "", canvas), { ariaLabel: `Sample ${index + 1}`, onclick: () => tryPhoto(canvas) });
+  return Object.assign(element("button", "", canvas), {
+    ariaLabel: `Sample ${index + 1}`,
+    onclick: () => tryPhoto(canvas),
+  });
 }
 
 function photoCard(samples) {
-  const input = Object.assign(document.createElement("input"), { type: "file", id: "photo", accept: "image/*" });
+  const input = Object.assign(document.createElement("input"), {
+    type: "file",
+    id: "photo",
+    accept: "image/*",
+  });
   const result = Object.assign(element("div", ""), { id: "result", ariaLive: "polite" });
   input.onchange = () => {
-    const complain = () => result.replaceChildren("", element("p", "", "That is not an image. Choose a JPEG or a PNG."));
+    const complain = () =>
+      result.replaceChildren("", element("p", "", "That is not an image. Choose a JPEG or a PNG."));
     if (input.files[0]) createImageBitmap(input.files[0]).then(tryPhoto, complain);
   };
-  const hint = element("small", "", "this model knows ten kinds of clothing, light on black");
-  const choices = element("div", "choices", ...samples.map(sampleButton), element("label", "upload", "Upload a photo", input));
+  const hint = element(
+    "small",
+    "",
+    "pick or upload clothing, light on black, and we freeze its server",
+  );
+  const choices = element(
+    "div",
+    "choices",
+    ...samples.map(sampleButton),
+    element("label", "upload", "Upload a photo", input),
+  );
   return element("section", "card", element("h2", "", "Watch a rebuild", hint), choices, result);
 }
 
@@ -99,9 +133,16 @@ byId("fleet-hint").textContent = "click a server or a rack's name to freeze it";
 document.addEventListener("racks", makeRacksFreezable);
 makeRacksFreezable();
 byId("fleet").append(
-  element("div", "switches", toggle("stalls", "Stall servers at random", stalls), toggle("shift", "Shift the inputs (add noise)", shift)),
+  element(
+    "div",
+    "switches",
+    toggle("stalls", "Stall servers at random", stalls),
+    toggle("shift", "Shift the inputs (add noise)", shift),
+  ),
 );
 byId("fleet-column").append(photoCard(samples));
-const rollOut = Object.assign(element("button", "", "Roll out the other version"), { id: "rollout" });
+const rollOut = Object.assign(element("button", "", "Roll out the other version"), {
+  id: "rollout",
+});
 rollOut.onclick = () => control("rollout");
 byId("versions").firstElementChild.append(rollOut);

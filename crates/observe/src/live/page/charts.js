@@ -24,7 +24,8 @@ export class Chart {
     const [top, now] = [roundUp(highest), points.at(-1).unix_s];
     Object.assign(this, { svg, width, base: height - (timeAxis ? 18 : 6) });
     this.points = points.filter((point) => now - point.unix_s <= SPAN_S);
-    this.x = (time) => Math.min(width, Math.max(LEFT, width - ((now - time) / SPAN_S) * (width - LEFT)));
+    this.x = (time) =>
+      Math.min(width, Math.max(LEFT, width - ((now - time) / SPAN_S) * (width - LEFT)));
     this.y = (value) => this.base - (value / top) * (this.base - TOP);
 
     svg.replaceChildren();
@@ -47,7 +48,8 @@ export class Chart {
   line(tint, read, { filled = false } = {}) {
     const known = this.points.filter((point) => read(point) !== null);
     if (known.length === 0) return;
-    const d = "M" + known.map((point) => `${this.x(point.unix_s)},${this.y(read(point))}`).join("L");
+    const d =
+      "M" + known.map((point) => `${this.x(point.unix_s)},${this.y(read(point))}`).join("L");
     const floor = `V${this.base}H${this.x(known[0].unix_s)}Z`;
     if (filled) this.add("path", { class: `area ${tint}`, d: d + floor });
     this.add("path", { class: `line ${tint}`, d });

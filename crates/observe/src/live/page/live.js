@@ -11,7 +11,8 @@ const PHASES = ["loading", "canary", "promoting"];
 export const bands = [];
 
 export const byId = (id) => document.getElementById(id);
-export const percent = (share, digits = 0) => (Number.isFinite(share) ? `${(share * 100).toFixed(digits)}%` : "–");
+export const percent = (share, digits = 0) =>
+  Number.isFinite(share) ? `${(share * 100).toFixed(digits)}%` : "–";
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 const naturally = new Intl.Collator("en", { numeric: true }).compare;
 const count = (number, noun) => `${number} ${noun}${number === 1 ? "" : "s"}`;
@@ -29,16 +30,26 @@ export function meter(tint, share, label, mark) {
   return element("div", `meter ${tint}`, bar, element("span", "", label));
 }
 
-function drawHeader({ servers, frontends, frontends_answering, deadline_ms, warnings, store_error }) {
+function drawHeader({
+  servers,
+  frontends,
+  frontends_answering,
+  deadline_ms,
+  warnings,
+  store_error,
+}) {
   const racks = new Set(Object.values(servers).map((server) => server.rack));
   const facts = [`${count(Object.keys(servers).length, "server")} on ${count(racks.size, "rack")}`];
   facts.push(count(frontends, "frontend"), ...(deadline_ms ? [`deadline ${deadline_ms} ms`] : []));
   byId("summary").textContent = facts.join("  ·  ");
 
   const all = [...warnings];
-  if (store_error) all.push(`The store is out of reach, so members and versions may be stale: ${store_error}`);
+  if (store_error)
+    all.push(`The store is out of reach, so members and versions may be stale: ${store_error}`);
   if (frontends_answering < frontends) {
-    all.push(`The figures leave out ${count(frontends - frontends_answering, "frontend")} whose --metrics port does not answer.`);
+    all.push(
+      `The figures leave out ${count(frontends - frontends_answering, "frontend")} whose --metrics port does not answer.`,
+    );
   }
   byId("warnings").replaceChildren(...all.map((warning) => element("li", "", warning)));
 }
@@ -58,7 +69,15 @@ function drawFigures(history) {
 function drawCharts({ history, deadline_ms }) {
   const highest = (read) => Math.max(...history.map(read));
 
-  const exact = new Chart(byId("exact-chart"), history, Math.max(10, highest((point) => point.exact)), { timeAxis: false });
+  const exact = new Chart(
+    byId("exact-chart"),
+    history,
+    Math.max(
+      10,
+      highest((point) => point.exact),
+    ),
+    { timeAxis: false },
+  );
   exact.bands(bands, { labelled: true });
   exact.line("exact", (point) => point.exact, { filled: true });
 
@@ -69,9 +88,16 @@ function drawCharts({ history, deadline_ms }) {
   rest.bars(["reconstructed", "refused"]);
 
   // A deadline far above every answer would flatten the lines.
-  const slowest = Math.max(1, highest((point) => point.tail_ms[2]));
+  const slowest = Math.max(
+    1,
+    highest((point) => point.tail_ms[2]),
+  );
   const showsDeadline = deadline_ms && deadline_ms < 4 * slowest;
-  const tail = new Chart(byId("tail-chart"), history, Math.max(slowest, showsDeadline ? deadline_ms * 1.15 : 0));
+  const tail = new Chart(
+    byId("tail-chart"),
+    history,
+    Math.max(slowest, showsDeadline ? deadline_ms * 1.15 : 0),
+  );
   tail.bands(bands);
   if (showsDeadline) tail.limit(deadline_ms, "deadline");
   ["p50", "p99", "p999"].forEach((tint, index) => tail.line(tint, (point) => point.tail_ms[index]));
@@ -85,16 +111,20 @@ function layOutRacks(servers) {
   const wanted = JSON.stringify(names.map((name) => [name, servers[name].rack]));
   if (wanted === layout) return;
   layout = wanted;
-  const racks = [...new Set(names.map((name) => servers[name].rack))].sort(naturally).map((rack) => {
-    const tiles = names.filter((name) => servers[name].rack === rack).map((name) => {
-      const tile = element("div", "server", element("span", "", name), element("small", ""));
-      tile.dataset.name = name;
-      return tile;
+  const racks = [...new Set(names.map((name) => servers[name].rack))]
+    .sort(naturally)
+    .map((rack) => {
+      const tiles = names
+        .filter((name) => servers[name].rack === rack)
+        .map((name) => {
+          const tile = element("div", "server", element("span", "", name), element("small", ""));
+          tile.dataset.name = name;
+          return tile;
+        });
+      const title = element("h3", "", rack);
+      title.dataset.name = rack;
+      return element("div", "rack", title, ...tiles);
     });
-    const title = element("h3", "", rack);
-    title.dataset.name = rack;
-    return element("div", "rack", title, ...tiles);
-  });
   byId("racks").replaceChildren(...racks);
   byId("racks").classList.toggle("dense", names.length > DENSE_ABOVE);
   document.dispatchEvent(new Event("racks"));
@@ -104,8 +134,14 @@ function drawRacks(servers) {
   layOutRacks(servers);
   for (const tile of document.querySelectorAll(".server")) {
     const { health, busy, versions } = servers[tile.dataset.name];
-    const loaded = versions.map(([, version]) => `v${version}`).sort(naturally).join(" ");
-    const detail = health === "healthy" ? `${percent(busy ?? NaN)}  ${loaded && "· " + loaded}` : (health ?? "unused");
+    const loaded = versions
+      .map(([, version]) => `v${version}`)
+      .sort(naturally)
+      .join(" ");
+    const detail =
+      health === "healthy"
+        ? `${percent(busy ?? NaN)}  ${loaded && "· " + loaded}`
+        : (health ?? "unused");
     tile.className = `server ${health ?? "unused"}`;
     tile.title = `${tile.dataset.name}: ${detail}`;
     tile.lastChild.textContent = detail;
@@ -114,31 +150,39 @@ function drawRacks(servers) {
 }
 
 function versionRow(model, version, { servers, agreement, history }) {
-  const rates = Object.entries(history.slice(-4).reduce((all, point) => {
-    for (const [name, rate] of Object.entries(point.versions)) all[name] = (all[name] ?? 0) + rate;
-    return all;
-  }, {}));
+  const rates = history.slice(-4).flatMap((point) => Object.entries(point.versions));
   const rateOf = (matches) => sum(rates.filter(([name]) => matches(name)).map(([, rate]) => rate));
-  const share = rateOf((name) => name === `${model.name}/${version}`) / rateOf((name) => name.startsWith(`${model.name}/`));
+  const share =
+    rateOf((name) => name === `${model.name}/${version}`) /
+    rateOf((name) => name.startsWith(`${model.name}/`));
   const [loaded, all] = [model.loaded_on[version], Object.keys(servers).length];
-  const live = agreement.find((it) => it.model === model.name && it.version === version && it.checks > 0);
+  const live = agreement.find(
+    (it) => it.model === model.name && it.version === version && it.checks > 0,
+  );
   const verdict = live && `${percent(live.live)}${live.withheld ? ", withheld" : ""}`;
   const cells = [
     `${model.name} v${version}`,
     meter("p50", loaded / all, `${loaded}/${all}`),
     meter("p99", share, percent(share)),
-    live ? meter(live.withheld ? "refused" : "exact", live.live, verdict, live.floor) : element("small", "", "no checks yet"),
+    live
+      ? meter(live.withheld ? "refused" : "exact", live.live, verdict, live.floor)
+      : element("small", "", "no checks yet"),
   ];
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 }
 
 function drawModel(model, state) {
-  const heads = ["", "loaded on", "traffic", "live agreement, and its floor"].map((text) => element("th", "", text));
-  const rows = Object.keys(model.loaded_on).sort(naturally).map((version) => versionRow(model, version, state));
+  const heads = ["", "loaded on", "traffic", "live agreement, and its floor"].map((text) =>
+    element("th", "", text),
+  );
+  const rows = Object.keys(model.loaded_on)
+    .sort(naturally)
+    .map((version) => versionRow(model, version, state));
   const parts = [element("table", "", element("tr", "", ...heads), ...rows)];
   const phase = PHASES.indexOf(model.rollout?.phase);
   if (phase >= 0) {
-    const step = (name, index) => element("li", index < phase ? "done" : index === phase ? "now" : "", name);
+    const step = (name, index) =>
+      element("li", index < phase ? "done" : index === phase ? "now" : "", name);
     parts.push(element("ol", "steps", ...PHASES.map(step)));
   }
   if (model.rollout_line) parts.push(element("p", "dim", model.rollout_line.replace("->", "→")));
@@ -146,10 +190,11 @@ function drawModel(model, state) {
 }
 
 async function refresh() {
-  setTimeout(refresh, REFRESH_MS);
   const asking = fetch("state", { signal: AbortSignal.timeout(10 * REFRESH_MS) });
   const state = await asking.then((response) => response.json()).catch(() => null);
-  Object.assign(byId("connection"), state ? { className: "exact", textContent: "● live" } : { className: "refused", textContent: "disconnected" });
+  setTimeout(refresh, REFRESH_MS);
+  byId("connection").className = state ? "exact" : "refused";
+  byId("connection").textContent = state ? "● live" : "disconnected";
   if (!state) return;
   drawHeader(state);
   drawRacks(state.servers);
