@@ -73,7 +73,7 @@ def internal():
 
     load = bytes(4)
     serving, done = load + b"\x03\x02\0", load + b"\x04" + bytes(56)
-    yield stream(*[serving] * 6, *[done + bytes(40), done + bytes(160), load + b"\x06"] * 4)
+    yield stream(*[serving] * 6, *[done + bytes(40), done + bytes(80), load + b"\x06"] * 4)
     yield stream(*[serving] * 6, load + b"\x05" + bytes(9))
     yield stream(*[b"\x01" + bytes([job]) + bytes(80) for job in range(4)], b"\x02" + bytes(8))
 

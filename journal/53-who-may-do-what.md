@@ -41,7 +41,16 @@ code). Median and range of nine runs, interleaved, on reserved cores of a busy m
 | ... and TLS and tokens for clients | 46.0 (39.4-51.8) | 105.5 (92.5-115.4) |
 
 Off, there is no difference that this noise would show. On, a frontend pays about 40% more. The last
-two server figures are for the same work, which shows how large the noise is. We have not measured
-the tail with TLS on, since `bench` speaks only plain HTTP.
+two server figures are for the same work, which shows how large the noise is.
+
+The tail, on 20 s of `slice.toml` with seeds 41-43 (96,000 queries each, no violations):
+
+| | Missed | p99.9, ms |
+|---|---|---|
+| Off | 0.0010%, 0.0062%, 0.0021% | 47.1, 47.5, 47.7 |
+| Mutual TLS between nodes | 0.028%, 0.0062%, 0.0063% | 49.5, 47.6, 46.7 |
+
+We do not know whether the one bad run was TLS or the machine. The tail with TLS for clients is not
+measured, since `bench` speaks only plain HTTP.
 
 The tests run the shell blocks of `docs/security.md` themselves, so the guide cannot drift.

@@ -13,6 +13,7 @@ import pytest
 
 from fleets import TAILCUT, wait_until
 from linear_bundle import Linear
+from secured import CERTIFICATES
 
 OUTCOMES = ["exact", "reconstructed", "refused", "late", "broken"]
 SHARES = ["missed", "good", "worst_second_missed", "worst_frontend_missed"]
@@ -71,6 +72,15 @@ def test_no_fault_breaks_a_promise(tmp_path, policy):
     if policy != "auto":
         assert (summary["reconstructed"] > 0) == (policy == "parm")
     assert checked("check", out / "record.bin") == summary
+
+
+def test_no_fault_breaks_a_promise_with_tls_between_nodes(tmp_path, monkeypatch):
+    names = "ETCD_NAMES=IP:127.0.0.1 FRONTEND_NAMES=IP:127.0.0.1\n"
+    subprocess.run(["sh", "-ec", names + CERTIFICATES], cwd=tmp_path, check=True)
+    monkeypatch.setenv("TAILCUT_CLUSTER_TLS", str(tmp_path / "server"))
+    # For cuts the bench starts an etcd, which has no certificate.
+    faults = EVERY_FAULT.replace('"cut"', '"pause"')
+    assert checked("bench", workload(tmp_path, faults))["exact"] > 0
 
 
 def test_work_and_cpu_count_servers_that_were_killed(tmp_path):
