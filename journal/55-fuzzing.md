@@ -15,7 +15,7 @@ There is no sanitizer, as it needs nightly Rust. Overflow checks are on, and 20 
 ## Results
 Ten minutes for each target, twice, on a busy machine. The second run began from the first's inputs.
 
-| Target | Inputs, first run | Second run (0aca616) | Crashes and hangs |
+| Target | Inputs, first run | Second run (just before 0aca616) | Crashes and hangs |
 |---|--:|--:|--:|
 | `http` | 226,804 | 643,434 | 0 |
 | `grpc` | 1,452,026 | 1,538,083 | 0 |
