@@ -132,7 +132,8 @@ def run(name: str, policy: str, folder: Path):
             f"frontend {report['frontend_cpu_us']:.1f} us, server {report['server_cpu_us']:.1f} us "
             f"({report['server_cpu_us'] * (1 - share):.1f} outside the model), "
             f"missed {report['missed']:.3%}, p50 {report['p50_ms'] or float('inf'):.2f} ms, "
-            f"p99 {report['p99_ms'] or float('inf'):.2f} ms, work {report['work']:.2f}"
+            f"p99 {report['p99_ms'] or float('inf'):.2f} ms, work {report['work']:.2f}, "
+            f"generator lag {report['generator_lag_p999_ms']:.1f} ms"
         )
     memory = f"{report['frontend_rss_mb']:.0f} and {report['server_rss_mb']:.0f} MB"
     print(f"{name}: {cost}, {memory}, {report['violations']} violations", flush=True)

@@ -114,11 +114,11 @@ def run(name: str, policy: str, folder: Path):
         pin(frontend, cores[:2])
         for server in fleet.pids("servers"):
             pin(server, cores[4:])
-        before = cpu_s([frontend])
+        before, start = cpu_s([frontend]), time.monotonic()
         with ProcessPoolExecutor(2, initializer=pin, initargs=("self", cores[2:4])) as clients:
             playing = [clients.submit(stream, fleet.http, *one) for one in streams]
             latencies, *others = [one.result() for one in playing]
-        used = (cpu_s([frontend]) - before) / (WARMUP_S + SECONDS)
+        used = (cpu_s([frontend]) - before) / (time.monotonic() - start)
         memory = peak_mb(frontend)
 
     p50, p99 = np.percentile(latencies, [50, 99], method="higher")
