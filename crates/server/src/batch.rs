@@ -1,5 +1,5 @@
-//! Runs jobs together that happen to be ready together. Most of a small model's time goes on
-//! calling it, so a batch of four costs about as much as two alone. No job ever waits for a batch.
+//! Runs jobs together that happen to be ready together. They share one call to the model, one look
+//! at the sockets and one write to each frontend. No job ever waits for a batch to fill.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -38,13 +38,9 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::connection::{Acceptor, Protocol};
-use self::workers::Workers;
+use self::workers::{Priority, Workers};
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
-
-/// Tensors and small photos are decoded against their deadlines. Large photos get the time left over.
-const NICENESS: i32 = 5;
-const LARGE_PHOTO_NICENESS: i32 = 19;
 
 /// What every connection shares.
 struct Edge {
@@ -79,9 +75,9 @@ pub async fn serve(
         dispatcher,
         draining: AtomicBool::new(false),
         memory: body::Memory::new(settings.max_buffered_bytes()),
-        tensor_workers: Workers::start("tensor", threads, NICENESS)?,
-        photo_workers: Workers::start("photo", threads, NICENESS)?,
-        large_photo_workers: Workers::start("large-photo", threads, LARGE_PHOTO_NICENESS)?,
+        tensor_workers: Workers::start("tensor", threads, Priority::Lower)?,
+        photo_workers: Workers::start("photo", threads, Priority::Lower)?,
+        large_photo_workers: Workers::start("large-photo", threads, Priority::Idle)?,
         settings,
         access,
     });

@@ -4,9 +4,36 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use thread_priority::{
+    NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
+    set_thread_priority_and_policy, thread_native_id,
+};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::error::Error;
+
+/// How a pool's threads rank when they share a core with others.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// A little below the runtime's thread, for work that has a deadline.
+    Lower,
+    /// Gives up its core the moment another thread wakes. Even the nicest ordinary thread may keep
+    /// it for milliseconds.
+    Idle,
+}
+
+impl Priority {
+    /// On Linux both calls affect the calling thread alone. If one is denied, we are only slower.
+    fn adopt(self) {
+        let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+        match self {
+            Self::Lower => _ = rustix::process::nice(5),
+            Self::Idle => {
+                _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, idle);
+            }
+        }
+    }
+}
 
 pub struct Workers {
     pool: rayon::ThreadPool,
@@ -15,13 +42,11 @@ pub struct Workers {
 }
 
 impl Workers {
-    /// `niceness` is how far their priority is below the runtime's, for when they share a core.
-    pub fn start(name: &'static str, threads: usize, niceness: i32) -> io::Result<Self> {
+    pub fn start(name: &'static str, threads: usize, priority: Priority) -> io::Result<Self> {
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(threads)
             .thread_name(move |index| format!("{name}-{index}"))
-            // On Linux this affects the calling thread alone.
-            .start_handler(move |_| _ = rustix::process::nice(niceness))
+            .start_handler(move |_| priority.adopt())
             // Without a handler, a decoder's panic on one odd input would abort the process.
             .panic_handler(move |_| tracing::error!("a {name} worker panicked"))
             .build()
