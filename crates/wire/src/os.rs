@@ -7,6 +7,8 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+const UNACKNOWLEDGED_MS: u32 = 2000;
+
 /// Makes a connected socket fit for [`Links`](crate::Links).
 pub fn prepare_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nonblocking(true)?;
@@ -16,6 +18,9 @@ pub fn prepare_socket(socket: &TcpStream) -> io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, Duration::from_secs(30))?;
     sockopt::set_tcp_keepintvl(socket, Duration::from_secs(5))?;
+    // A peer that is cut off, or has a new address, acknowledges nothing. TCP would retry for a
+    // quarter of an hour, while jobs with long deadlines waited for it.
+    sockopt::set_tcp_user_timeout(socket, UNACKNOWLEDGED_MS)?;
     Ok(())
 }
 
