@@ -22,14 +22,14 @@ class Frontend:
         self.healthy = True
         self.queries = set()
         self._idle: list[Connection] = []
-        self._last_heard = monotonic()
+        self.last_heard = monotonic()
         self._attention = asyncio.Event()
         self._watcher = asyncio.create_task(self._watch())
 
     async def ask(self, query) -> Response:
         """Calls `query.move_on()` if this frontend falls silent meanwhile."""
         if not self.queries:
-            self._last_heard = monotonic()
+            self.last_heard = monotonic()
             self._attention.set()
         self.queries.add(query)
         try:
@@ -75,7 +75,7 @@ class Frontend:
         return connection
 
     def _heard(self):
-        self._last_heard = monotonic()
+        self.last_heard = monotonic()
 
     async def _watch(self):
         while True:
@@ -85,7 +85,7 @@ class Frontend:
             elif not self.queries or self.patience is None:
                 self._attention.clear()
                 await self._attention.wait()
-            elif (quiet_for := monotonic() - self._last_heard) < self.patience:
+            elif (quiet_for := monotonic() - self.last_heard) < self.patience:
                 await asyncio.sleep(self.patience - quiet_for)
             else:
                 await self._ping()
@@ -104,7 +104,7 @@ class Frontend:
         self.healthy = ready
 
     def _alarm(self, pinged_at: float):
-        if self._last_heard < pinged_at:
+        if self.last_heard < pinged_at:
             self.healthy = False
             for query in list(self.queries):
                 query.move_on()

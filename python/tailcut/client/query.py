@@ -10,6 +10,9 @@ from .pool import Pool
 
 # Beyond this, retries would only add to an overload.
 MOST_REFUSALS = 2
+# How long a response that nobody wants is still waited for. Giving up costs its connection, and a
+# client that is short of CPU would spend all that it has on making new ones.
+LINGER_S = 1.0
 
 
 class Query:
@@ -21,6 +24,7 @@ class Query:
         self._tried: set[Frontend] = set()
         self._attempts: dict[Frontend, asyncio.Task] = {}
         self._refusals = 0
+        self._halfway = (monotonic() + give_up_at) / 2
         self._failure = Refused("unavailable", "unavailable: no frontend's name has an address")
         self._timer = loop.call_later(give_up_at - monotonic(), self._expire)
         self.move_on()
@@ -30,6 +34,8 @@ class Query:
 
     def move_on(self):
         """Asks one more frontend. Any that was asked before may still answer first."""
+        if monotonic() > self.give_up_at:
+            self._end(too_late())
         if not self.outcome.done() and self._refusals < MOST_REFUSALS:
             frontend = self.pool.choose(self._tried, or_suspect=not self._attempts)
             if frontend:
@@ -64,11 +70,15 @@ class Query:
             self._end(result)
 
     def _expire(self):
-        # A frontend in good health refuses before this.
-        for frontend, attempt in self._attempts.items():
-            frontend.suspect()
-            attempt.cancel()
         self._end(too_late())
+        for frontend in self._attempts:
+            if frontend.last_heard < self._halfway:
+                frontend.suspect()
+        self._timer = asyncio.get_running_loop().call_later(LINGER_S, self._abandon)
+
+    def _abandon(self):
+        for attempt in self._attempts.values():
+            attempt.cancel()
 
     def _end(self, outcome: Answer | Exception):
         if self.outcome.done():
