@@ -1,0 +1,157 @@
+{{/* Templates that differ by role take (dict "top" $ "role" "server"). */}}
+
+{{- define "tailcut.name" -}}
+{{ ternary .Release.Name (printf "%s-tailcut" .Release.Name) (contains "tailcut" .Release.Name) | trunc 50 | trimSuffix "-" }}
+{{- end }}
+
+{{- define "tailcut.selector" -}}
+app.kubernetes.io/name: tailcut
+app.kubernetes.io/instance: {{ .top.Release.Name | quote }}
+app.kubernetes.io/component: {{ .role }}
+{{- end }}
+
+{{- define "tailcut.metadata" -}}
+name: {{ include "tailcut.name" .top }}-{{ .suffix | default .role }}
+namespace: {{ .top.Release.Namespace | quote }}
+labels:
+  {{- include "tailcut.selector" . | nindent 2 }}
+  app.kubernetes.io/version: {{ .top.Chart.AppVersion | quote }}
+  app.kubernetes.io/managed-by: {{ .top.Release.Service }}
+{{- end }}
+
+{{/* A Deployment, as far as its pod's containers. */}}
+{{- define "tailcut.deployment" -}}
+{{- $values := get .top.Values .role -}}
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  {{- include "tailcut.metadata" . | nindent 2 }}
+spec:
+  replicas: {{ $values.replicas }}
+  # Time for frontends to connect to a new pod before the next old one goes.
+  minReadySeconds: 5
+  strategy:
+    rollingUpdate:
+      maxUnavailable: {{ $values.maxUnavailable }}
+      maxSurge: {{ $values.maxSurge }}
+  selector:
+    matchLabels:
+      {{- include "tailcut.selector" . | nindent 6 }}
+  template:
+    metadata:
+      labels:
+        {{- include "tailcut.selector" . | nindent 8 }}
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "9100"
+    spec:
+      serviceAccountName: {{ include "tailcut.name" .top }}-{{ .role }}
+      # A Service named tailcut-something would otherwise set TAILCUT_* variables.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        seccompProfile: { type: RuntimeDefault }
+      imagePullSecrets: {{ toJson .top.Values.image.pullSecrets }}
+      nodeSelector: {{ toJson $values.nodeSelector }}
+      tolerations: {{ toJson $values.tolerations }}
+      topologySpreadConstraints:
+        - topologyKey: {{ .top.Values.rack.nodeLabel | default "kubernetes.io/hostname" }}
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              {{- include "tailcut.selector" . | nindent 14 }}
+{{- end }}
+
+{{- define "tailcut.unprivileged" -}}
+allowPrivilegeEscalation: false
+readOnlyRootFilesystem: true
+capabilities: { drop: [ALL] }
+{{- end }}
+
+{{/* What both kinds of container share. It ends inside `env`, so that the caller can add more. */}}
+{{- define "tailcut.container" -}}
+{{- $all := .top.Values }}
+{{- $values := get $all .role -}}
+name: {{ .role }}
+image: {{ required "set image.repository to where you pushed `make image`" $all.image.repository }}:{{ $all.image.tag | default .top.Chart.AppVersion }}
+imagePullPolicy: {{ $all.image.pullPolicy }}
+args:
+  - {{ .role }}
+  {{- range $flag, $value := $values.flags }}
+  {{- if not (kindIs "bool" $value) }}
+  - {{ printf "--%s=%s" $flag (ternary $value (toJson $value) (kindIs "string" $value)) | quote }}
+  {{- else if $value }}
+  - --{{ $flag }}
+  {{- end }}
+  {{- end }}
+securityContext:
+  {{- include "tailcut.unprivileged" . | nindent 2 }}
+{{- include "tailcut.noCpuLimit" $values }}
+resources: {{ toJson $values.resources }}
+# This passes through the serving loop, and depends on neither etcd nor any other node.
+livenessProbe:
+  httpGet: { path: /snapshot, port: metrics }
+  periodSeconds: 5
+  timeoutSeconds: 5
+  failureThreshold: 6
+envFrom: {{ toJson $all.envFrom }}
+env:
+  - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+  - { name: TAILCUT_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+  - { name: TAILCUT_STORE, value: {{ required "set store to etcd://HOST:PORT,HOST:PORT" $all.store | quote }} }
+  - { name: TAILCUT_METRICS, value: "$(POD_IP):9100" }
+  - { name: TAILCUT_PUBLIC_METRICS, value: "true" }
+  - { name: TAILCUT_LOG_FORMAT, value: json }
+  {{- if $all.security.insecure }}
+  - { name: TAILCUT_INSECURE, value: "true" }
+  {{- end }}
+  {{- range $name, $value := $all.env }}
+  - { name: {{ $name }}, value: {{ include "tailcut.text" $value }} }
+  {{- end }}
+  {{- range $flag, $secret := .secrets }}
+  {{- if $secret }}
+  - { name: TAILCUT_{{ $flag | upper | replace "-" "_" }}, value: /etc/tailcut/{{ $flag }}{{ if eq $flag "tokens" }}/tokens{{ end }} }
+  {{- else if not $all.security.insecure }}
+  {{- fail "name all four secrets under `security` (see docs/security.md), or set security.insecure=true on a network that you trust" }}
+  {{- end }}
+  {{- end }}
+{{- end }}
+
+{{- define "tailcut.mounts" -}}
+- { name: cache, mountPath: /var/lib/tailcut/cache }
+{{- if .top.Values.bundleClaim }}
+- { name: bundles, mountPath: /var/lib/tailcut/bundles, readOnly: true }
+{{- end }}
+{{- range $flag, $secret := .secrets }}
+{{- if $secret }}
+- { name: {{ $flag }}, mountPath: /etc/tailcut/{{ $flag }}, readOnly: true }
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "tailcut.volumes" -}}
+- { name: cache, emptyDir: {} }
+{{- with .top.Values.bundleClaim }}
+- { name: bundles, persistentVolumeClaim: { claimName: {{ . }}, readOnly: true } }
+{{- end }}
+{{- range $flag, $secret := .secrets }}
+{{- if $secret }}
+- { name: {{ $flag }}, secret: { secretName: {{ $secret }} } }
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "tailcut.noCpuLimit" -}}
+{{- if ((.resources).limits).cpu }}
+{{- fail "a CPU limit throttles a pod for longer than a deadline; set resources.requests.cpu instead" }}
+{{- end }}
+{{- end }}
+
+{{/* A quoted value. Through JSON, or Helm would write a million as 1e+06. */}}
+{{- define "tailcut.text" -}}
+{{ ternary . (toJson .) (kindIs "string" .) | quote }}
+{{- end }}

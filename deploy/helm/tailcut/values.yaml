@@ -1,0 +1,75 @@
+image:
+  # Required: where you pushed the result of `make image`.
+  repository: ""
+  # The chart's appVersion if empty.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Required: your etcd, as etcd://HOST:PORT,HOST:PORT[/CLUSTER].
+store: ""
+
+# For every node. Put the bundle store's AWS_* variables here, or use the service account.
+env: {}
+envFrom: []
+serviceAccountAnnotations: {}
+# A claim that all nodes can read, mounted at /var/lib/tailcut/bundles, if you have no S3.
+bundleClaim: ""
+
+# The names of secrets; see docs/security.md. Set all four, or `insecure`.
+security:
+  serverSecret: "" # ca.crt, tls.crt and tls.key
+  frontendSecret: "" # the same
+  edgeSecret: "" # tls.crt and tls.key, which clients see
+  tokensSecret: "" # the file `tokens`
+  insecure: false
+
+# What fails together. A group's queries go to k+1 different racks, so have at least that many.
+rack:
+  # A label of the node, such as topology.kubernetes.io/zone. If empty, each node is a rack.
+  nodeLabel: ""
+  # Reads that label, which a pod cannot see by itself. It needs `sh` and `kubectl`.
+  image: alpine/kubectl:1.34.1
+
+server:
+  # Those that the traffic needs, plus `frontend.spare`.
+  replicas: 10
+  # Queries that one server works on at once: its cores, or what its backend can hold.
+  lanes: 2
+  # Any other flags of `tailcut server`, as `inline-below-us: 0`.
+  flags: {}
+  # A CPU limit freezes a pod for the rest of each 100 ms period, so the chart refuses one.
+  resources:
+    requests: { cpu: "2", memory: 512Mi }
+    limits: { memory: 2Gi }
+  # For updates and for evictions. Keep it well within the spare.
+  maxUnavailable: 5%
+  maxSurge: 5%
+  nodeSelector: {}
+  tolerations: []
+  # A container that runs inference, such as Triton. See ../triton.yaml and docs/backends.md.
+  backend: {}
+  volumes: []
+
+frontend:
+  replicas: 3
+  deadlineMs: 60
+  spare: 0.25
+  # How long a frontend goes on answering after it is told to stop. It must be longer than your
+  # load balancer and your clients' DNS take to forget it.
+  drainSeconds: 15
+  # Any other flags of `tailcut frontend`, as `policy: resend`.
+  flags: {}
+  resources:
+    requests: { cpu: "1", memory: 256Mi }
+    limits: { memory: 1Gi }
+  maxUnavailable: 1
+  maxSurge: 25%
+  nodeSelector: {}
+  tolerations: []
+  serviceType: ClusterIP
+
+# For the Prometheus Operator. Pods carry prometheus.io/* annotations either way.
+podMonitor:
+  enabled: false
+  labels: {}
