@@ -1,16 +1,19 @@
 """The Python client, against real frontends that freeze and die."""
 
 import asyncio
+import json
 import os
 import signal
 import socket
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
-from fleets import PATIENCE_S, frozen, wait_until
+from fleets import PATIENCE_S, ROOT, WORKLOAD, frozen, wait_until
 from tailcut.client import AsyncClient, BadRequest, Client, Refused
 
 # Long, so that a busy machine changes nothing. A frozen frontend is left after 0.4 s.
@@ -118,3 +121,23 @@ def test_a_cancelled_call_leaves_its_answer_to_nobody(start_fleet, images, oracl
             return await client.infer(images[1:2])
 
     oracle.check_exact(images[1:2], asyncio.run(ask()).scores)
+
+
+def test_a_call_whose_time_is_already_spent_is_refused(fleet, images):
+    with Client(fleet.http, "fashion", **SLOW) as client:
+        assert (
+            client.submit(images[:1], since=time.monotonic() - 21).exception().reason == "deadline"
+        )
+
+
+@pytest.mark.parametrize("script", ["client.py --modes=pings", "loadgen.py --policies=auto"])
+def test_the_benchmarks_that_use_it_run(script, tmp_path):
+    workload = tmp_path / "workload.toml"
+    text = WORKLOAD.format(deadline_ms=5000, servers=4, frontends=2, racks=5, lanes=16, median_ms=1)
+    fault = '[[faults]]\nkind = "kill"\ntarget = "frontend"\nat_s = 1'
+    workload.write_text(text.replace("duration_s = 60", "duration_s = 3\nwarmup_s = 1") + fault)
+    command = [sys.executable, *script.split(), f"--workload={workload}"]
+    environment = os.environ | {"PYTHONPATH": f"{ROOT}/tests:{ROOT}/python"}
+    result = json.loads(subprocess.check_output(command, cwd=ROOT / "benchmarks", env=environment))
+    assert result["offered"] > 0
+    assert result["missed"] == 0
