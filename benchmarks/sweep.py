@@ -3,7 +3,7 @@
     .venv/bin/python benchmarks/sweep.py run
     .venv/bin/python benchmarks/sweep.py report
 
-Each point is workloads/slice.toml with one thing after another changed.
+Each point is workloads/slice.toml with another model speed, load and stall length.
 """
 
 import argparse
@@ -154,7 +154,7 @@ def main():
     runner.set_defaults(command=run)
     runner.add_argument("--binary", default=matrix.ROOT / ".venv/bin/tailcut")
     runner.add_argument("--policies", type=matrix.listed(), default=matrix.POLICIES)
-    runner.add_argument("--queries", type=int, default=1_000_000, help="for each point")
+    runner.add_argument("--queries", type=int, default=600_000, help="for each point")
     runner.add_argument("--seed", type=int, default=1)
     runner.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
 
