@@ -1,0 +1,1 @@
+"""An audit of tailcut's promises from outside: see promises.md."""

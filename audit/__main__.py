@@ -1,0 +1,39 @@
+"""Audits tailcut's promises from outside. audit/promises.md lists them."""
+
+import argparse
+import os
+import random
+import shutil
+import sys
+import time
+from pathlib import Path
+
+from .plan import FULL, SHORT
+from .run import play
+from .verdict import describe, judge
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    parser.add_argument("--short", action="store_true", help="under a minute, in place of ten")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
+    parser.add_argument("--out", type=Path, help="a new folder for the record and the logs")
+    parser.add_argument("--check", type=Path, metavar="DIR", help="only check a record again")
+    arguments = parser.parse_args()
+
+    folder = arguments.check or arguments.out or Path(time.strftime("runs/audit-%Y%m%d-%H%M%S"))
+    if not arguments.check:
+        if folder.exists():
+            parser.error(f"{folder} exists; pass another --out, or --check to check it again")
+        print(f"seed {arguments.seed}, recording in {folder}", flush=True)
+        tailcut = Path(
+            os.environ.get("TAILCUT") or shutil.which("tailcut", path=f"{sys.prefix}/bin")
+        )
+        play(SHORT if arguments.short else FULL, tailcut, folder.resolve(), arguments.seed)
+    found = judge(folder)
+    print(describe(found))
+    return not found.breaches
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

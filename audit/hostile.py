@@ -1,0 +1,130 @@
+"""A client that sends only what it should not, and knows from docs/api.md what error is due."""
+
+import gzip
+import http.client
+import itertools
+import json
+import pickle
+import random
+import socket
+import time
+from contextlib import suppress
+
+import numpy as np
+import tritonclient.grpc as grpc
+from tritonclient.utils import InferenceServerException
+
+from .load import GIVE_UP_S
+from .record import Exchange
+from .reference import DEMO
+
+INFER = "/v2/models/fashion/infer"
+GZIP = {"Content-Encoding": "gzip"}
+
+
+def _body(parameters=None, **changes) -> bytes:
+    tensor = {"name": "image", "datatype": "UINT8", "shape": [1, 1, 28, 28], "data": [7] * 784}
+    request = {"id": "hostile", "inputs": [tensor | changes], "parameters": parameters or {}}
+    return json.dumps(request).encode()
+
+
+def _http_cases() -> dict:
+    """For each name: the reason that it deserves, and the path, body and headers."""
+    photo = (DEMO / "photo.jpg").read_bytes()
+    bad_bodies = {
+        "not json": b'{"inputs": [',
+        "deep json": b'{"inputs": ' + b"[" * 20_000,
+        "wrong name": _body(name="picture"),
+        "wrong type": _body(datatype="FP32"),
+        "wrong shape": _body(shape=[1, 1, 14, 56]),
+        "negative shape": _body(shape=[-1, 1, 28, 28]),
+        "no rows": _body(shape=[0, 1, 28, 28], data=[]),
+        "short data": _body(data=[7] * 783),
+        "one bad row": _body(shape=[3, 1, 28, 28], data=[7] * (3 * 784 - 1) + [256]),
+        "fraction": _body(data=[0.5] * 784),
+        "negative timeout": _body({"timeout": -1}),
+        "wild confidence": _body({"min_confidence": 1.5}),
+        "nan confidence": _body({"min_confidence": "NaN"}),
+        "vague flag": _body({"exact_only": "perhaps"}),
+    }
+    long_head = {"Inference-Header-Content-Length": "99999"}
+    return {name: ("bad_input", INFER, body, {}) for name, body in bad_bodies.items()} | {
+        "head past the end": ("bad_input", INFER, _body(), long_head),
+        "not gzip": ("bad_input", INFER, _body(), GZIP),
+        "cut photo": ("bad_input", "/classify", photo[: len(photo) // 2], {}),
+        "not a photo": ("bad_input", "/classify", b"GIF89a" * 50, {}),
+        "many rows": ("too_large", INFER, _body(shape=[257, 1, 28, 28], data=[0] * 257 * 784), {}),
+        "gzip bomb": ("too_large", INFER, gzip.compress(b" " * (40 << 20)), GZIP),
+        "encoding": ("unknown_encoding", INFER, _body(), {"Content-Encoding": "rot13"}),
+        "model": ("unknown_model", "/v2/models/nobody/infer", _body(), {}),
+        "version": ("unknown_version", "/v2/models/fashion/versions/0/infer", _body(), {}),
+        "path": ("unknown_path", "/../etc/passwd", b"", {}),
+        "method": ("wrong_method", "/v2/health/live", b"", {}),
+    }
+
+
+GRPC_CASES = {
+    "wrong shape": ("bad_input", "fashion", np.zeros((1, 1, 28, 27), np.uint8)),
+    "nan": ("bad_input", "fashion", np.full((1, 1, 28, 28), np.nan, np.float32)),
+    "many rows": ("too_large", "fashion", np.zeros((257, 1, 28, 28), np.uint8)),
+    "model": ("unknown_model", "nobody", np.zeros((1, 1, 28, 28), np.uint8)),
+}
+
+
+def run(doors, server_addresses, seed, path, stop):
+    draw = random.Random(seed)
+    cases = [("http", *case) for case in _http_cases().items()]
+    cases += [("grpc", *case) for case in GRPC_CASES.items()]
+    ports = server_addresses + [
+        tuple(address.split(":")) for door in doors for address in (door.http, door.grpc)
+    ]
+    with path.open("wb") as file:
+        for transport, name, (deserves, *request) in itertools.cycle(cases):
+            if stop.value:
+                return
+            door = draw.choice([door for door in doors if door.open.value] or doors)
+            exchange = Exchange(
+                f"hostile: {name}", door.name, transport, [], "", None, {}, deserves
+            )
+            exchange.sent = time.monotonic()
+            try:
+                send = _over_http if transport == "http" else _over_grpc
+                exchange.status, exchange.error = send(door, *request)
+            except (OSError, http.client.HTTPException) as error:
+                exchange.error = repr(error)
+            exchange.ended = time.monotonic()
+            pickle.dump(exchange, file)
+            _send_noise(draw.choice(ports), draw)
+            time.sleep(0.05)
+
+
+def _over_http(door, path, body, headers):
+    connection = http.client.HTTPConnection(door.http, timeout=GIVE_UP_S)
+    try:
+        connection.request("POST", path, body, headers)
+        response = connection.getresponse()
+        answer = json.loads(response.read())
+    finally:
+        connection.close()
+    agrees = answer.get("error", "").startswith(f"{answer.get('reason')}: ")
+    return str(response.status), answer["error"] if agrees else str(answer)
+
+
+def _over_grpc(door, model, array):
+    tensor = grpc.InferInput("image", array.shape, "UINT8" if array.dtype == np.uint8 else "FP32")
+    tensor.set_data_from_numpy(array)
+    own_connection = [("grpc.use_local_subchannel_pool", 1)]
+    with grpc.InferenceServerClient(door.grpc, channel_args=own_connection) as client:
+        try:
+            client.infer(model, [tensor], request_id="hostile", client_timeout=GIVE_UP_S)
+        except InferenceServerException as error:
+            return error.status(), error.message()
+    return "StatusCode.OK", "it was answered"
+
+
+def _send_noise(address, draw):
+    """Bytes that owe no response: the node must only survive them."""
+    unfinished = f"POST {INFER} HTTP/1.1\r\nHost: a\r\nContent-Length: 9999\r\n\r\n{{".encode()
+    start = draw.choice((b"", b"\xff" * 8, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", unfinished))
+    with suppress(OSError), socket.create_connection(address, timeout=1) as connection:
+        connection.sendall(start + draw.randbytes(draw.choice((0, 3, 100, 5000))))

@@ -1,0 +1,70 @@
+"""How large an audit is, and the limits that it holds the fleet to."""
+
+import math
+from dataclasses import dataclass
+
+# Kestrel's 32 ms model and 60 ms deadline, five times slower, so that a busy machine keeps up.
+MEDIAN_MS = 160
+DEADLINE_MS = 300
+# How long anything may take that has no deadline of its own, such as a node's start.
+PATIENCE_S = 90
+
+
+@dataclass(frozen=True)
+class Plan:
+    servers: int
+    racks: int
+    # One frontend for each. With several policies, it takes the next at each restart.
+    policies: tuple[tuple[str, ...], ...]
+    clients: int
+    queries_per_s: int
+    fault_gap_s: float
+    # The audit goes on until it has had this many.
+    queries: int
+    faults: int
+    # With fewer than these, it has not tested enough to pass.
+    reconstructions: int
+    multiple_losses: int
+    # Any process can be kept off its core for a while, the client too. A response that is later
+    # than this, from a frontend that was not frozen, breaks the first promise.
+    grace_s: float
+    # Adds what takes long: outages that outlast a lease, and the loss of etcd's data.
+    thorough: bool
+
+    @property
+    def lanes(self) -> int:
+        """As at Kestrel: the traffic fills 64% of the servers that are not spares."""
+        return math.ceil(self.queries_per_s * MEDIAN_MS / 1000 / 0.64 / (self.servers / 1.25))
+
+
+RIVALS = ("hedge", "resend", "plain", "replicate")
+
+FULL = Plan(
+    servers=24,
+    racks=6,
+    policies=(("auto",), ("auto",), ("auto",), ("coded",), ("parm",), RIVALS),
+    clients=6,
+    queries_per_s=22_000,
+    fault_gap_s=0.8,
+    queries=10_000_000,
+    faults=500,
+    reconstructions=10_000,
+    multiple_losses=1_000,
+    grace_s=1,
+    thorough=True,
+)
+
+SHORT = Plan(
+    servers=6,
+    racks=6,
+    policies=(("auto",), ("parm",)),
+    clients=1,
+    queries_per_s=600,
+    fault_gap_s=0.7,
+    queries=10_000,
+    faults=20,
+    reconstructions=20,
+    multiple_losses=0,
+    grace_s=20,
+    thorough=False,
+)

@@ -1,0 +1,92 @@
+"""The right answers: Python's onnxruntime, and the `parity` code as docs/bundles.md has it."""
+
+import gzip
+import hashlib
+import json
+from functools import cache, cached_property
+from pathlib import Path
+
+import numpy as np
+import onnxruntime
+
+DEMO = Path(__file__).parent.parent / "demo"
+# What a rebuilt probability is raised to before they are scaled to add up to one.
+LEAST_PROBABILITY = 1e-6
+
+
+@cache
+def images() -> np.ndarray:
+    data = gzip.decompress((DEMO / "images/t10k-images-idx3-ubyte.gz").read_bytes())
+    return np.frombuffer(data, np.uint8, offset=16).reshape(-1, 1, 28, 28)
+
+
+def softmax(logits):
+    powers = np.exp(logits - logits.max(-1, keepdims=True))
+    return powers / powers.sum(-1, keepdims=True)
+
+
+def _session(model: bytes):
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    return onnxruntime.InferenceSession(model, options)
+
+
+@cache
+def _run_directly(model: bytes) -> np.ndarray:
+    return _session(model).run(None, {"image": images()})[0]
+
+
+class Version:
+    def __init__(self, folder: Path):
+        self.folder = folder
+        manifest = (folder / "manifest.json").read_bytes()
+        self.digest = hashlib.sha256(manifest).hexdigest()
+        self.code = json.loads(manifest)["code"]
+        assert (self.code["name"], self.code["k"]) == ("parity", 4), "the only code written here"
+
+    @cached_property
+    def scores(self) -> np.ndarray:
+        """The exact output for each image."""
+        return _run_directly((self.folder / "model.onnx").read_bytes())
+
+    @cached_property
+    def _parity_model(self):
+        return _session((self.folder / "parity.onnx").read_bytes())
+
+    @cached_property
+    def _tiles(self) -> np.ndarray:
+        weights = np.reshape(self.code["filter"]["weights"], (4, 4))
+        padded = np.pad(images()[:, 0].astype(np.int64), ((0, 0), (1, 1), (1, 1)))
+        windows = np.lib.stride_tricks.sliding_window_view(padded, (4, 4), (1, 2))[:, ::2, ::2]
+        sums = (windows * weights).sum((-1, -2)) + self.code["filter"]["bias"][0]
+        return np.clip((sums + 512) // 1024, 0, 255).astype(np.uint8)
+
+    def rebuild(self, groups: np.ndarray, slot: int) -> np.ndarray:
+        """The probabilities of the member in `slot`, for each row of image numbers."""
+        count, size = groups.shape
+        parity, present = np.zeros((count, 1, 28, 28), np.uint8), np.zeros((count, 4), np.uint8)
+        present[:, :size] = 1
+        for member in range(size):
+            top, left = 14 * (member // 2), 14 * (member % 2)
+            parity[:, 0, top : top + 14, left : left + 14] = self._tiles[groups[:, member]]
+        [pairs] = self._parity_model.run(["pairs"], {"parity": parity, "present": present})
+        for member in set(range(size)) - {slot}:
+            pairs[:, _values_of(member)] -= softmax(self.scores[groups[:, member]])
+        rebuilt = np.maximum(pairs[:, _values_of(slot)], LEAST_PROBABILITY)
+        return rebuilt / rebuilt.sum(1, keepdims=True)
+
+    def confidence(self, probabilities: np.ndarray, size: int) -> np.ndarray:
+        ranked = np.sort(probabilities)
+        gaps, confidences = np.transpose(self.code["confidence"][size - 1])
+        return np.interp(ranked[:, -1] - ranked[:, -2], gaps, confidences)
+
+
+def _values_of(slot: int, k=4, half=5) -> list[int]:
+    """Where in `pairs` a member's probability for each class goes."""
+    own = [slot * half + column for column in range(half)]
+    return own + [(slot + 1 + column % (k - 1)) % k * half + column for column in range(half)]
+
+
+@cache
+def versions(folder: Path) -> dict[str, Version]:
+    return {bundle.name: Version(bundle) for bundle in (folder / "bundles").iterdir()}

@@ -1,0 +1,55 @@
+"""Checks a whole record, and says what it shows."""
+
+import pickle
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from . import groups, responses
+from .processes import CONTEXT, die_with_parent
+from .record import read_audit_logs, read_pickles
+from .reference import versions
+from .responses import Findings
+
+EXAMPLES = 5
+
+
+def _check_client(path, history, grace_s) -> Findings:
+    return responses.check(read_pickles(path), history, versions(path.parent.parent), grace_s)
+
+
+def judge(folder: Path) -> Findings:
+    plan, history = pickle.loads((folder / "history").read_bytes())
+    found = Findings(history.counts.copy(), list(history.breaches))
+    paths = list(folder.glob("exchanges/*"))
+    with ProcessPoolExecutor(len(paths), CONTEXT, die_with_parent) as pool:
+        for part in [pool.submit(_check_client, path, history, plan.grace_s) for path in paths]:
+            found.add(part.result())
+    found.breaches += groups.check(found, read_audit_logs(folder), versions(folder))
+
+    counts = found.counts
+    counts["faults"] = len(history.faults)
+    counts["deployments confirmed"] = len(history.confirmed)
+    counts.update(Counter(f"faults on {kind.split(': ')[1]}" for _, kind, _ in history.faults))
+    # A fleet that refused everything would break no other promise.
+    for name, least in {
+        "queries": plan.queries,
+        "faults": plan.faults,
+        "queries exact": plan.queries // (2 if plan.thorough else 20),
+        "reconstructions computed again": plan.reconstructions,
+        "multiple losses": plan.multiple_losses,
+    }.items():
+        if counts[name] < least:
+            found.breaches.append(("tested enough", f"{name}: {counts[name]}, of {least} needed"))
+    return found
+
+
+def describe(found: Findings) -> str:
+    lines = [f"{count:>12,}  {name}" for name, count in sorted(found.counts.items())]
+    by_promise = defaultdict(list)
+    for promise, what in found.breaches:
+        by_promise[promise].append(what)
+    for promise, cases in by_promise.items():
+        lines.append(f"\nBROKEN: '{promise}', {len(cases):,} times")
+        lines += [f"  {what}" for what in cases[:EXAMPLES]]
+    return "\n".join(lines if by_promise else [*lines, "\nNo promise was broken."])
