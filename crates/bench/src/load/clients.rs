@@ -170,6 +170,8 @@ impl<'a> Clients<'a> {
             connection.task = Task::Idle { last: Some(query) };
             connection.inbox.drain(..length);
             if closes {
+                // That is how a frontend says that it drains, so ask whether it is still ready.
+                self.balancer.lost_connection(frontend);
                 return false;
             }
         }
