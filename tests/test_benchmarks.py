@@ -18,7 +18,7 @@ def matrix(*arguments) -> str:
 
 
 def test_another_system_gets_the_faults_and_its_answers_are_checked(tmp_path):
-    pause = '{ kind = "pause", target = "server", at_s = 0.2, for_s = 0.3 }'
+    pause = '{ kind = "pause", target = "server", at_s = 0.2 }'
     path, log = workload(tmp_path, pause, duration_s=1), tmp_path / "orders"
     peer = shlex.join([sys.executable, str(ROOT / "tests/guessing_peer.py"), str(log)])
     result = tailcut("bench", path, "--external", peer, "--json")
@@ -28,9 +28,10 @@ def test_another_system_gets_the_faults_and_its_answers_are_checked(tmp_path):
     assert summary["policy"] == "guesser"
     assert summary["violations"] >= summary["offered"] > 0
     orders = [json.loads(line) for line in log.read_text().splitlines()]
-    assert [order["do"] for order in orders] == ["start", "usage", "pause", "resume", "usage"]
+    # The server was paused for good, and is woken once the run is over.
+    assert [order["do"] for order in orders] == ["start", "usage", "pause", "usage", "resume"]
     assert orders[0]["servers"] == 10
-    assert orders[2]["node"] == orders[3]["node"]
+    assert orders[2]["node"] == orders[4]["node"]
 
 
 def test_an_external_program_that_fails_is_reported(tmp_path):

@@ -189,7 +189,7 @@ impl Director<'_> {
         Ok(())
     }
 
-    fn timeline(&self, faults: &[FaultEvent]) -> Vec<(Duration, Step)> {
+    fn timeline(&mut self, faults: &[FaultEvent]) -> Vec<(Duration, Step)> {
         let workload = self.setup.workload;
         let mut steps =
             vec![(workload.warmup(), Step::StartMeasuring), (workload.end(), Step::StopMeasuring)];
@@ -224,8 +224,12 @@ impl Director<'_> {
                 Change::Restart { .. } | Change::Slow { .. } => None,
             };
         }
-        let cures =
-            paused.into_iter().chain(cut).filter(|(node, _)| matches!(node, Node::Frontend(_)));
+        // Another system never promised to answer while a server is frozen, so its servers wake too.
+        let is_external = self.system.cluster().is_none();
+        let cures = paused
+            .into_iter()
+            .chain(cut)
+            .filter(|(node, _)| is_external || matches!(node, Node::Frontend(_)));
         steps.extend(cures.map(|(node, cure)| (last_deadline, Step::Fault(node, cure))));
         steps.extend(self.setup.split.map(|_| (last_deadline + STAY_ON, Step::Leave)));
         steps.sort_by_key(|&(at, _)| at);
