@@ -47,7 +47,7 @@ struct Cost {
 impl<C: Code, T> Frontend<C, T> {
     /// The best server that runs no other part of the job's group.
     pub(super) fn route(&mut self, needs: &Needs, now: Time) -> Option<Route> {
-        let service = needs.schedule.timing.median;
+        let service = needs.schedule.timing.turn;
         let longest_queue = needs.schedule.safe_wait().div_duration_f32(service);
         let (blind, rng) = (self.config.policy.is_blind(), &mut self.rng);
         let mut cost = |link: &Link| {

@@ -10,6 +10,8 @@ const WINDOW: usize = 512;
 const ENOUGH: usize = 16;
 /// The 90th percentile of a normal distribution, in standard deviations.
 const Z_90: f32 = 1.2816;
+/// A long deadline says little about the model, and no query should be refused on so weak a guess.
+const LONGEST_GUESSED_TURN: Duration = Duration::from_millis(500);
 /// What we allow for the scheduler and the network on top of what has been measured.
 const LEAST_GRACE: Duration = Duration::from_millis(2);
 
@@ -22,6 +24,8 @@ pub struct Timing {
     /// One job in ten is quicker.
     quick: Duration,
     pub median: Duration,
+    /// What one lane's worth of jobs ahead in a queue is taken to cost.
+    pub turn: Duration,
     /// 84% of healthy jobs are done by then.
     most: Duration,
     /// 99.5% are.
@@ -39,6 +43,7 @@ impl Timing {
         Self {
             quick: at(-Z_90),
             median,
+            turn: median,
             most: at(1.0),
             nearly_all: at(2.6),
             overdue: at(3.4),
@@ -132,8 +137,10 @@ impl Stopwatch {
 
     /// Until there are samples, we guess that inference takes half of the time allowed.
     pub fn timing(&self, allowed: Duration) -> Timing {
-        let guess = || Timing::lognormal(allowed / 2, 0.15, Duration::ZERO);
-        self.fitted.unwrap_or_else(guess)
+        self.fitted.unwrap_or_else(|| Timing {
+            turn: (allowed / 2).min(LONGEST_GUESSED_TURN),
+            ..Timing::lognormal(allowed / 2, 0.15, Duration::ZERO)
+        })
     }
 
     fn median_and_p90(&self, part: usize) -> (Duration, Duration) {

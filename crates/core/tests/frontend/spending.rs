@@ -40,6 +40,15 @@ fn a_long_timeout_needs_no_parity_and_a_short_one_is_kept() {
 }
 
 #[test]
+fn a_new_frontend_queues_a_patient_batch_on_one_server() {
+    let mut h = Harness::new(Policy::Auto, 1, 1);
+    for input in 0..100 {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(20));
+    }
+    assert_eq!((h.sent.len(), h.outcomes.len()), (100, 0));
+}
+
+#[test]
 fn an_exact_only_query_joins_no_group_and_gets_a_copy() {
     let mut h = Harness::new(Policy::Auto, 12, 6);
     (1..=4).for_each(|input| h.query_with(input, |query| query.exact_only = true));
