@@ -28,8 +28,9 @@ train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
 peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
 
-test: lint build .venv/backends/installed ## Run formatting checks, lints and all tests
+test: lint build ## Run formatting checks, lints and all tests
 	cargo test --workspace --locked
+	$(MAKE) .venv/backends/installed || echo 'No Triton or MLServer for this Python: skipping their tests'
 	$(BIN)/pytest --numprocesses $(TEST_JOBS)
 
 audit: build .venv/test.installed ## Check the promises from outside: 10 million queries, 500 faults
