@@ -17,6 +17,8 @@ import shlex
 import statistics
 import subprocess
 import sys
+import tempfile
+import time
 import tomllib
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, as_completed
@@ -72,17 +74,33 @@ def surge_figures(workload, seconds):
     }
 
 
+def run_and_measure(command):
+    """Runs `command` to its end. Gives what it printed, and the time and memory that it took."""
+    started = time.monotonic()
+    with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as err:
+        child = subprocess.Popen(command, stdout=out, stderr=err)
+        _, child.returncode, usage = os.wait4(child.pid, 0)
+        out.seek(0)
+        err.seek(0)
+        done = subprocess.CompletedProcess(command, child.returncode, out.read(), err.read())
+    return done, {
+        "wall_s": round(time.monotonic() - started, 1),
+        "cpu_s": round(usage.ru_utime + usage.ru_stime, 1),
+        "peak_mb": usage.ru_maxrss // 1024,
+    }
+
+
 def run_once(binary, mode, workload, seed, options, cores):
     """Plays one run on `cores` and returns its compact result. Broken promises are a result."""
     path = workload_path(workload)
     pin = ["taskset", "-c", ",".join(map(str, cores))]
     command = [*pin, binary, mode, path, f"--seed={seed}", "--json", *options]
-    done = subprocess.run(command, capture_output=True, text=True)
+    done, cost = run_and_measure(command)
     if not done.stdout.strip():
         raise RuntimeError(f"`{shlex.join(map(str, command))}` failed:\n{done.stderr[-1500:]}")
     if done.returncode:
         print(done.stderr[-1500:], file=sys.stderr)
-    summary = json.loads(done.stdout)
+    summary = json.loads(done.stdout) | (cost if mode == "sim" else {})
     summary |= surge_figures(tomllib.loads(path.read_text()), summary.pop("seconds"))
     summary = {k: float(f"{v:.7g}") if isinstance(v, float) else v for k, v in summary.items()}
     kept = {key: value for key, value in summary.items() if value != []}
@@ -196,6 +214,8 @@ COLUMNS = {
     "frontend_cpu": ("frontend CPU us", optional("frontend_cpu_us"), 0),
     "server_cpu": ("server CPU us", optional("server_cpu_us"), 0),
     "lag": ("generator lag, p99.9 ms", optional("generator_lag_p999_ms"), 1),
+    "wall": ("simulator's wall time, s", optional("wall_s"), 0),
+    "memory": ("simulator's peak MB", optional("peak_mb"), 0),
 }
 USUAL = ["servers", "missed", "good", "reconstructed", "p50", "p999", "work"]
 SURGE = ["servers", "surge", "refusal_p50", "refusal_p99", "recovery", "late", "work"]
