@@ -100,6 +100,9 @@ HTTP_CASES = {
     "timeout in the wrong unit": (tensors({"timeout": 1}), 504, "it is in microseconds"),
     "absurd confidence": (tensors({"min_confidence": 90}), 400, "from 0 to 1"),
     "unclear flag": (tensors({"exact_only": "maybe"}), 400, "true or false"),
+    "misspelt parameter": (tensors({"exact_onyl": True}), 400, "write `exact_only`"),
+    "parameter in camel case": (tensors({"minConfidence": 0.9}), 400, "write `min_confidence`"),
+    "parameter with a unit": (tensors({"timeout_ms": 50}), 400, "write `timeout`"),
     "huge body": ((INFER, bytes(17 * MIB)), 413, "--max-body-mb"),
     "huge chunked body": ((INFER, [bytes(MIB)] * 17), 413, "--max-body-mb"),
     "gzip bomb": ((INFER, BOMB, GZIP), 413, "decompresses to over 16 MiB"),
@@ -131,12 +134,19 @@ def test_http(busy_fleet, case):
     assert body["error"].startswith(body["reason"] + ": ") and len(body["error"]) < 500
 
 
-def call(raw=bytes(784), model="fashion", version="", timeout=0, **changes) -> bytes:
+def test_parameters_for_other_servers_are_ignored(busy_fleet):
+    theirs = ["priority", "sequence_id", "content_type", "timestamp", "confidence", "x" * MIB]
+    parameters = dict.fromkeys(theirs, 1) | {"headers": {"timeuot": [1]}, "timeout": None}
+    status, body = request(busy_fleet, *tensors(parameters))
+    assert status == 200, body
+
+
+def call(raw=bytes(784), model="fashion", version="", timeout=0, flag="other", **changes) -> bytes:
     tensor = {"name": "image", "datatype": "UINT8", "shape": BLANK.shape} | changes
     return service_pb2.ModelInferRequest(
         model_name=model,
         model_version=version,
-        parameters={"timeout": {"int64_param": timeout}},
+        parameters={"timeout": {"int64_param": timeout}, flag: {"bool_param": True}},
         inputs=[tensor],
         raw_input_contents=[raw] if raw else [],
     ).SerializeToString()
@@ -157,6 +167,7 @@ GRPC_CASES = {
     "truncated message": (call()[:300], "INVALID_ARGUMENT", "send this method's"),
     "a million tensors": (b"\x2a\x00" * MIB, "INVALID_ARGUMENT", "send one input"),
     "absurd timeout": (call(timeout=2**62), "INVALID_ARGUMENT", "from 0 to 60000000"),
+    "misspelt parameter": (call(flag="exact_onyl"), "INVALID_ARGUMENT", "write `exact_only`"),
     "unknown model": (call(model="cats"), "NOT_FOUND", "one of: fashion"),
     "unknown version": (call(version="7"), "NOT_FOUND", "one of: 1"),
     "huge message": (call(bytes(17 * MIB)), "OUT_OF_RANGE", "--max-body-mb"),

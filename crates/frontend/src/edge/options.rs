@@ -22,7 +22,8 @@ pub struct Options {
 impl Options {
     pub const NAMES: [&str; 4] = ["timeout", "exact_only", "min_confidence", "allow_partial"];
 
-    /// Ignores names that are not in [`Options::NAMES`]: clients add parameters for other servers.
+    /// Ignores names that are unlike all of [`Options::NAMES`]: clients add parameters for other
+    /// servers. A near miss is refused, or a slip in `exact_only` would let reconstructions through.
     pub fn set(&mut self, name: &str, value: &str) -> Result<(), Error> {
         match name {
             "timeout" => {
@@ -33,10 +34,23 @@ impl Options {
             "exact_only" => self.exact_only = flag(name, value)?,
             "min_confidence" => self.min_confidence = number(name, value, 1.0, "a number")? as f32,
             "allow_partial" => self.allow_partial = flag(name, value)?,
-            _ => {}
+            _ => {
+                if let Some(ours) = Self::NAMES.iter().find(|ours| is_near_miss(name, ours)) {
+                    let advice = format!("there is no parameter `{name}`; write `{ours}`");
+                    return Err(Error::bad_input(advice));
+                }
+            }
         }
         Ok(())
     }
+}
+
+/// Whether `name` is within two slips of `ours`, apart from case and punctuation.
+fn is_near_miss(name: &str, ours: &str) -> bool {
+    let letters = |name: &str| name.replace(['_', '-', '.', ' '], "").to_ascii_lowercase();
+    // The lengths come first, since the name may be megabytes long.
+    name.len().abs_diff(ours.len()) <= 4
+        && strsim::osa_distance(&letters(name), &letters(ours)) <= 2
 }
 
 fn number(name: &str, value: &str, most: f64, unit: &str) -> Result<f64, Error> {

@@ -11,30 +11,19 @@ use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::InputSpec;
 
 use super::encode::Format;
+use super::parameters::Parameters;
 use super::values;
 use crate::edge::batch::{self, Batch, Declared};
 use crate::edge::error::Error;
-use crate::edge::options::Options;
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object with `inputs`")]
 struct Request<'a> {
     #[serde(borrow)]
     id: Option<Cow<'a, str>>,
-    parameters: Option<Parameters<'a>>,
+    parameters: Option<Parameters>,
     inputs: Vec<Tensor<'a>>,
     outputs: Option<Vec<Output<'a>>>,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(expecting = "an object of parameters")]
-struct Parameters<'a> {
-    #[serde(borrow)]
-    timeout: Option<&'a RawValue>,
-    exact_only: Option<&'a RawValue>,
-    min_confidence: Option<&'a RawValue>,
-    allow_partial: Option<&'a RawValue>,
-    binary_data_output: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -93,10 +82,13 @@ pub fn request(
         ))
     })?;
     let manifest = bundle.manifest();
-    let parameters = request.parameters.unwrap_or_default();
-    let options = parameters.options()?;
+    let Parameters { options, binary_data_output, mistake } =
+        request.parameters.unwrap_or_default();
+    if let Some(mistake) = mistake {
+        return Err(mistake);
+    }
 
-    let mut binary = parameters.binary_data_output;
+    let mut binary = binary_data_output;
     for output in request.outputs.iter().flatten() {
         let asked = output.parameters.unwrap_or_default();
         batch::check_output(&manifest.output, &output.name, asked.classification > Some(0))?;
@@ -110,23 +102,6 @@ pub fn request(
     let rows = batch::count_rows(&manifest.input, declared, max_batch)?;
     let data = tensor.data(&manifest.input, rows, body.slice(json.len()..))?;
     Ok((Batch::new(bundle, request.id.as_deref(), options, rows, data)?, format))
-}
-
-impl Parameters<'_> {
-    fn options(&self) -> Result<Options, Error> {
-        let mut options = Options::default();
-        for (name, value) in [
-            ("timeout", self.timeout),
-            ("exact_only", self.exact_only),
-            ("min_confidence", self.min_confidence),
-            ("allow_partial", self.allow_partial),
-        ] {
-            if let Some(value) = value {
-                options.set(name, value.get().trim_matches('"'))?;
-            }
-        }
-        Ok(options)
-    }
 }
 
 impl Tensor<'_> {

@@ -2,6 +2,7 @@
 
 mod decode;
 mod encode;
+mod parameters;
 mod photo;
 mod values;
 
