@@ -183,3 +183,10 @@ def test_a_stopping_frontend_finishes_what_it_accepted(start_fleet, images, orac
         connection.sendall(body)
         oracle.check_exact(batch, read_response(connection)[1]["outputs"][0]["data"])
         oracle.check_exact(batch, over_grpc.result().scores)
+
+
+def test_a_new_fleet_queues_a_patient_batch_that_outnumbers_its_lanes(start_fleet, images, oracle):
+    fleet = start_fleet(servers=4, lanes=8, median_ms=200, deadline_ms=60)
+    with Triton(fleet, "http") as triton:
+        answer = triton.infer(images[:64], timeout=30_000_000)
+    oracle.check_exact(images[:64], answer.scores)
