@@ -6,6 +6,9 @@ BIN := .venv/bin
 UV_VERSION := 0.14.0
 SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
 
+# Trust the certificates that cargo does, or installs fail behind a company's proxy.
+export UV_TLS_CA_STORE ?= system
+
 # Tests start whole fleets, so each test process gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
