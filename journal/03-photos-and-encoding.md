@@ -25,7 +25,7 @@ PNG; all eight orientations; enlarged, shrunk and stretched), against Pillow 13.
 **A limit.** A 12-megapixel JPEG takes 48-95 ms to prepare on a busy machine (Pillow: 120-140 ms),
 which is the whole of a 60 ms deadline. A 512x600 one takes 1.5-3 ms. Clients with tight deadlines
 should shrink photos first. Decoding JPEG at an eighth of its size should be faster, but would no
-longer match Pillow; we have not tried it.
+longer match Pillow; entry 41 tries it.
 
 ## Encoding is on the frontend's one thread
 The first `tile` encoder handled any size with PyTorch's adaptive windows. We took its cost to be

@@ -54,4 +54,4 @@ outside the model. No function of ours reaches 2%.
 
 At 600 queries a second a frontend sleeps between any two events, and on this virtual machine one
 sleep costs about 25 us (entry 06). So the lever is fewer wake-ups, not faster parsing, and every
-pulse will be one more. We have not measured the cost at saturation, where wake-ups are shared.
+pulse will be one more. Entry 42 measures the cost at saturation, where wake-ups are shared.
