@@ -67,7 +67,7 @@ def test_the_parts_add_up_to_the_whole_run(tmp_path, store):
     assert summary["offered"] == pytest.approx(2400, rel=0.1)
     assert summary["exact"] > summary["offered"] / 2
 
-    assert "no record holds frontend-2, frontend-3" in tailcut("check", *records[:2]).stderr
+    assert "no record holds frontend-2 to frontend-3" in tailcut("check", *records[:2]).stderr
     assert checked("check", *records[:2], "--partial")["offered"] < summary["offered"]
     assert "two records hold rack-0" in tailcut("check", *records, records[0]).stderr
 

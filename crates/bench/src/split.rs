@@ -147,14 +147,20 @@ impl Part {
 pub fn unplayed(parts: &[Part], workload: &Workload) -> Result<Vec<String>> {
     let mut unplayed = Vec::new();
     for kind in Kind::ALL {
-        for index in 0..kind.count(workload) {
-            let plays = |part: &&Part| part.kind == kind && part.range(workload).contains(&index);
-            let name = format!("{}-{index}", kind.name().trim_end_matches('s'));
-            match parts.iter().filter(plays).count() {
-                0 => unplayed.push(name),
-                1 => {}
-                _ => bail!("two records hold {name}\nhint: pass each host's record once"),
+        let name = |index| format!("{}-{index}", kind.name().trim_end_matches('s'));
+        let of_kind = parts.iter().filter(|part| part.kind == kind);
+        let mut played: Vec<_> = of_kind.map(|part| part.range(workload)).collect();
+        played.sort_by_key(|range| range.start);
+        played.push(kind.count(workload)..usize::MAX);
+        let mut next = 0;
+        for Range { start, end } in played {
+            match start.checked_sub(next) {
+                None => bail!("two records hold {}\nhint: pass each record once", name(start)),
+                Some(0) => {}
+                Some(1) => unplayed.push(name(next)),
+                Some(_) => unplayed.push(format!("{} to {}", name(next), name(start - 1))),
             }
+            next = end;
         }
     }
     Ok(unplayed)
