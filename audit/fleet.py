@@ -221,7 +221,8 @@ class Fleet:
             if node not in self.etcd and node.process.poll() is not None:
                 ending = node.process.returncode
                 name = signal.Signals(-ending).name if ending < 0 else f"status {ending}"
-                self.history.breaches.append(("stays up", f"{node.name} ended by itself: {name}"))
+                what = f"{node.name} had ended by itself at {time.monotonic():.3f}: {name}"
+                self.history.breaches.append(("stays up", what))
 
 
 def _text(address) -> str:

@@ -45,6 +45,7 @@ def _http_cases() -> dict:
         "negative timeout": _body({"timeout": -1}),
         "wild confidence": _body({"min_confidence": 1.5}),
         "nan confidence": _body({"min_confidence": "NaN"}),
+        "misspelt flag": _body({"exact_onyl": True}),
         "vague flag": _body({"exact_only": "perhaps"}),
     }
     long_head = {"Inference-Header-Content-Length": "99999"}

@@ -26,7 +26,9 @@ def die_with_parent():
 
 def spawn(command, **options) -> subprocess.Popen:
     words = [str(word) for word in command]
-    return _parent.submit(subprocess.Popen, words, preexec_fn=die_with_parent, **options).result()
+    # A session each: when a shell exits, the kernel hangs up on a group that has a frozen member.
+    options |= {"preexec_fn": die_with_parent, "start_new_session": True}
+    return _parent.submit(subprocess.Popen, words, **options).result()
 
 
 def _tethered(function, *arguments):

@@ -10,7 +10,6 @@ import numpy as np
 import onnxruntime
 
 DEMO = Path(__file__).parent.parent / "demo"
-# What a rebuilt probability is raised to before they are scaled to add up to one.
 LEAST_PROBABILITY = 1e-6
 
 

@@ -1,0 +1,58 @@
+# An audit from outside
+
+**Problem.** The tests and `bench`'s checker were written with the code, and share its decoder. A
+mistake in both would pass. So someone who had not read the code listed the promises and wrote
+[a harness](../audit/promises.md) from the documents alone, with tritonclient and onnxruntime.
+
+## Choices
+- **Kestrel five times slower** (a 160 ms model, a 300 ms deadline, 24 servers of many lanes), so that
+  the proportions hold on a busy machine. Batches let Python offer 22,000 queries a second.
+- **Far more faults than is realistic:** about one a second, overlapping, on top of stalls. A twentieth
+  of the requests have a 5 ms deadline. The share refused here says nothing about a real fleet.
+- **Frontends run different policies at once.** `parm` makes reconstructions plentiful.
+- **Each version has other weights than the one before,** so a wrong name or a stale file shows.
+- **One second of lateness is a breach, and less is only counted.** That limit was set before the
+  first run. A Python client on a shared machine cannot judge milliseconds.
+
+## The first full run failed
+It ran for 13.5 minutes on 16 cores that it shared with compilers (load average up to 113), seed 19065346.
+
+| | |
+|---|--:|
+| Queries, in 852,901 requests | 10,614,715 |
+| Faults, not counting stalls | 898 |
+| Deployments confirmed, and there after everything was killed | 58 of 58 |
+| Exact answers, all within 1e-4 | 8,465,546 |
+| Reconstructions, all computed again and matching | 278,846 |
+| ... with the model's own label | 95.9% |
+| Groups that lost two or more members, by the frontends' count | 65,887 |
+| Hostile requests, none with a wrong error | 7,941 |
+| Wrong, unmarked, guessed or dropped | 0 |
+| **Requests that ended over a second late** | **629** |
+
+At the client 16% of requests ended after their deadline, and 1.8% by over 100 ms. The share over
+20 ms late was 0.0% in the first half minute, and rose to 34% as the machine filled and the clients
+fell to a third of their rate. So this run neither confirms nor refutes the deadline to the millisecond.
+
+## Findings
+1. **A killed frontend kept its clients waiting for up to five seconds.** All 629 were this. Its
+   threads for large photos ran as `SCHED_IDLE`, and a process's sockets close only when its last
+   thread has had the CPU to exit. Beside four busy loops on one core, a connection closed 4.6-5.7 s
+   after SIGKILL, and 0.02-0.03 s after it with those threads at normal priority. An idle machine
+   never shows it.
+2. **A new, idle fleet refused a batch that had 30 s** as `overloaded`, on its first guess of the
+   service time.
+3. **A misspelt parameter was ignored,** so `exact_onyl` got reconstructions.
+4. **The documents did not suffice to compute a reconstruction again,** though they promised it. They
+   had neither the audit log's format nor the decoder's last step, which we inferred from responses.
+5. **The commands for many machines failed as written.** They lacked `--insecure` or certificates.
+
+The last four came from reading and from trying by hand, and were mended within minutes.
+
+**Not explained:** one server ended on SIGHUP, which the harness never sends, and was reported as a
+crash. It was about when the shell that had started the audit exited. Nodes now get a session each,
+and the check is unchanged.
+
+## What we guessed wrong
+We expected the trouble in rollouts and damaged disks, and found none there. It was in a thread
+priority that had been lowered to protect the tail.
