@@ -26,9 +26,11 @@ and by 45 on a real portrait at 1/2. We kept the one decoder.
 
 - **Two pools.** Photos over a megapixel or 256 KiB have threads of their own. The size is read from
   the header's plain fields, since a small file can hold a large image. Refusals fell to none.
-- **Idle priority for the large ones.** Even at niceness 19 a thread may keep its core for a time slice.
+- **Idle priority for the large ones, since undone.** Even at niceness 19 a thread may keep its core for a time slice.
   Under `SCHED_IDLE` the small photos' p99 fell from 13-18 to 8-14 ms. The price is that large photos
-  starve if other processes keep all of the frontend's cores busy.
+  starve if other processes keep all of the frontend's cores busy. The audit found a worse one: a
+  killed process closes its sockets only when its last thread has run, so on a busy machine its
+  clients hung for up to 5 s instead of moving on. All decoding threads are now at niceness 5.
 - **Bodies of up to 256 KiB count as small** (it was 64), so a flood cannot take the memory that an
   ordinary photo needs.
 

@@ -190,3 +190,10 @@ def test_a_new_fleet_queues_a_patient_batch_that_outnumbers_its_lanes(start_flee
     with Triton(fleet, "http") as triton:
         answer = triton.infer(images[:64], timeout=30_000_000)
     oracle.check_exact(images[:64], answer.scores)
+
+
+def test_no_thread_is_so_starved_that_a_killed_frontend_keeps_its_clients_waiting(fleet):
+    pid = fleet.pids("frontends")[0]
+    for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+        assert os.sched_getscheduler(thread) == os.sched_getscheduler(pid)
+        assert os.getpriority(os.PRIO_PROCESS, thread) <= os.getpriority(os.PRIO_PROCESS, pid) + 5

@@ -38,7 +38,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::connection::{Acceptor, Protocol};
-use self::workers::{Priority, Workers};
+use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
@@ -75,9 +75,9 @@ pub async fn serve(
         dispatcher,
         draining: AtomicBool::new(false),
         memory: body::Memory::new(settings.max_buffered_bytes()),
-        tensor_workers: Workers::start("tensor", threads, Priority::Lower)?,
-        photo_workers: Workers::start("photo", threads, Priority::Lower)?,
-        large_photo_workers: Workers::start("large-photo", threads, Priority::Idle)?,
+        tensor_workers: Workers::start("tensor", threads)?,
+        photo_workers: Workers::start("photo", threads)?,
+        large_photo_workers: Workers::start("large-photo", threads)?,
         settings,
         access,
     });

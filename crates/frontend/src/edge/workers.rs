@@ -4,36 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use thread_priority::{
-    NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
-    set_thread_priority_and_policy, thread_native_id,
-};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::error::Error;
 
-/// How a pool's threads rank when they share a core with others.
-#[derive(Clone, Copy)]
-pub enum Priority {
-    /// A little below the runtime's thread, for work that has a deadline.
-    Lower,
-    /// Gives up its core the moment another thread wakes. Even the nicest ordinary thread may keep
-    /// it for milliseconds.
-    Idle,
-}
-
-impl Priority {
-    /// On Linux both calls affect the calling thread alone. If one is denied, we are only slower.
-    fn adopt(self) {
-        let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
-        match self {
-            Self::Lower => _ = rustix::process::nice(5),
-            Self::Idle => {
-                _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, idle);
-            }
-        }
-    }
-}
+/// A little below the runtime's thread, and no lower: a killed process keeps its sockets open until
+/// its last thread has had a core to exit on, and on a busy machine an idle one waits seconds.
+const NICENESS: i32 = 5;
 
 pub struct Workers {
     pool: rayon::ThreadPool,
@@ -42,11 +19,12 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(name: &'static str, threads: usize, priority: Priority) -> io::Result<Self> {
+    pub fn start(name: &'static str, threads: usize) -> io::Result<Self> {
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(threads)
             .thread_name(move |index| format!("{name}-{index}"))
-            .start_handler(move |_| priority.adopt())
+            // On Linux this affects the calling thread alone. If it is denied, we are only slower.
+            .start_handler(|_| _ = rustix::process::nice(NICENESS))
             // Without a handler, a decoder's panic on one odd input would abort the process.
             .panic_handler(move |_| tracing::error!("a {name} worker panicked"))
             .build()
