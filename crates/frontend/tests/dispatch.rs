@@ -274,3 +274,21 @@ async fn traffic_follows_a_new_fleet() {
     .await;
     until(async || old[0].seen.cut_off.load(SeqCst)).await;
 }
+
+#[tokio::test]
+async fn abandoned_attempts_to_connect_do_not_hold_up_the_next() {
+    let (old, new) = ([Fake::start(Conduct::Honest)], [Fake::start(Conduct::Honest)]);
+    let frontend = Frontend::start(Policy::Plain, &old, None).await;
+    // A long partition leaves as many behind, each given up after a second.
+    for _ in 0..5000 {
+        frontend.set_fleet(&[]);
+        frontend.set_fleet(&old);
+    }
+    frontend.set_fleet(&new);
+    until(async || {
+        // Seldom, since each query wakes the dispatcher, and a frontend that is not ready gets none.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        is_exact(&frontend.ask(1, PATIENCE).await, 1) && new[0].seen.jobs.load(SeqCst) > 0
+    })
+    .await;
+}

@@ -92,7 +92,12 @@ impl Driver {
                     open = count > 0;
                     commands.drain(..).try_for_each(|command| self.obey(command))?;
                 }
-                Some(Ok((link, socket))) = self.dials.join_next() => self.connected(link, socket),
+                // An aborted dial must match too, or those behind it would wait for the next turn.
+                Some(dialled) = self.dials.join_next() => {
+                    if let Ok((link, socket)) = dialled {
+                        self.connected(link, socket);
+                    }
+                }
             }
             self.end_turn()?;
         }
