@@ -99,3 +99,27 @@ fn it_pulses_only_while_it_holds_a_job() {
     assert_eq!(drain(&mut server, 70), ["pulse", "done 1"]);
     assert_eq!(server.next_tick(), None);
 }
+
+#[test]
+fn a_frontend_whose_clock_stood_still_is_soon_served_again() {
+    let mut server = server(4);
+    server.handle(run(1, 0, 20), at(0));
+    drain(&mut server, 0);
+
+    // Its machine was suspended for a second, which its monotonic clock did not count.
+    for (id, sent, expected) in [(2, 10, "Busy 2"), (3, 310, "start 3"), (4, 320, "start 4")] {
+        server.handle(run(id, sent, sent + 20), at(1000 + sent));
+        assert_eq!(drain(&mut server, 1000 + sent), [expected]);
+    }
+}
+
+#[test]
+fn one_freeze_after_another_does_not_pass_for_a_clock_that_stood_still() {
+    let mut server = server(4);
+    server.handle(run(1, 0, 20), at(0));
+    drain(&mut server, 0);
+    for (id, sent, woke) in [(2, 10, 1000), (3, 1010, 1500), (4, 1510, 4000)] {
+        server.handle(run(id, sent, sent + 20), at(woke));
+        assert_eq!(drain(&mut server, woke), [format!("Busy {id}")]);
+    }
+}
