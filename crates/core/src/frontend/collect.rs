@@ -7,6 +7,9 @@ use super::{Answer, Disconnect, Frontend, Refusal};
 use crate::protocol::{DropReason, JobId, News, ToFrontend};
 use crate::{Code, Digest, Time};
 
+/// One or two jobs that fail in a row may be their inputs' fault.
+const FAILED_JOBS_TO_SUSPECT: u32 = 3;
+
 impl<C: Code, T> Frontend<C, T> {
     pub(super) fn hear(&mut self, index: usize, message: ToFrontend<C::Output>, now: Time) {
         let link = &mut self.subset.links[index];
@@ -49,7 +52,7 @@ impl<C: Code, T> Frontend<C, T> {
 
     fn time_job(&mut self, index: usize, job: JobId, queued: Duration, ran: Duration, now: Time) {
         let link = &mut self.subset.links[index];
-        link.failures = 0;
+        (link.failures, link.failed_jobs) = (0, 0);
         let Some(flight) = link.land(job) else { return };
         let Some(version) = self.versions.get_mut(flight.bundle) else { return };
         let took = (now - flight.sent_at).saturating_sub(queued);
@@ -57,9 +60,9 @@ impl<C: Code, T> Frontend<C, T> {
             link.slow_until = None;
         }
         // Suspects are not typical, unless most servers are: then the model itself has slowed.
-        let links = &self.subset.links;
-        let suspects = || links.iter().filter(|link| link.is_suspect()).count();
-        if !links[index].is_suspect() || suspects() * 2 > links.len() {
+        let serving = || self.subset.links.iter().filter(|link| link.serves(flight.bundle));
+        let suspects = || serving().filter(|link| link.is_suspect()).count();
+        if !self.subset.links[index].is_suspect() || suspects() * 2 > serving().count() {
             version.stopwatch.record(took, ran);
         }
     }
@@ -83,6 +86,15 @@ impl<C: Code, T> Frontend<C, T> {
         let group = self.tasks.get(&id).and_then(|task| self.groups.get_mut(&task.group?));
         if let Some(group) = group {
             group.places.retain(|place| place.link != link.id);
+        }
+        // A server that fails every job at once would look emptiest, and draw all the traffic.
+        if why == DropReason::Failed && self.config.policy.resends() && self.tasks.contains_key(&id)
+        {
+            link.failed_jobs = link.failed_jobs.saturating_add(1);
+            if link.failed_jobs >= FAILED_JOBS_TO_SUSPECT && link.slow_until.is_none() {
+                link.slow_until = Some(now);
+                self.stats.suspicions += 1;
+            }
         }
         match why {
             // It was replaced when it was written off, or was only a probe.

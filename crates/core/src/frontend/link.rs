@@ -16,6 +16,8 @@ pub struct Link {
     pub wanted: bool,
     /// Connections that failed since the last one that served a job.
     pub failures: u32,
+    /// Jobs that its model has failed since the last one that it finished.
+    pub failed_jobs: u32,
     pub lanes: u16,
     pub bundles: Vec<Digest>,
     pub flights: Vec<Flight>,
@@ -23,7 +25,8 @@ pub struct Link {
     pub last_heard: Time,
     /// It has missed a pulse, and said nothing since.
     pub silent: bool,
-    /// It let a job go overdue and has finished none promptly since. This is when to test it next.
+    /// It let a job go overdue, or failed several, and has finished none promptly since. This is
+    /// when to test it next.
     pub slow_until: Option<Time>,
 }
 
@@ -63,6 +66,7 @@ impl Link {
             state: State::Down { retry_at: now },
             wanted: true,
             failures: 0,
+            failed_jobs: 0,
             lanes: 1,
             bundles: Vec::new(),
             flights: Vec::new(),

@@ -23,7 +23,7 @@ pub struct Stats {
     pub resends: u64,
     /// Jobs sent on because a server had no room.
     pub reroutes: u64,
-    /// Times that a server fell silent or let a job go overdue.
+    /// Times that a server fell silent, let a job go overdue or kept failing jobs.
     pub suspicions: u64,
 }
 

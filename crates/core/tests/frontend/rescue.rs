@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use tailcut_core::frontend::{Event, Health, Policy, Refusal};
-use tailcut_core::protocol::News;
+use tailcut_core::frontend::{Event, Health, LinkId, Policy, Refusal};
+use tailcut_core::protocol::{DropReason, News};
 
-use crate::harness::{DEADLINE_MS, Harness, Outcome};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome, Sent};
 
 fn count(h: &Harness, health: Health) -> usize {
     h.frontend.status().servers.iter().filter(|(_, seen)| *seen == health).count()
@@ -72,6 +72,60 @@ fn a_slow_server_gets_only_probes_until_one_is_prompt() {
     h.run_until(start + 96 + 32, &[]);
     h.complete(probe);
     assert_eq!(count(&h, Health::Slow), 0);
+}
+
+#[test]
+fn a_model_that_has_slowed_is_relearned_even_if_most_servers_are_out() {
+    let mut h = Harness::new(Policy::Resend, 5, 5);
+    let mut now = h.warm_up(10);
+    for link in (1..=3).map(LinkId) {
+        h.tell(link, News::Serving { lanes: LANES, bundles: Vec::new() });
+    }
+    for input in 1..100 {
+        h.query(input);
+        now += 40;
+        h.run_until(now, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    }
+    assert_eq!(h.frontend.status().versions[0].service_time, Some(Duration::from_millis(40)));
+    assert_eq!(count(&h, Health::Slow), 0);
+}
+
+#[test]
+fn a_server_that_fails_every_job_at_once_does_not_draw_all_the_traffic() {
+    let mut h = Harness::new(Policy::Resend, 4, 4);
+    let mut now = h.warm_up(10);
+    for burst in 0..100 {
+        for input in 10 * burst..10 * (burst + 1) {
+            h.query(input);
+            for Sent { link, job, .. } in h.jobs(input).iter().filter(|sent| sent.server == 0) {
+                h.tell(*link, News::Dropped { job: job.id, why: DropReason::Failed });
+            }
+        }
+        now += 10;
+        h.run_until(now, &[]);
+        let sent = std::mem::take(&mut h.sent);
+        sent.iter().filter(|sent| sent.server != 0).for_each(|sent| h.complete(sent));
+    }
+    let exact = (0..1000).filter(|&input| h.outcome(input) == Some(&Outcome::Exact(input)));
+    assert_eq!(exact.count(), 1000);
+
+    h.run_until(now + 200, &[]);
+    h.query(1000);
+    h.jobs(1000).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(count(&h, Health::Healthy), 4);
+}
+
+#[test]
+fn a_query_that_fails_everywhere_puts_no_server_under_suspicion() {
+    let mut h = Harness::new(Policy::Resend, 3, 3);
+    h.query(1);
+    for attempt in 0..3 {
+        let Sent { link, job, .. } = h.jobs(1).remove(attempt);
+        h.tell(link, News::Dropped { job: job.id, why: DropReason::Failed });
+    }
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Unavailable)));
+    assert_eq!(count(&h, Health::Healthy), 3);
 }
 
 #[test]
