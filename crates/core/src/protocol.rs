@@ -53,6 +53,13 @@ pub struct Job<I> {
     pub pulse: Option<Duration>,
 }
 
+impl<I> Job<I> {
+    pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
+        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, pulse } = self;
+        Job { id, bundle, role, input: map(input), sent_at, start_by, patience, extra, pulse }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum ToServer<I> {
     Run(Job<I>),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
-use tailcut_core::protocol::{Job, News, ToServer};
+use tailcut_core::protocol::{News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
@@ -182,30 +182,9 @@ impl Driver {
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
-            ToServer::Run(Job {
-                id,
-                bundle,
-                role,
-                input,
-                sent_at,
-                start_by,
-                patience,
-                extra,
-                pulse,
-            }) => {
-                let model = self.models.iter().find(|model| model.digest() == bundle).cloned();
-                let input = Work { model, input };
-                ToServer::Run(Job {
-                    id,
-                    bundle,
-                    role,
-                    input,
-                    sent_at,
-                    start_by,
-                    patience,
-                    extra,
-                    pulse,
-                })
+            ToServer::Run(job) => {
+                let model = self.models.iter().find(|model| model.digest() == job.bundle).cloned();
+                ToServer::Run(job.map_input(|input| Work { model, input }))
             }
         }
     }
