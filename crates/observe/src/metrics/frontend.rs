@@ -174,7 +174,7 @@ impl FrontendSnapshot {
                 suspects.with(&[("server", name), ("rack", rack), ("health", health.word())], 1);
             }
         }
-        text.counter("tailcut_suspicions_total", "Times that a server fell silent or ran late.")
+        text.counter("tailcut_suspicions_total", "Times that a server stalled or kept failing.")
             .value(self.suspicions);
         let mut cut_offs =
             text.counter("tailcut_cut_offs_total", "Connections closed on a server at fault.");
