@@ -6,17 +6,15 @@ Needs `make build` and eight cores. With `perf` installed it also splits off the
     python3 benchmarks/cost.py [--policy coded] [SCENARIO...]
 """
 
-import argparse
 import json
 import os
 import random
-import re
-import shutil
 import subprocess
-import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
+
+from gauges import cpu_s, model_share, pin, run_scenarios
 
 TAILCUT = os.environ.get("TAILCUT", ".venv/bin/tailcut")
 WARMUP_S, SECONDS = 5, 6
@@ -61,11 +59,6 @@ def nodes(bench: int, role: str) -> list[int]:
     return [pid for pid in pids if role in Path(f"/proc/{pid}/cmdline").read_text().split("\0")]
 
 
-def pin(pid: int, cores: list[int]):
-    for thread in os.listdir(f"/proc/{pid}/task"):
-        os.sched_setaffinity(int(thread), cores)
-
-
 def give_out_cores(bench: int, frontends: list[int], servers: list[int]):
     """Each frontend gets one core. The servers share what the clients leave."""
     cores = sorted(os.sched_getaffinity(0))
@@ -76,27 +69,6 @@ def give_out_cores(bench: int, frontends: list[int], servers: list[int]):
     pin(bench, [cores.pop() for _ in frontends])
     for index, pid in enumerate(servers):
         pin(pid, [cores[index]] if len(cores) >= len(servers) else cores)
-
-
-def cpu_s(pids: list[int]) -> float:
-    # These are the clocks of `clock_getcpuclockid`, which count threads that have ended too.
-    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
-
-
-def peak_mb(pid: int) -> int:
-    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
-
-
-def model_share(servers: list[int], folder: Path) -> float:
-    """The share of the servers' CPU that is spent inside ONNX Runtime, sampled for two seconds."""
-    if not shutil.which("perf"):
-        return float("nan")
-    data, pids = folder / "perf.data", ",".join(map(str, servers))
-    record = ["perf", "record", "-qNB", "-F997", "-o", data, "-p", pids, "--", "sleep", "2"]
-    subprocess.run(record, check=True)
-    script = ["perf", "script", "-i", data, "-F", "ip,dso"]
-    samples = subprocess.run(script, capture_output=True, text=True).stdout.splitlines()
-    return sum("onnxruntime" in sample for sample in samples) / max(len(samples), 1)
 
 
 def run(name: str, policy: str, folder: Path):
@@ -140,10 +112,4 @@ def run(name: str, policy: str, folder: Path):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--policy", default="coded")
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=", ".join(SCENARIOS))
-    arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        for name in arguments.scenarios or SCENARIOS:
-            run(name, arguments.policy, Path(folder))
+    run_scenarios(__doc__, SCENARIOS, run)

@@ -1,12 +1,11 @@
 """Shifts a fleet's inputs in mid-run, and times how long it takes to stop reconstructing.
 
-    .venv/bin/python benchmarks/drift.py [--qps 600] [--runs 3] [SHIFT ...]
+    PYTHONPATH=tests .venv/bin/python benchmarks/drift.py [--qps 600] [--runs 3] [SHIFT ...]
 
 It needs the test dependencies, which `make lint` installs.
 """
 
 import argparse
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,10 +14,9 @@ from threading import Event
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
-from clients import INFER, json_request, request  # noqa: E402
-from fleets import running_fleet, sample_images  # noqa: E402
-from monitoring import metric  # noqa: E402
+from clients import INFER, json_request, request
+from fleets import running_fleet, sample_images
+from monitoring import metric
 
 SHIFTS = {
     "none": lambda images: images,

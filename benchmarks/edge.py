@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+from gauges import cpu_s, pin
 from PIL import Image
 from tritonclient.grpc import service_pb2
 
@@ -70,16 +71,11 @@ class Load:
         return microseconds / 1000
 
 
-def cpu_us(pid: int) -> float:
-    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return sum(int(thread.read_text().split()[0]) for thread in threads) / 1000
-
-
 def give_own_core(frontend: int, others: list[int]):
     own, *rest = sorted(os.sched_getaffinity(0))
-    for pid in [frontend, *others]:
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            os.sched_setaffinity(int(thread), [own] if pid == frontend else rest)
+    pin(frontend, [own])
+    for pid in others:
+        pin(pid, rest)
 
 
 def measure(fleet, folder: Path, images: np.ndarray):
@@ -89,9 +85,9 @@ def measure(fleet, folder: Path, images: np.ndarray):
 
     for kind in ("binary", "json", "grpc"):
         for _ in range(RUNS):
-            before = cpu_us(frontend)
+            before = cpu_s([frontend])
             count = len(Load(log, "--clients=64", *kinds[kind]).latencies_ms())
-            cost = (cpu_us(frontend) - before) / count
+            cost = (cpu_s([frontend]) - before) / count * 1e6
             print(f"{kind:8}{count / SECONDS:8.0f} queries/s{cost:6.1f} us of CPU each")
 
     for flood in [False, True] * RUNS:

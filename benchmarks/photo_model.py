@@ -1,13 +1,13 @@
 """Photos of any size, and a 224x224 colour model that takes next to no time."""
 
-import hashlib
 import io
-import json
 from pathlib import Path
 
 import numpy as np
-from onnx import TensorProto, helper, numpy_helper
+from onnx import GraphProto, TensorProto, helper, numpy_helper
 from PIL import Image
+
+import handmade
 
 SIDE, GRID, CLASSES, K = 224, 4, 10, 4
 # The model is linear in the mean colours of a grid, so its parity model under `tile` is exact.
@@ -40,28 +40,14 @@ def probabilities(jpeg: bytes) -> np.ndarray:
 
 def write_bundle(folder: Path) -> Path:
     image = (3, SIDE, SIDE)
-    model = export({"image": image}, "scores", WEIGHTS, {})
-    tiled, metadata = np.tile(WEIGHTS, (1, 2, 2, 1)), {"tailcut.trained_for": sha256(model)}
-    parity = export({"parity": image, "present": (K,)}, "sum", tiled, metadata)
-    files = {"model.onnx": model, "parity.onnx": parity}
-    tensor = {"name": "image", "datatype": "UINT8", "shape": image, "layout": "CHW"}
-    manifest = {
-        "format": 1,
-        "model": "colour",
-        "version": "1",
-        "input": tensor | {"mean": [0], "std": [1]},
-        "output": {"name": "scores", "classes": CLASSES, "form": "logits", "labels": None},
-        "code": {"name": "tile", "k": K, "losses_covered": 1},
-        "files": {name: sha256(content) for name, content in files.items()},
-        "measured": {"base_top1": None, "agreement": 1.0},
-    }
-    folder.mkdir()
-    for name, content in {**files, "manifest.json": json.dumps(manifest).encode()}.items():
-        (folder / name).write_bytes(content)
+    model = graph({"image": image}, "scores", WEIGHTS)
+    parity = graph({"parity": image, "present": (K,)}, "sum", np.tile(WEIGHTS, (1, 2, 2, 1)))
+    tensor = {"datatype": "UINT8", "shape": image, "layout": "CHW", "mean": [0], "std": [1]}
+    handmade.write_bundle(folder, model, parity, tensor, {"name": "tile", "k": K})
     return folder
 
 
-def export(inputs: dict, output: str, weights: np.ndarray, metadata: dict) -> bytes:
+def graph(inputs: dict, output: str, weights: np.ndarray) -> GraphProto:
     window = [SIDE // weights.shape[1]] * 2
     nodes = [
         helper.make_node("Cast", [next(iter(inputs))], ["pixels"], to=TensorProto.FLOAT),
@@ -70,17 +56,10 @@ def export(inputs: dict, output: str, weights: np.ndarray, metadata: dict) -> by
         helper.make_node("MatMul", ["flat", "weights"], [output]),
     ]
     port = helper.make_tensor_value_info
-    graph = helper.make_graph(
+    return helper.make_graph(
         nodes,
         "colour",
         [port(name, TensorProto.UINT8, ["N", *shape]) for name, shape in inputs.items()],
         [port(output, TensorProto.FLOAT, ["N", CLASSES])],
         [numpy_helper.from_array(weights.reshape(-1, CLASSES), "weights")],
     )
-    model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
-    helper.set_model_props(model, metadata)
-    return model.SerializeToString()
-
-
-def sha256(content: bytes) -> str:
-    return hashlib.sha256(content).hexdigest()

@@ -6,13 +6,11 @@ Every answer is checked against Pillow. Needs `make test` to have run, and eight
     PYTHONPATH=tests .venv/bin/python benchmarks/photos.py [--policy coded] [SCENARIO...]
 """
 
-import argparse
 import json
 import os
 import re
 import select
 import socket
-import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -21,7 +19,7 @@ from pathlib import Path
 
 import numpy as np
 import photo_model
-from cost import cpu_s, peak_mb, pin
+from gauges import cpu_s, peak_mb, pin, run_scenarios
 
 from fleets import running_fleet
 
@@ -132,10 +130,4 @@ def run(name: str, policy: str, folder: Path):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--policy", default="coded")
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=", ".join(SCENARIOS))
-    arguments = parser.parse_args()
-    for name in arguments.scenarios or SCENARIOS:
-        with tempfile.TemporaryDirectory() as folder:
-            run(name, arguments.policy, Path(folder))
+    run_scenarios(__doc__, SCENARIOS, run)

@@ -6,19 +6,17 @@ exact answer is checked against Python's onnxruntime. Needs `make test` to have 
     PYTHONPATH=tests .venv/bin/python benchmarks/saturation.py [--policy coded] [SCENARIO...]
 """
 
-import argparse
 import json
 import os
 import select
 import socket
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from cost import cpu_s, model_share, peak_mb, pin
+from gauges import cpu_s, model_share, peak_mb, pin, run_scenarios
 
 from fleets import DEMO_BUNDLE, Oracle, running_fleet, sample_images
 
@@ -111,10 +109,4 @@ def run(name: str, policy: str, folder: Path):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--policy", default="coded")
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=", ".join(SCENARIOS))
-    arguments = parser.parse_args()
-    for name in arguments.scenarios or SCENARIOS:
-        with tempfile.TemporaryDirectory() as folder:
-            run(name, arguments.policy, Path(folder))
+    run_scenarios(__doc__, SCENARIOS, run)

@@ -1,22 +1,21 @@
 """A workload's fleet and faults, for benchmarks whose traffic comes from a Python program."""
 
-import json
 import math
 import os
 import random
 import signal
-import subprocess
 import tempfile
 import time
 import tomllib
 from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from subprocess import DEVNULL
 from threading import Event, Thread
 
 import numpy as np
 
-from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Fleet, Oracle, wait_until
+from fleets import DEMO_BUNDLE, Fleet, Oracle, fleet_up
 
 
 def read_workload(path: Path) -> dict:
@@ -25,15 +24,11 @@ def read_workload(path: Path) -> dict:
 
 @contextmanager
 def fleet_of(path: Path, policy: str):
-    with tempfile.TemporaryDirectory() as state:
-        command = [TAILCUT, "up", path.resolve(), "--state", state, "--policy", policy]
-        with subprocess.Popen(command, cwd=ROOT, stderr=subprocess.DEVNULL) as up:
-            try:
-                ready = Path(state, "fleet.json")
-                wait_until(ready.exists, "the fleet to start")
-                yield Fleet(Path(state), json.loads(ready.read_text()))
-            finally:
-                up.terminate()
+    with (
+        tempfile.TemporaryDirectory() as state,
+        fleet_up(path.resolve(), Path(state), "--policy", policy, stderr=DEVNULL) as fleet,
+    ):
+        yield fleet
 
 
 def schedule(workload: dict, fleet: Fleet, seconds: float, seed: int) -> list[tuple]:

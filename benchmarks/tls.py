@@ -13,7 +13,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
-from edge import RUNS, Load, cpu_us, give_own_core, requests
+from edge import RUNS, Load, give_own_core, requests
+from gauges import cpu_s
 
 from fleets import TAILCUT, running_fleet, sample_images
 from secured import CERTIFICATES
@@ -52,10 +53,10 @@ def measure(kind: str, folder: Path):
             arguments.append(f"-Hauthorization: Bearer {TOKEN}")
             url = url.replace("http:", "https:")
         for _ in range(RUNS):
-            before = cpu_us(frontend.pid), sum(map(cpu_us, servers))
+            before = cpu_s([frontend.pid]), cpu_s(servers)
             count = len(Load(home / "log", "-c16", "--rps=250", *arguments, url).latencies_ms())
-            after = cpu_us(frontend.pid), sum(map(cpu_us, servers))
-            front, back = ((end - start) / count for start, end in zip(before, after, strict=True))
+            after = cpu_s([frontend.pid]), cpu_s(servers)
+            front, back = ((b - a) / count * 1e6 for a, b in zip(before, after, strict=True))
             print(f"{kind:8}{count:7} queries  frontend {front:5.1f} us  server {back:5.1f} us")
 
 

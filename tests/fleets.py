@@ -86,8 +86,16 @@ def running_fleet(
         )
     )
     flags = {f"TAILCUT_{name.upper()}": str(value) for name, value in settings.items()}
-    command = [TAILCUT, "up", workload, "--state", state, "--policy", policy, "--bundle", bundle]
-    with subprocess.Popen(command, cwd=ROOT, env=os.environ | flags) as up:
+    with fleet_up(workload, state, "--policy", policy, "--bundle", bundle, flags=flags) as fleet:
+        yield fleet
+
+
+@contextmanager
+def fleet_up(workload: Path, state: Path, *arguments, flags=None, stderr=None):
+    """Runs `tailcut up` on a workload file. `flags` are added to its environment."""
+    command = [TAILCUT, "up", workload, "--state", state, *arguments]
+    environment = os.environ | (flags or {})
+    with subprocess.Popen(command, cwd=ROOT, env=environment, stderr=stderr) as up:
         try:
             ready = state / "fleet.json"
             wait_until(lambda: ready.exists() or up.poll() is not None, "the fleet to start")

@@ -1,13 +1,13 @@
 """Bundles with known answers. Under the `sum` code a linear model has an exact parity model, so
 any disagreement beyond rounding is a fault in the encoder, the decoder or the runtime."""
 
-import hashlib
-import json
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from onnx import TensorProto, helper, numpy_helper
+from onnx import GraphProto, TensorProto, helper, numpy_helper
+
+from handmade import write_bundle
 
 CHANNELS, HEIGHT, WIDTH, CLASSES, K = 3, 6, 8, 5, 3
 MEAN = np.array([120, 110, 100], np.float32)[:, None, None]
@@ -33,31 +33,17 @@ class Linear:
 
     def write(self, folder: Path) -> Path:
         shape = self.rows(np.zeros((1, CHANNELS, HEIGHT, WIDTH), np.uint8)).shape[1:]
-        model = self._model(shape)
-        files = {"model.onnx": model, "parity.onnx": self._parity(sha256(model))}
-        manifest = {
-            "format": 1,
-            "model": "linear",
-            "version": "1",
-            "input": {
-                "name": "image",
-                "datatype": self.datatype,
-                "shape": shape,
-                "layout": self.layout,
-                "mean": MEAN.ravel().tolist(),
-                "std": STD.ravel().tolist(),
-            },
-            "output": {"name": "scores", "classes": CLASSES, "form": "logits", "labels": None},
-            "code": {"name": "sum", "k": K, "losses_covered": 1},
-            "files": {name: sha256(content) for name, content in files.items()},
-            "measured": {"base_top1": None, "agreement": 1.0},
+        tensor = {
+            "datatype": self.datatype,
+            "shape": shape,
+            "layout": self.layout,
+            "mean": MEAN.ravel().tolist(),
+            "std": STD.ravel().tolist(),
         }
-        folder.mkdir()
-        for name, content in {**files, "manifest.json": json.dumps(manifest).encode()}.items():
-            (folder / name).write_bytes(content)
+        write_bundle(folder, self._model(shape), self._parity(), tensor, {"name": "sum", "k": K})
         return folder
 
-    def _model(self, shape: tuple[int, ...]) -> bytes:
+    def _model(self, shape: tuple[int, ...]) -> GraphProto:
         order = [0, 3, 1, 2] if self.layout == "HWC" else [0, 1, 2, 3]
         takes_pixels = self.datatype == "UINT8"
         nodes = [
@@ -65,9 +51,9 @@ class Linear:
             *score_nodes("chw", "scores", takes_pixels),
         ]
         element = TensorProto.UINT8 if takes_pixels else TensorProto.FLOAT
-        return self._export(nodes, {"image": (element, shape)}, "scores", {})
+        return self._graph(nodes, {"image": (element, shape)}, "scores")
 
-    def _parity(self, trained_for: str) -> bytes:
+    def _parity(self) -> GraphProto:
         nodes = [
             *score_nodes("parity", "of_mean", takes_pixels=True),
             helper.make_node("Cast", ["present"], ["flags"], to=TensorProto.FLOAT),
@@ -78,31 +64,28 @@ class Linear:
             "parity": (TensorProto.UINT8, (CHANNELS, HEIGHT, WIDTH)),
             "present": (TensorProto.UINT8, (K,)),
         }
-        return self._export(nodes, inputs, "sum", {"tailcut.trained_for": trained_for})
+        return self._graph(nodes, inputs, "sum")
 
-    def _export(self, nodes: list, inputs: dict, output: str, metadata: dict) -> bytes:
+    def _graph(self, nodes: list, inputs: dict, output: str) -> GraphProto:
         def port(name, element, shape):
             return helper.make_tensor_value_info(name, element, [self.batch, *shape])
 
         ports = [port(name, *kind) for name, kind in inputs.items()]
-        graph = helper.make_graph(
+        return helper.make_graph(
             nodes, "linear", ports, [port(output, TensorProto.FLOAT, [CLASSES])]
         )
-        model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
-        helper.set_model_props(model, metadata)
-        return model.SerializeToString()
 
 
 class Entangled(Linear):
     """Each row's scores depend on the rest of its batch, as under dynamic quantisation."""
 
-    def _model(self, shape: tuple[int, ...]) -> bytes:
+    def _model(self, shape: tuple[int, ...]) -> GraphProto:
         nodes = [
             *score_nodes("image", "own", takes_pixels=True),
             helper.make_node("ReduceMax", ["own"], ["largest"]),
             helper.make_node("Sub", ["own", "largest"], ["scores"]),
         ]
-        return self._export(nodes, {"image": (TensorProto.UINT8, shape)}, "scores", {})
+        return self._graph(nodes, {"image": (TensorProto.UINT8, shape)}, "scores")
 
 
 def score_nodes(image: str, scores: str, takes_pixels: bool) -> list:
@@ -129,10 +112,6 @@ def random_pixels(count: int) -> np.ndarray:
 
 def true_labels(pixels: np.ndarray) -> np.ndarray:
     return (((pixels - MEAN) / STD).reshape(len(pixels), -1) @ WEIGHTS).argmax(1)
-
-
-def sha256(content: bytes) -> str:
-    return hashlib.sha256(content).hexdigest()
 
 
 EXPORTS = [

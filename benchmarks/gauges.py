@@ -1,0 +1,47 @@
+"""What the benchmarks of CPU and memory share. It needs only Python itself."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+
+def pin(pid: int, cores: list[int]):
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        os.sched_setaffinity(int(thread), cores)
+
+
+def cpu_s(pids: list[int]) -> float:
+    # These are the clocks of `clock_getcpuclockid`, which count threads that have ended too.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+
+
+def peak_mb(pid: int) -> int:
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
+
+
+def model_share(servers: list[int], folder: Path) -> float:
+    """The share of the servers' CPU that is spent inside ONNX Runtime, sampled for two seconds."""
+    if not shutil.which("perf"):
+        return float("nan")
+    data, pids = folder / "perf.data", ",".join(map(str, servers))
+    record = ["perf", "record", "-qNB", "-F997", "-o", data, "-p", pids, "--", "sleep", "2"]
+    subprocess.run(record, check=True)
+    script = ["perf", "script", "-i", data, "-F", "ip,dso"]
+    samples = subprocess.run(script, capture_output=True, text=True).stdout.splitlines()
+    return sum("onnxruntime" in sample for sample in samples) / max(len(samples), 1)
+
+
+def run_scenarios(description: str, scenarios: dict, run):
+    """Calls `run(name, policy, folder)` for each scenario on the command line, or for all."""
+    parser = argparse.ArgumentParser(description=description.splitlines()[0])
+    parser.add_argument("--policy", default="coded")
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=", ".join(scenarios))
+    arguments = parser.parse_args()
+    for name in arguments.scenarios or scenarios:
+        with tempfile.TemporaryDirectory() as folder:
+            run(name, arguments.policy, Path(folder))
