@@ -32,5 +32,10 @@ so they kept opening new connections until one met the closed port. No frontend 
 are told to close, as a load balancer's health check would, and the same seeds give no violation. The lesson for operators is in
 `docs/fleet.md`: `--drain-ms` must outlast the balancer's checks.
 
+That change was right, but it left nothing that sends to a frontend late in its drain. `tests/test_drain.py` now does, and it found a
+real loss. When the drain ended, a connection whose request had arrived but was still unread looked idle and was closed, and those in
+the listener's backlog were reset. With the frontend paused across that moment, 40 of 40 such queries got no response, in each of three
+runs. It now accepts its backlog and reads its sockets before it closes any, and answers all 40.
+
 A draining server had the same race one level down: it refused jobs that were sent before its frontends heard. It now offers
 nothing but runs what comes for another 250 ms.

@@ -94,7 +94,7 @@ impl Acceptor {
         }
     }
 
-    pub async fn run(&self, listener: TcpListener, protocol: Protocol) {
+    pub async fn run(&self, listener: &TcpListener, protocol: Protocol) {
         loop {
             match listener.accept().await {
                 Ok((socket, _)) => self.admit(socket, protocol),
@@ -103,6 +103,18 @@ impl Acceptor {
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(Duration::from_millis(50)).await;
                 }
+            }
+        }
+    }
+
+    /// Stops listening. Connections that wait in the backlog may hold requests, so they are served.
+    pub fn close(&self, listener: TcpListener, protocol: Protocol) {
+        // Ask the kernel: tokio may not have heard of them yet.
+        let Ok(listener) = listener.into_std() else { return };
+        for socket in listener.incoming().take(BACKLOG as usize).map_while(Result::ok) {
+            match socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket)) {
+                Ok(socket) => self.admit(socket, protocol),
+                Err(error) => tracing::warn!("cannot accept a connection: {error}"),
             }
         }
     }

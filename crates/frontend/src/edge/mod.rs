@@ -42,6 +42,9 @@ use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
+/// How long open connections still take requests once the listeners have closed.
+const LAST_CALL: Duration = Duration::from_millis(100);
+
 /// What every connection shares.
 struct Edge {
     catalog: Catalog,
@@ -90,11 +93,17 @@ pub async fn serve(
         tokio::time::sleep(Duration::from_millis(edge.settings.drain_ms.into())).await;
     };
     tokio::select! {
-        () = acceptor.run(http, Protocol::Http) => {}
-        () = acceptor.run(grpc, Protocol::Grpc) => {}
+        () = acceptor.run(&http, Protocol::Http) => {}
+        () = acceptor.run(&grpc, Protocol::Grpc) => {}
         () = drain => {}
     }
+    acceptor.close(http, Protocol::Http);
+    acceptor.close(grpc, Protocol::Grpc);
     drop(acceptor);
+    // A connection looks idle until its request has been read. After a pause of ours timers fire
+    // before sockets are polled, so yield as well: that polls them.
+    tokio::time::sleep(LAST_CALL).await;
+    tokio::task::yield_now().await;
     stop.send_replace(true);
     // Each connection holds a receiver.
     stop.closed().await;
