@@ -6,7 +6,9 @@ import random
 import socket
 import struct
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from threading import Event
 
 import grpc
 import numpy as np
@@ -265,17 +267,29 @@ def test_wild_floats_never_reach_a_group(start_fleet, tmp_path):
     fleet, oracle = start_fleet(bundle=bundle, policy="parm"), Oracle(bundle)
     good = linear.rows(random_pixels(8))
 
-    for transport in TRANSPORTS:
-        with Triton(fleet, transport) as triton:
+    def neighbour(done: Event):
+        """Keeps groups open for a bad batch to join, if it could."""
+        with Triton(fleet, "grpc") as triton:
+            while not done.is_set():
+                scores = triton.infer(good[:1], model="linear").scores
+                np.testing.assert_allclose(scores, oracle.scores(good[:1]), atol=0.2)
+
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        done = Event()
+        stack.callback(done.set)
+        neighbours = [pool.submit(neighbour, done) for _ in range(2)]
+        for transport in TRANSPORTS:
+            triton = stack.enter_context(Triton(fleet, transport))
             for poison in (np.nan, np.inf, -np.inf, 1e30, 255):
                 bad = good[:3].copy()
                 bad[2, 0, 5, 1] = poison
-                # One good row leaves a group open, for the bad batch to join if it could.
                 for batch in (good[:1], good):
                     with pytest.raises(InferenceServerException, match="row 2 .* send finite"):
                         triton.infer(bad, model="linear")
                     scores = triton.infer(batch, model="linear").scores
                     np.testing.assert_allclose(scores, oracle.scores(batch), atol=0.2)
+    for finished in neighbours:
+        finished.result()
 
     path = "/v2/models/linear/infer"
     _, body = request(fleet, path, json_request(good, {"exact_only": True}))

@@ -90,6 +90,13 @@ impl Node {
         });
     }
 
+    /// What all threads have used, the control plane's included, in hundredths of a second.
+    fn cpu_ticks(&self) -> u64 {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.process.id())).unwrap();
+        let user_and_system = stat.rsplit_once(')').unwrap().1.split_whitespace().skip(11).take(2);
+        user_and_system.map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    }
+
     fn wait_for_clean_exit(&mut self) {
         until(|| self.process.try_wait().unwrap().is_some());
         assert!(self.process.wait().unwrap().success());
@@ -210,6 +217,21 @@ fn the_serving_threads_of_idle_nodes_never_wake() {
     until(|| read_response(send_query(&frontend)).contains("exact"));
     server.wait_until_it_never_wakes();
     frontend.wait_until_it_never_wakes();
+}
+
+#[test]
+fn idle_nodes_use_under_a_hundredth_of_a_core() {
+    // Long enough to take in several renewals of a lease.
+    const SECONDS: u64 = 10;
+    let fleet = Fleet::new();
+    let nodes = [fleet.server(&[]), fleet.frontend()];
+    until(|| read_response(send_query(&nodes[1])).contains("exact"));
+    let before = nodes.each_ref().map(Node::cpu_ticks);
+    sleep(Duration::from_secs(SECONDS));
+    for (node, before) in nodes.iter().zip(before) {
+        let used = node.cpu_ticks() - before;
+        assert!(used < SECONDS, "{used} ticks in {SECONDS} s: {}", node.ready);
+    }
 }
 
 #[test]

@@ -76,8 +76,11 @@ fn float_rows_go_back_to_clamped_chw_pixels() {
 #[test]
 fn subtraction_recovers_the_lost_member() {
     let outputs = [scores([1.0, 2.0, 3.0]), None, scores([0.5, 0.5, -4.0])];
-    let rebuilt = three_classes("logits").decode(1, &[1.5, 4.5, -1.0].into(), &outputs);
+    let bundle = three_classes("logits");
+    let rebuilt = bundle.decode(1, &[1.5, 4.5, -1.0].into(), &outputs);
     assert_eq!(*rebuilt.output, [0.0, 2.0, 0.0]);
+    // This bundle has no calibration curve.
+    assert_eq!(rebuilt.confidence, bundle.manifest().measured.agreement as f32);
 }
 
 #[test]
