@@ -266,28 +266,44 @@ def test_wild_floats_never_reach_a_group(start_fleet, tmp_path):
     bundle = linear.write(tmp_path / "bundle")
     fleet, oracle = start_fleet(bundle=bundle, policy="parm"), Oracle(bundle)
     good = linear.rows(random_pixels(8))
+    done, rebuilt = Event(), []
 
-    def neighbour(done: Event):
+    def ask(triton, batch):
+        answer = triton.infer(batch, model="linear")
+        kinds = answer.parameters.get("row_kinds", answer.parameters["kind"]).split(",")
+        for row, scores, kind in zip(batch[:, None], answer.scores, kinds, strict=True):
+            if kind == "exact":
+                oracle.check_exact(row, scores)
+            else:
+                np.testing.assert_allclose(scores, oracle.scores(row)[0], atol=0.2)
+                rebuilt.append(scores)
+
+    def neighbour(transport):
         """Keeps groups open for a bad batch to join, if it could."""
-        with Triton(fleet, "grpc") as triton:
+        with Triton(fleet, transport) as triton:
             while not done.is_set():
-                scores = triton.infer(good[:1], model="linear").scores
-                np.testing.assert_allclose(scores, oracle.scores(good[:1]), atol=0.2)
+                ask(triton, good[:1])
 
-    with ThreadPoolExecutor() as pool, ExitStack() as stack:
-        done = Event()
-        stack.callback(done.set)
-        neighbours = [pool.submit(neighbour, done) for _ in range(2)]
+    def send_every_poison():
+        """Returns whether any query was reconstructed meanwhile."""
+        rebuilt.clear()
         for transport in TRANSPORTS:
-            triton = stack.enter_context(Triton(fleet, transport))
-            for poison in (np.nan, np.inf, -np.inf, 1e30, 255):
-                bad = good[:3].copy()
-                bad[2, 0, 5, 1] = poison
-                for batch in (good[:1], good):
-                    with pytest.raises(InferenceServerException, match="row 2 .* send finite"):
-                        triton.infer(bad, model="linear")
-                    scores = triton.infer(batch, model="linear").scores
-                    np.testing.assert_allclose(scores, oracle.scores(batch), atol=0.2)
+            with Triton(fleet, transport) as triton:
+                for poison in (np.nan, np.inf, -np.inf, 1e30, 255):
+                    bad = good[:3].copy()
+                    bad[2, 0, 5, 1] = poison
+                    for batch in (good[:1], good):
+                        with pytest.raises(InferenceServerException, match="row 2 .* send finite"):
+                            triton.infer(bad, model="linear")
+                        ask(triton, batch)
+        return bool(rebuilt)
+
+    with ThreadPoolExecutor() as pool:
+        neighbours = [pool.submit(neighbour, transport) for transport in TRANSPORTS]
+        try:
+            wait_until(send_every_poison, "a reconstruction among the bad batches")
+        finally:
+            done.set()
     for finished in neighbours:
         finished.result()
 

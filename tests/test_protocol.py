@@ -139,11 +139,11 @@ def test_a_photo_gets_labels(fleet, images, oracle, path):
     )
 
 
-def test_a_camera_sized_photo_as_curl_sends_it(fleet):
+@pytest.mark.parametrize("path", ["/classify", "/classify?timeout=50000000"])
+def test_a_camera_sized_photo_as_curl_sends_it(fleet, path):
     small = ROOT / "demo/photo.jpg"
     large = encoded(Image.open(small).convert("RGB").resize((3000, 3000)), "JPEG")
     headers = {"Content-Type": "application/x-www-form-urlencoded", "Expect": "100-continue"}
-    path = "/classify?timeout=50000000"
     answers = [request(fleet, path, photo, headers) for photo in (small.read_bytes(), large)]
     assert [status for status, _ in answers] == [200, 200]
     assert len({body["labels"][0] for _, body in answers}) == 1
