@@ -6,6 +6,12 @@
 Start reading at `run.py`. The codes are in `codes.py`.
 """
 
+import os
+
+# PyTorch's threads spin while they wait for each other, by default for so long that on a busy
+# machine a step can take a minute. This is read when PyTorch is first imported.
+os.environ.setdefault("GOMP_SPINCOUNT", "10000")
+
 from .errors import Unusable
 from .report import Report
 from .run import train

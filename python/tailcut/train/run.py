@@ -94,7 +94,7 @@ def train(
     torch.manual_seed(seed)
     code = CODES[code](task, k, layers)
     say(f"training `{code.name}` for k={k} on {device.type}: channels {[c for c, _ in layers]}")
-    steps = fit(
+    taken = fit(
         code,
         layers,
         Groups(model, images, training, k, seed),
@@ -104,11 +104,13 @@ def train(
         device=device,
         workers=max(1, threads - torch.get_num_threads()),
     )
+    if taken < steps / 10:
+        say(f"warning: time ran out after {taken} of {steps} steps; more `--minutes` would help")
     if images.unreadable:
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
 
-    result = _finish(out, model, code, held_out, steps, name, version, labels and list(labels))
+    result = _finish(out, model, code, held_out, taken, name, version, labels and list(labels))
     checkpoint.path.unlink()
     return result
 
