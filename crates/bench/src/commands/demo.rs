@@ -13,6 +13,8 @@ use crate::report::Report;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
 const RUNS: [(&str, &str); 2] = [("without parity", "plain"), ("with parity", "auto")];
+/// Twice the margin that a frontend keeps for the way to its client and back.
+const BUSY_LAG_MS: f64 = 5.0;
 const ROWS: [&str; 13] = [
     "missed",
     "good",
@@ -96,5 +98,13 @@ pub fn run(args: Args) -> Result<()> {
         "Every answer was checked against the model. The plot is also in {}",
         args.plot.display()
     );
+    let lags = reports.iter().map(|(_, report)| report.generator_lag_p999_ms);
+    let lag_ms = lags.fold(0.0, f64::max);
+    if lag_ms > BUSY_LAG_MS {
+        eprintln!(
+            "warning: this machine was busy, and held up even the sending of queries by up to \
+             {lag_ms:.0} ms. No policy can hide that, so both miss fewer on an idle one."
+        );
+    }
     reports.iter().try_for_each(|(_, report)| report.conclude())
 }
