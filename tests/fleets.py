@@ -86,7 +86,8 @@ def running_fleet(
         )
     )
     flags = {f"TAILCUT_{name.upper()}": str(value) for name, value in settings.items()}
-    with fleet_up(workload, state, "--policy", policy, "--bundle", bundle, flags=flags) as fleet:
+    arguments = ["--policy", policy] + (["--bundle", bundle] if bundle else [])
+    with fleet_up(workload, state, *arguments, flags=flags) as fleet:
         yield fleet
 
 

@@ -200,6 +200,14 @@ def test_what_was_deployed_survives_killing_the_whole_fleet(images, tmp_path):
         assert set(versions_seen(fleet, images)) == {"2"}
 
 
+def test_up_without_a_bundle_does_not_add_the_demo_to_a_fleet_of_ones_own(tmp_path):
+    own = copy_of(DEMO_BUNDLE, tmp_path / "own", model="mine")
+    for bundle in (own, None):
+        with running_fleet(tmp_path, bundle=bundle) as fleet:
+            models = json.loads(Operator(fleet).ok("status", "--json"))["models"]
+            assert [model["name"] for model in models] == [fleet.description["model"]] == ["mine"]
+
+
 def test_mistakes_are_named_and_change_nothing(start_fleet, tmp_path):
     operator = Operator(start_fleet())
     other = copy_of(

@@ -172,7 +172,7 @@ impl Cluster {
     }
 
     /// The contents of `fleet.json`.
-    pub fn describe(&self, setup: &Setup) -> Value {
+    pub fn describe(&self, setup: &Setup, model: &str) -> Value {
         let (mut servers, mut frontends) = (Vec::new(), Vec::new());
         for (node, process) in &self.running {
             let (pid, home) = (process.pid(), &self.homes[node]);
@@ -184,7 +184,6 @@ impl Cluster {
         }
         let bundles: BTreeMap<_, _> =
             setup.bundles.iter().map(|bundle| (&bundle.manifest().version, bundle.dir())).collect();
-        let model = &setup.bundles[0].manifest().model;
         let store = self.store().to_string();
         json!({"model": model, "store": store, "bundles": bundles, "frontends": frontends, "servers": servers})
     }

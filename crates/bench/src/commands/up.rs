@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tailcut_core::frontend::Policy;
+use tailcut_fleet::Model;
+use tailcut_fleet::store::Address;
 use tailcut_workload::Workload;
 
 use crate::assets::BundleArgs;
@@ -40,8 +42,15 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload =
         args.workload.as_ref().map_or_else(|| SMALL_FLEET.parse(), Workload::load)?;
     workload.rollouts.clear();
-    let bundles = args.bundles.open(&workload)?;
+    let mut bundles = args.bundles.open(&workload)?;
     let _lock = lock(&args.state)?;
+    let mut model = bundles[0].manifest().model.clone();
+    let stored = stored_models(&args.state)?;
+    // Once deployed beside a user's own model, the demo's would stay for good.
+    if args.bundles.dirs.is_empty() && !stored.is_empty() && !stored.contains(&model) {
+        bundles.clear();
+        model.clone_from(&stored[0]);
+    }
     let fleet_file = args.state.join("fleet.json");
     // One left by a runner that was killed would tell a waiting script that we are ready.
     let _ = fs::remove_file(&fleet_file);
@@ -60,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
         started => started?,
     };
     let draft = fleet_file.with_extension("json.new");
-    fs::write(&draft, format!("{:#}\n", cluster.describe(&setup)))?;
+    fs::write(&draft, format!("{:#}\n", cluster.describe(&setup, &model)))?;
     fs::rename(draft, &fleet_file)?;
     eprintln!(
         "{} servers are ready, and `{}` lists them. Ctrl-C stops the fleet. Try:\n  \
@@ -78,6 +87,14 @@ pub fn run(args: Args) -> Result<()> {
     }
     let _ = fs::remove_file(fleet_file);
     Ok(())
+}
+
+/// The models that were deployed to an earlier fleet in `dir`.
+fn stored_models(dir: &Path) -> Result<Vec<String>> {
+    let store = Address::Folder(dir.join("store")).open()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let models = runtime.block_on(Model::list(&*store))?;
+    Ok(models.into_iter().map(|model| model.name).collect())
 }
 
 /// Keeps a second fleet out of the folder for as long as the result lives.
