@@ -1,7 +1,9 @@
 //! Scripted cases for the frontend. Queries are 1, 10, 100 and 1000, so their parity is 1111.
+//! `recovery` plays random ones.
 
 mod coding;
 mod harness;
+mod recovery;
 mod rescue;
 mod spending;
 mod tenants;
