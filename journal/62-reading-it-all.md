@@ -25,6 +25,10 @@ none. We found four ways to stay down. Each has a test that failed first.
 to the byte. The ninth has the same misses, and two inferences fewer. That is also why the simulator had
 not found these: its models never fail, and its clocks never stop.
 
+To look for more, `crates/core/tests/frontend/recovery.rs` plays odd queries against servers that drop,
+fail, lie and vanish at random. Afterwards no task, group or timer may be left, and every server must be
+trusted again. 300 seeds under each of the seven policies found nothing, and the suite keeps ten.
+
 ## Left as it is
 
 A link is reopened when one of its jobs is 2 s past its deadline, even if the server is pulsing. With a

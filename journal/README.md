@@ -1,0 +1,63 @@
+# The journal
+
+One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong.
+If you read only three, take 01, 22 and 26.
+
+## The job
+- [01](01-the-main-job.md) The main job, the main number, and the shape of the system
+- [15](15-the-baseline.md) The baseline that later versions are measured against
+
+## Holding the deadline
+- [20](20-routing.md) Routing: small subsets, our own jobs first, and servers that say no
+- [21](21-noticing-stalls.md) Noticing stalls: pulses, and how few will do
+- [22](22-when-to-rebuild.md) When to send parity, and when to use it
+- [23](23-the-budget-and-overload.md) The budget for extra work, and overload
+- [57](57-a-client-that-moves-on.md) A client that moves on from a frozen frontend
+
+## Codes and training
+- [30](30-a-code-of-pairs.md) Why the default code adds probabilities in pairs
+- [31](31-sizing-and-training-a-parity-model.md) Sizing and training a parity model, for a model we have never seen
+- [32](32-accuracy-and-confidence-measured.md) What the codes achieve, and what confidence means
+- [50](50-catching-a-shift.md) Catching a shift in the inputs
+
+## A query's path, and what it costs
+- [04](04-the-edge.md) The edge: one thread for queries, and none of it for photos
+- [05](05-batches-and-deadlines.md) What a batch and a deadline mean on the wire
+- [03](03-photos-and-encoding.md) Matching Pillow, and the cost of encoding
+- [41](41-small-photos-first.md) Small photos first
+- [06](06-frames-not-grpc.md) Frames on TCP between nodes, and not gRPC
+- [07](07-one-loop-per-node.md) One loop for each node, which survives being frozen
+- [40](40-batching-and-the-runtime.md) Batching, and which runtime
+- [42](42-where-a-query-spends-its-time.md) Where a query spends its time
+
+## Versions and the fleet
+- [02](02-bundles-and-runtime.md) Bundles that prove what they are
+- [10](10-a-store-and-no-controller.md) A store, and no controller
+- [11](11-rollouts-are-data.md) A rollout is data, and frontends drive it
+- [12](12-mixed-versions.md) What mixed-version decoding does when nothing checks it
+- [13](13-the-fleet-under-faults.md) Rollouts, lost racks and restarts on real processes
+- [56](56-trusting-a-backend.md) Keeping the version promise on someone else's server
+
+## Running it safely
+- [51](51-watching-off-the-query-path.md) Metrics and traces, off the query's path
+- [52](52-the-live-page.md) The live page is its own process
+- [53](53-who-may-do-what.md) Who may do what, and what TLS costs
+- [54](54-hostile-neighbours.md) How far a hostile neighbour can push a reconstruction
+- [58](58-containers.md) The image, the chart, and a bug that only containers found
+
+## Measuring
+- [08](08-a-load-generator-that-measures-the-fleet.md) A load generator that measures the fleet, not itself
+- [27](27-the-rivals.md) The rival policies, tuned as their advocates would
+- [25](25-fair-peers.md) Envoy and Ray Serve, compared fairly
+- [26](26-the-sweep.md) The sweep: where parity wins, and where it does not
+- [28](28-workloads-we-were-not-given.md) Workloads we were not given
+- [45](45-splitting-a-run.md) Splitting a run over many machines
+- [46](46-kestrel-on-real-machines.md) Kestrel at full size
+- [47](47-what-grows.md) What grows with the fleet
+- [59](59-loadgen.md) A verdict that is not ours: MLPerf LoadGen
+
+## Looking for bugs
+- [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
+- [55](55-fuzzing.md) Fuzzing
+- [60](60-the-audit.md) The audit from outside, and what it found
+- [62](62-reading-it-all.md) Reading it all: four states that never recovered
