@@ -99,6 +99,14 @@ def test_clients_leave_a_dead_frontend(tmp_path):
     assert last_second["exact"] + last_second["reconstructed"] == last_second["offered"]
 
 
+def test_clients_that_are_short_of_files_fall_behind_and_lose_no_query(tmp_path):
+    faults = '{ kind = "pause", target = "frontend", count = "all", at_s = 0.5, for_s = 3 }'
+    bench = [TAILCUT, "bench", workload(tmp_path, faults), "--json"]
+    run = subprocess.run(["prlimit", "--nofile=500", *bench], capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr
+    assert json.loads(run.stdout)["generator_lag_p999_ms"] > 1000
+
+
 def test_a_bundle_with_another_input_gets_synthetic_images(tmp_path):
     bundle = Linear("FP32", "HWC", "N").write(tmp_path / "bundle")
     file = workload(tmp_path, duration_s=1, deadline_ms=20_000, median_ms=20)

@@ -96,7 +96,8 @@ impl Balancer {
         }
     }
 
-    pub fn is_waiting(&self) -> bool {
-        self.frontends.iter().any(|frontend| frontend.waiting > 0)
+    /// The queries that have been sent and have not ended.
+    pub fn waiting(&self) -> usize {
+        self.frontends.iter().map(|frontend| frontend.waiting).sum()
     }
 }

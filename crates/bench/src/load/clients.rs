@@ -201,8 +201,8 @@ impl<'a> Clients<'a> {
         }
     }
 
-    pub fn is_waiting(&self) -> bool {
-        self.balancer.is_waiting()
+    pub fn waiting(&self) -> usize {
+        self.balancer.waiting()
     }
 
     pub fn finish(self) -> Log {

@@ -78,7 +78,8 @@ impl Load<'_> {
             lightest.0 += self.peak_qps(home);
             lightest.1.push(home);
         }
-        hands.iter().map(|(_, homes)| Player::new(self, homes)).collect()
+        let most_waiting = file_limit() as usize / 2 / threads;
+        hands.iter().map(|(_, homes)| Player::new(self, homes, most_waiting)).collect()
     }
 
     fn peak_qps(&self, home: usize) -> f64 {
@@ -100,6 +101,10 @@ fn run_before_the_fleet() {
     let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
 }
 
+fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16)
+}
+
 /// Logs keep time in whole microseconds, which is a fraction of the bytes in a record's file.
 fn since(start: Instant) -> Duration {
     Duration::from_micros(start.elapsed().as_nanos().div_ceil(1000) as u64)
@@ -119,16 +124,18 @@ pub struct Player<'a> {
     streams: Vec<Stream>,
     /// Each stream's next arrival, as due time, stream and image.
     upcoming: BinaryHeap<Reverse<(Duration, usize, u32)>>,
+    /// Each waiting query holds a file. Past this many the next ones leave late, which counts against
+    /// the fleet, where running out of files would lose the whole run.
+    most_waiting: usize,
 }
 
 impl<'a> Player<'a> {
-    fn new(load: &'a Load<'a>, homes: &[usize]) -> io::Result<Self> {
+    fn new(load: &'a Load<'a>, homes: &[usize], most_waiting: usize) -> io::Result<Self> {
         let poll = Poll::new()?;
         let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
         // The kernel takes milliseconds to grow a threaded process's table of files. Have it do so now.
-        let last_file = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16) - 1;
-        rustix::io::fcntl_dupfd_cloexec(&timer, last_file as i32)?;
+        rustix::io::fcntl_dupfd_cloexec(&timer, file_limit() as i32 - 1)?;
 
         let stream = |&home| Stream {
             arrivals: load.workload.arrivals(home, load.images.len()),
@@ -144,7 +151,8 @@ impl<'a> Player<'a> {
         homes.iter().try_for_each(|&home| {
             clients.open_pool(home - load.first_frontend, load.pool_size(home))
         })?;
-        let mut player = Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new() };
+        let mut player =
+            Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new(), most_waiting };
         (0..homes.len()).for_each(|stream| player.queue_next(stream));
         Ok(player)
     }
@@ -163,7 +171,7 @@ impl<'a> Player<'a> {
         while !self.load.progress.stop.load(Relaxed) {
             let now = start.elapsed();
             let due = self.upcoming.peek().map(|&Reverse((due, ..))| due);
-            if due.is_some() || self.clients.is_waiting() {
+            if due.is_some() || self.clients.waiting() > 0 {
                 busy_at = now;
             }
             if (due.is_none() && now > give_up) || now > busy_at + LINGER {
@@ -181,7 +189,7 @@ impl<'a> Player<'a> {
             for event in events.iter().filter(|event| event.token() != TIMER) {
                 self.clients.handle(event, since(start));
             }
-            self.send_due(start)?;
+            self.send_due(start, if now > give_up { usize::MAX } else { self.most_waiting })?;
         }
         Ok(self.clients.finish())
     }
@@ -195,11 +203,12 @@ impl<'a> Player<'a> {
         Ok(())
     }
 
-    fn send_due(&mut self, start: Instant) -> io::Result<()> {
+    fn send_due(&mut self, start: Instant, most_waiting: usize) -> io::Result<()> {
         // What falls due meanwhile waits its turn, so that responses are read however far behind we are.
         let until = Instant::now();
         while let Some(&Reverse((due, stream, image))) = self.upcoming.peek()
             && start + due <= until
+            && self.clients.waiting() < most_waiting
         {
             self.upcoming.pop();
             self.clients.send(self.streams[stream].next, Arrival { due, image }, since(start))?;
