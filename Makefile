@@ -1,4 +1,4 @@
-# Needs Rust, Python 3.11 or later and make. Everything else is installed into .venv.
+# Needs Rust, Python 3.11 or later, make and a C compiler. Everything else is installed into .venv.
 
 PYTHON ?= python3
 IMAGE ?= tailcut

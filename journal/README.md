@@ -60,4 +60,5 @@ If you read only three, take 01, 22 and 26.
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
 - [55](55-fuzzing.md) Fuzzing
 - [60](60-the-audit.md) The audit from outside, and what it found
+- [61](61-as-a-new-user.md) Following the README as a new user
 - [62](62-reading-it-all.md) Reading it all: four states that never recovered
