@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from .fleet import Fleet, Frontend
-from .plan import PATIENCE_S, Plan
+from .plan import DRAIN_MS, PATIENCE_S, Plan
 from .record import Span
 
 LONGER_THAN_A_LEASE_S = 14
@@ -21,7 +21,7 @@ DECK = {
     "three servers": (2, ("pause", "slow", "mute", *KILLS)),
     "rack": (2, ("pause", "slow", *CUTS, *KILLS)),
     "two racks": (2, ("pause", "mute", "kill")),
-    "frontend": (2, ("pause", "drain", *CUTS, *KILLS)),
+    "frontend": (2, ("pause", "drain", "drain_frozen", *CUTS, *KILLS)),
     "etcd member": (1, ("pause", "kill", "replace", *CUTS)),
     "all of etcd": (1, ("pause", "kill", "cut")),
 }
@@ -85,7 +85,7 @@ class Faults:
             (target, harm)
             for target, (times, harms) in DECK.items()
             for harm in harms * times
-            if self.plan.thorough or harm != "replace"
+            if self.plan.thorough or harm not in ("replace", "drain_frozen")
         ]
         self.random.shuffle(deck)
         return deck
@@ -176,10 +176,31 @@ class Faults:
         [node] = nodes
         with self._spans(nodes, "draining"):
             node.signal(signal.SIGTERM)
-            if status := node.process.wait(PATIENCE_S):
-                self.history.breaches.append(("drains", f"{node.name} exited with {status}"))
-            node.kill()
-            self._start(nodes)
+            self._restart_once_drained(node)
+
+    def drain_frozen(self, nodes, _seconds):
+        """Its drain runs out while it is frozen, with requests waiting unread. They are owed."""
+        [node] = nodes
+        node.count_multiple_losses()
+        node.signal(signal.SIGTERM)
+        time.sleep(0.3)
+        frozen = Span(node.name, "frozen", time.monotonic())
+        node.signal(signal.SIGSTOP)
+        time.sleep(0.5)
+        draining = Span(node.name, "draining", time.monotonic())
+        self.history.spans += [frozen, draining]
+        node.door.open.value = False
+        time.sleep(DRAIN_MS / 1000)
+        node.signal(signal.SIGCONT)
+        frozen.end = time.monotonic()
+        self._restart_once_drained(node)
+        draining.end = time.monotonic()
+
+    def _restart_once_drained(self, node):
+        if status := node.process.wait(PATIENCE_S):
+            self.history.breaches.append(("drains", f"{node.name} exited with {status}"))
+        node.kill()
+        self._start([node])
 
     def kill(self, nodes, seconds, change_disk=lambda node: None):
         with self._spans(nodes, "down"):

@@ -7,7 +7,9 @@ import json
 import pickle
 import random
 import socket
+import struct
 import time
+import zlib
 from contextlib import suppress
 
 import numpy as np
@@ -28,6 +30,15 @@ def _body(parameters=None, **changes) -> bytes:
     return json.dumps(request).encode()
 
 
+def _png_claiming(width, height) -> bytes:
+    head = b"IHDR" + struct.pack(">IIBBBBB", width, height, 8, 0, 0, 0, 0)
+    chunks = head, b"IDAT" + zlib.compress(bytes(1000)), b"IEND"
+    return b"\x89PNG\r\n\x1a\n" + b"".join(
+        struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk))
+        for chunk in chunks
+    )
+
+
 def _http_cases() -> dict:
     """For each name: the reason that it deserves, and the path, body and headers."""
     photo = (DEMO / "photo.jpg").read_bytes()
@@ -46,6 +57,7 @@ def _http_cases() -> dict:
         "wild confidence": _body({"min_confidence": 1.5}),
         "nan confidence": _body({"min_confidence": "NaN"}),
         "misspelt flag": _body({"exact_onyl": True}),
+        "wrong unit": _body({"timeout_ms": 60}),
         "vague flag": _body({"exact_only": "perhaps"}),
     }
     long_head = {"Inference-Header-Content-Length": "99999"}
@@ -54,6 +66,8 @@ def _http_cases() -> dict:
         "not gzip": ("bad_input", INFER, _body(), GZIP),
         "cut photo": ("bad_input", "/classify", photo[: len(photo) // 2], {}),
         "not a photo": ("bad_input", "/classify", b"GIF89a" * 50, {}),
+        "photo's flag": ("bad_input", "/classify?colour=blue", photo, {}),
+        "huge photo": ("too_large", "/classify", _png_claiming(9_000, 9_000), {}),
         "many rows": ("too_large", INFER, _body(shape=[257, 1, 28, 28], data=[0] * 257 * 784), {}),
         "gzip bomb": ("too_large", INFER, gzip.compress(b" " * (40 << 20)), GZIP),
         "encoding": ("unknown_encoding", INFER, _body(), {"Content-Encoding": "rot13"}),

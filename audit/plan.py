@@ -6,6 +6,7 @@ from dataclasses import dataclass
 # Kestrel's 32 ms model and 60 ms deadline, five times slower, so that a busy machine keeps up.
 MEDIAN_MS = 160
 DEADLINE_MS = 300
+DRAIN_MS = 3000
 # How long anything may take that has no deadline of its own, such as a node's start.
 PATIENCE_S = 90
 
