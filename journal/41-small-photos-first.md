@@ -30,7 +30,10 @@ and by 45 on a real portrait at 1/2. We kept the one decoder.
   Under `SCHED_IDLE` the small photos' p99 fell from 13-18 to 8-14 ms. The price is that large photos
   starve if other processes keep all of the frontend's cores busy. The audit found a worse one: a
   killed process closes its sockets only when its last thread has run, so on a busy machine its
-  clients hung for up to 5 s instead of moving on. All decoding threads are now at niceness 5.
+  clients hung for up to 5 s instead of moving on. Putting every decoding thread at
+  niceness 5 cured that, and we wrongly took it for the end: in a flood, small photos then took 140 to
+  810 ms at the median. Now a large photo gets a thread at niceness 14 for just as long as it takes.
+  Small photos in a flood: p50 5.1, 6.6 and 5.8 ms, p99 21, 88 and 23 ms, none refused, on a busy machine.
 - **Bodies of up to 256 KiB count as small** (it was 64), so a flood cannot take the memory that an
   ordinary photo needs.
 

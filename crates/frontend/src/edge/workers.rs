@@ -1,7 +1,9 @@
 //! A few threads for work that would hold up other queries if the runtime's thread did it.
 
 use std::io;
+use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::thread;
 use std::time::Instant;
 
 use tokio::sync::{Semaphore, oneshot};
@@ -11,6 +13,18 @@ use super::error::Error;
 /// A little below the runtime's thread, and no lower: a killed process keeps its sockets open until
 /// its last thread has had a core to exit on, and on a busy machine an idle one waits seconds.
 const NICENESS: i32 = 5;
+/// Added to that for work in the background, which then gets an eighth of a contested core.
+const BACKGROUND_NICENESS: i32 = 9;
+
+/// From a worker, runs `job` well below the other workers. A thread cannot win its priority back, so
+/// this one lives only as long as the job.
+pub fn in_background<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+    let humbly = || {
+        _ = rustix::process::nice(BACKGROUND_NICENESS);
+        job()
+    };
+    thread::scope(|scope| scope.spawn(humbly).join()).unwrap_or_else(|panic| resume_unwind(panic))
+}
 
 pub struct Workers {
     pool: rayon::ThreadPool,

@@ -18,6 +18,7 @@ use crate::edge::body::Encoding;
 use crate::edge::error::{Error, Reason};
 use crate::edge::options::Options;
 use crate::edge::reply::Reply;
+use crate::edge::workers::in_background;
 
 /// Decoding a camera's photo takes longer than the usual deadline. Unless the client sets a
 /// `timeout`, up to this much time for uploading and decoding is not counted.
@@ -76,14 +77,17 @@ pub async fn classify(
     }
     let max_bytes = edge.settings.max_body_bytes();
     let is_small = encoding == Encoding::Identity && is_small_photo(&body);
-    let workers = if is_small { &edge.photo_workers } else { &edge.large_photo_workers };
     let decode = move || {
         let photo = encoding.decode(body, max_bytes)?;
         let row = bundle.input_from_photo(&photo)?;
         Batch::new(bundle, id.as_deref(), options, 1, row)
     };
     let start_by = arrived + options.timeout.unwrap_or(DECODING_ALLOWANCE);
-    let batch = workers.run(start_by, decode).await?;
+    let batch = if is_small {
+        edge.photo_workers.run(start_by, decode).await?
+    } else {
+        edge.large_photo_workers.run(start_by, || in_background(decode)).await?
+    };
     lease.grow_to(batch.bytes())?;
 
     let start = match options.timeout {
