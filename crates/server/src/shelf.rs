@@ -35,11 +35,13 @@ impl Shelf {
 
     /// Runs until it is dropped.
     pub async fn tidy(&self) {
-        let mut _removed = Vec::new();
+        let mut removed = Vec::new();
         loop {
             tokio::time::sleep(LINGER).await;
             // Held for one more round, so that freeing them falls to us and not the serving loop.
-            _removed = self.remove_unused();
+            if !std::mem::replace(&mut removed, self.remove_unused()).is_empty() {
+                return_freed_memory();
+            }
         }
     }
 
@@ -54,6 +56,17 @@ impl Shelf {
             self.server.offer(models.clone());
         }
         removed
+    }
+}
+
+/// glibc keeps the pages that an unloaded model leaves between live ones, so that without this a
+/// server grows with every rollout.
+fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
+    // SAFETY: it takes no pointers, and holds the allocator's own locks.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 
