@@ -1,7 +1,7 @@
 # A simulator that runs the real core
 
-Tuning a policy takes thousands of runs. A real one takes over a minute on eight quiet cores, and its misses are mostly the
-machine's own pauses. A separate model of the policy would be quick, but would drift from the code and find none of its bugs.
+Tuning a policy takes thousands of runs. A real one takes over a minute on eight quiet cores, and the machine's own pauses
+blur its few misses. A separate model of the policy would be quick, but would drift from the code and find none of its bugs.
 So the core does no I/O and is handed the time, and `tailcut sim` is a second driver for it. We built no other kind.
 A minute of `slice` takes it a few seconds.
 
@@ -15,6 +15,7 @@ The bar was 2 ms at p99 and a factor of 2 on missed. Both get the same arrivals 
 | | | missed %, real | simulated | p99 ms, real | simulated |
 |---|---|--:|--:|--:|--:|
 | `slice` | `plain` | 0.329 | 0.327 | 42.3 | 41.5 |
+| | `parm` | 0.070 | 0.062 | 43.5 | 42.7 |
 | | `auto` | 0.0021 | 0.0014 | 42.0 | 41.3 |
 | `storm` | `plain` | 2.47 | 2.48 | missed | missed |
 | | `parm` | 2.45 | 2.45 | missed | missed |

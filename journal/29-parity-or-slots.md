@@ -13,6 +13,8 @@ side, or 8 in turn for `uneven`. Noise hits them, so the simulator's figure is b
 | | `slots` | 0.0042 (0 to 0.0335) | 0.0007 | 99.989 | 0.23 | 1.25 |
 | `storm` | `parity` | 0.0177 (0.0173 to 0.0324) | 0.0191 | 99.947 | 1.07 | 1.26 |
 | | `slots` | **0.0049** (0.0042 to 0.0080) | **0.0045** | **99.965** | 1.10 | 1.26 |
+| `uneven` | `parity` | 0.0017 (0.0015 to 0.0124) | 0.0006 | 99.992 | 0.24 | 1.27 |
+| | `slots` | 0.0244 (0.0008 to 0.0408) | 0.0002 | 99.969 | 0.24 | 1.27 |
 
 **When stalls are rare, real processes cannot tell them apart.** Two losses in a group are rarer than the machine's own pauses.
 **When losses come together, `slots` misses about a quarter as many,** on every seed. We found no workload on which `parity` is

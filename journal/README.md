@@ -15,6 +15,7 @@ If you read only three, take 01, 22 and 26.
 - [57](57-a-client-that-moves-on.md) A client that moves on from a frozen frontend
 
 ## Codes and training
+- [29](29-parity-or-slots.md) `parity` against `slots`, under load
 - [30](30-a-code-of-pairs.md) Why the default code adds probabilities in pairs
 - [31](31-sizing-and-training-a-parity-model.md) Sizing and training a parity model, for a model we have never seen
 - [32](32-accuracy-and-confidence-measured.md) What the codes achieve, and what confidence means
@@ -48,6 +49,7 @@ If you read only three, take 01, 22 and 26.
 ## Measuring
 - [08](08-a-load-generator-that-measures-the-fleet.md) A load generator that measures the fleet, not itself
 - [27](27-the-rivals.md) The rival policies, tuned as their advocates would
+- [24](24-the-simulator.md) A simulator that runs the real core, and how far to trust it
 - [25](25-fair-peers.md) Envoy and Ray Serve, compared fairly
 - [26](26-the-sweep.md) The sweep: where parity wins, and where it does not
 - [28](28-workloads-we-were-not-given.md) Workloads we were not given
