@@ -17,8 +17,10 @@ side, or 8 in turn for `uneven`. Noise hits them, so the simulator's figure is b
 | | `slots` | 0.0244 (0.0008 to 0.0408) | 0.0002 | 99.969 | 0.24 | 1.27 |
 
 **When stalls are rare, real processes cannot tell them apart.** Two losses in a group are rarer than the machine's own pauses.
-**When losses come together, `slots` misses about a quarter as many,** on every seed. We found no workload on which `parity` is
-measurably better.
+**When losses come together, `slots` misses about a quarter as many,** on every seed.
+
+**On `uneven`, `slots` missed more on real processes, and fewer in simulation.** Those runs were not side by side, and
+302 of its 317 misses were late responses, so we suspect the machine. We did not repeat them on a quiet one.
 
 `parity` stays the default because it is the design that tailcut promises, it meets every target, and its parity output is half the
 size. That is a choice of design, and these figures do not force it. If your servers tend to stall together and you do not need an
