@@ -56,3 +56,38 @@ and the check is unchanged.
 ## What we guessed wrong
 We expected the trouble in rollouts and damaged disks, and found none there. It was in a thread
 priority that had been lowered to protect the tail.
+
+## The repeats
+A second auditor, who had not read the code either, compared the list with the documents again. That
+added three kinds of bad request, and a fault: a frontend that is frozen until its drain has run out,
+with requests waiting unread. No limit or check was loosened. Then `make audit` ran with a fresh seed
+after each late change to the code. These are all the full runs, and **none found a breach.**
+
+| Commit | 7a2008a | ee011ee | ff0505b |
+|---|--:|--:|--:|
+| Seed | 1720027395 | 1646142972 | 1402204196 |
+| Queries | 10,755,543 | 10,566,300 | 10,644,357 |
+| Requests | 862,374 | 846,217 | 850,942 |
+| Faults, not counting stalls | 589 | 583 | 580 |
+| Deployments confirmed, all kept | 57 | 37 | 52 |
+| Exact answers, all within 1e-4 | 9,166,518 | 8,921,702 | 9,054,836 |
+| Reconstructions, all computed again and matching | 294,990 | 286,417 | 298,783 |
+| Groups that lost two or more | 49,248 | 53,578 | 51,116 |
+| Hostile requests | 8,765 | 8,643 | 8,670 |
+| Requests that ended after their deadline, at the client | 3.9% | 1.8% | 1.9% |
+| ... leaving out those with a 5 ms deadline | 6,319 | 45 | 286 |
+| Requests over 20 ms late | 3,392 | 14 | 45 |
+| Requests over 100 ms late | 32 | 0 | 0 |
+| The latest | 179 ms | 52 ms | 46 ms |
+| The latest broken connection | 42 ms | 18 ms | 43 ms |
+| The audit's 16 cores, share busy | 72% | 54% | 56% |
+| Load average of all 32, median and highest | 56, 70 | 21, 33 | 21, 26 |
+
+Lateness includes the Python client's own delays, and follows the machine's load. So these runs too
+say nothing of the deadline to the millisecond. They also had a calmer machine than the run that
+failed, so finding 1 was tried again by hand, on ff0505b, beside four busy loops on one core. After
+SIGKILL a connection closed in 0.01-0.05 s, and **in 0.07-0.36 s while two 12-megapixel photos were
+being decoded** (eight tries each), since those threads still have a low priority. That is within the
+audit's second, and longer than Kestrel's deadline. The audit itself sends no such photo.
+
+The slowest rollout on ee011ee took up to 70 s, through nine faults on etcd. The limit is 90.
