@@ -78,7 +78,7 @@ impl Load<'_> {
             lightest.0 += self.peak_qps(home);
             lightest.1.push(home);
         }
-        let most_waiting = file_limit() as usize / 2 / threads;
+        let most_waiting = file_limit() as usize / 2 / threads.max(1);
         hands.iter().map(|(_, homes)| Player::new(self, homes, most_waiting)).collect()
     }
 

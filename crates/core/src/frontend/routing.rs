@@ -53,6 +53,8 @@ impl<C: Code, T> Frontend<C, T> {
         let mut cost = |link: &Link| {
             let fullness = if blind { 0.0 } else { link.fullness(service, now) };
             let own = if blind { 0.0 } else { link.flights.len() as f32 / f32::from(link.lanes) };
+            // As it stands, without this job: otherwise an idle fleet would never use a smaller server.
+            let in_use = if blind { 0.0 } else { fullness - 1.0 / f32::from(link.lanes) };
             let queued = (fullness - 1.0).max(0.0);
             Cost {
                 suspect: link.is_suspect(),
@@ -61,7 +63,7 @@ impl<C: Code, T> Frontend<C, T> {
                 rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
                 queued,
                 // The noise breaks ties, so that frontends do not all favour the same server.
-                load: fullness + OWN_JOBS_WEIGHT * own + rng.random::<f32>() * 1e-3,
+                load: in_use + OWN_JOBS_WEIGHT * own + rng.random::<f32>() * 1e-3,
             }
         };
         let taken =

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use tailcut_core::Role;
 use tailcut_core::frontend::{Policy, Refusal};
-use tailcut_core::protocol::Load;
+use tailcut_core::protocol::{Load, News};
+use tailcut_core::{Code, Role};
 
 use crate::harness::{DEADLINE_MS, Harness, Outcome};
 
@@ -46,6 +46,20 @@ fn a_new_frontend_queues_a_patient_batch_on_one_server() {
         h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(20));
     }
     assert_eq!((h.sent.len(), h.outcomes.len()), (100, 0));
+}
+
+#[test]
+fn an_idle_fleet_uses_a_server_with_fewer_lanes_too() {
+    let mut h = Harness::new(Policy::Plain, 3, 3);
+    h.query(0);
+    let small = h.jobs(0)[0].link;
+    h.answer(0);
+    h.tell(small, News::Serving { lanes: 2, bundles: vec![h.versions[0].digest()] });
+    for input in 1..50 {
+        h.query(input);
+        h.answer(input);
+    }
+    assert!(h.sent[1..].iter().any(|sent| sent.link == small));
 }
 
 #[test]
