@@ -51,6 +51,12 @@ moves the job on, which costs a round trip and no work. On `slice` this happens 
 200. With a patience of a fifth of the *service time* instead, `fast-model` bounced two jobs in five
 to gain 2 ms at p99 that nobody had asked for, so patience follows the slack.
 
+## Servers of different sizes
+
+We first ranked servers by how full they would be *with* the new job. In an idle fleet that always
+favours the one with the most lanes, so a smaller server that joined never got a query. No workload
+has mixed sizes; a test found it, when run on fewer cores than usual. They are now ranked as they stand.
+
 ## Racks
 
 A group's jobs go to different servers, on different racks. The rack rule gives way in three cases:

@@ -30,6 +30,7 @@ If you read only three, take 01, 22 and 26.
 - [07](07-one-loop-per-node.md) One loop for each node, which survives being frozen
 - [40](40-batching-and-the-runtime.md) Batching, and which runtime
 - [42](42-where-a-query-spends-its-time.md) Where a query spends its time
+- [43](43-memory-that-was-not-given-back.md) Memory that was freed, and not given back
 
 ## Versions and the fleet
 - [02](02-bundles-and-runtime.md) Bundles that prove what they are
