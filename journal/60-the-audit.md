@@ -63,25 +63,25 @@ added three kinds of bad request, and a fault: a frontend that is frozen until i
 with requests waiting unread. No limit or check was loosened. Then `make audit` ran with a fresh seed
 after each late change to the code. These are all the full runs, and **none found a breach.**
 
-| Commit | 7a2008a | ee011ee | ff0505b | f33b011 |
-|---|--:|--:|--:|--:|
-| Seed | 1720027395 | 1646142972 | 1402204196 | 920087027 |
-| Queries | 10,755,543 | 10,566,300 | 10,644,357 | 10,734,828 |
-| Requests | 862,374 | 846,217 | 850,942 | 858,463 |
-| Faults, not counting stalls | 589 | 583 | 580 | 572 |
-| Deployments confirmed, all kept | 57 | 37 | 52 | 39 |
-| Exact answers, all within 1e-4 | 9,166,518 | 8,921,702 | 9,054,836 | 9,160,101 |
-| Reconstructions, all computed again and matching | 294,990 | 286,417 | 298,783 | 284,451 |
-| Groups that lost two or more | 49,248 | 53,578 | 51,116 | 51,586 |
-| Hostile requests | 8,765 | 8,643 | 8,670 | 8,754 |
-| Requests that ended after their deadline, at the client | 3.9% | 1.8% | 1.9% | 1.9% |
-| ... leaving out those with a 5 ms deadline | 6,319 | 45 | 286 | 12 |
-| Requests over 20 ms late | 3,392 | 14 | 45 | 19 |
-| Requests over 100 ms late | 32 | 0 | 0 | 0 |
-| The latest | 179 ms | 52 ms | 46 ms | 30 ms |
-| The latest broken connection | 42 ms | 18 ms | 43 ms | 12 ms |
-| The audit's 16 cores, share busy | 72% | 54% | 56% | 56% |
-| Load average of all 32, median and highest | 56, 70 | 21, 33 | 21, 26 | 24, 34 |
+| Commit | 7a2008a | ee011ee | ff0505b | f33b011 | 7f8dc03 |
+|---|--:|--:|--:|--:|--:|
+| Seed | 1720027395 | 1646142972 | 1402204196 | 920087027 | 159591050 |
+| Queries | 10,755,543 | 10,566,300 | 10,644,357 | 10,734,828 | 10,591,767 |
+| Requests | 862,374 | 846,217 | 850,942 | 858,463 | 852,011 |
+| Faults, not counting stalls | 589 | 583 | 580 | 572 | 573 |
+| Deployments confirmed, all kept | 57 | 37 | 52 | 39 | 43 |
+| Exact answers, all within 1e-4 | 9,166,518 | 8,921,702 | 9,054,836 | 9,160,101 | 9,052,943 |
+| Reconstructions, all computed again and matching | 294,990 | 286,417 | 298,783 | 284,451 | 272,579 |
+| Groups that lost two or more | 49,248 | 53,578 | 51,116 | 51,586 | 48,620 |
+| Hostile requests | 8,765 | 8,643 | 8,670 | 8,754 | 8,681 |
+| Requests that ended after their deadline, at the client | 3.9% | 1.8% | 1.9% | 1.9% | 1.7% |
+| ... leaving out those with a 5 ms deadline | 6,319 | 45 | 286 | 12 | 14 |
+| Requests over 20 ms late | 3,392 | 14 | 45 | 19 | 13 |
+| Requests over 100 ms late | 32 | 0 | 0 | 0 | 0 |
+| The latest | 179 ms | 52 ms | 46 ms | 30 ms | 36 ms |
+| The latest broken connection | 42 ms | 18 ms | 43 ms | 12 ms | 18 ms |
+| The audit's 16 cores, share busy | 72% | 54% | 56% | 56% | 53% |
+| Load average of all 32, median and highest | 56, 70 | 21, 33 | 21, 26 | 24, 34 | 19, 23 |
 
 Lateness includes the Python client's own delays, and follows the machine's load. So these runs too
 say nothing of the deadline to the millisecond. They also had a calmer machine than the run that
