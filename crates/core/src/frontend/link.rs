@@ -55,8 +55,6 @@ pub struct Flight {
 pub struct Watch {
     pub longest_silence: Duration,
     pub overdue_at: Time,
-    /// A server that has spoken since then owes this job no more pulses.
-    pub last_pulse: Time,
 }
 
 impl Link {
@@ -110,9 +108,10 @@ impl Link {
         let alarms =
             self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
                 let watch = flight.watch?;
-                let heard = flight.sent_at.max(self.last_heard);
-                let from = if heard > watch.last_pulse { watch.overdue_at } else { heard };
-                Some((from + watch.longest_silence, watch.overdue_at))
+                Some((
+                    flight.sent_at.max(self.last_heard) + watch.longest_silence,
+                    watch.overdue_at,
+                ))
             });
         alarms.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))
     }

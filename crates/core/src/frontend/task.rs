@@ -110,7 +110,6 @@ impl<C: Code, T> Frontend<C, T> {
         };
         let watch = pulse.map(|pulse| Watch {
             longest_silence: pulse + timing.grace,
-            last_pulse: last_start - pulse,
             overdue_at: now + patience + timing.overdue + timing.grace,
         });
 

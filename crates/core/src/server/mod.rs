@@ -47,8 +47,6 @@ struct Held {
     received: Time,
     extra: bool,
     pulse: Option<Duration>,
-    /// After this no other server could do the job, so news of a stall would come too late.
-    pulse_until: Time,
 }
 
 struct Queued<I> {
@@ -131,7 +129,6 @@ impl<I, O> Server<I, O> {
     fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         let start_by = peer.clock.prompt_arrival(job.sent_at, now) + (job.start_by - job.sent_at);
-        let pulse_until = start_by;
         let start_by = start_by.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
@@ -148,8 +145,7 @@ impl<I, O> Server<I, O> {
         }
         let pulse = job.pulse.map(|pulse| pulse.max(SHORTEST_PULSE));
         peer.pulse_at = peer.pulse_at.into_iter().chain(pulse.map(|pulse| now + pulse)).min();
-        let extra = job.extra;
-        let held = Held { peer: from, id: job.id, received: now, extra, pulse, pulse_until };
+        let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse };
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
     }
@@ -200,8 +196,7 @@ impl<I, O> Server<I, O> {
     fn tell(&mut self, to: PeerId, news: News<O>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
         let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
-        let useful = |job: &Held| job.pulse.filter(|&pulse| now + pulse <= job.pulse_until);
-        let pulse = held().filter(|job| job.peer == to).filter_map(useful).min();
+        let pulse = held().filter(|job| job.peer == to).filter_map(|job| job.pulse).min();
         peer.pulse_at = pulse.map(|pulse| now + pulse);
 
         let others = held().filter(|job| job.peer != to).count().try_into().unwrap_or(u16::MAX);
