@@ -190,9 +190,7 @@ impl Driver {
     }
 
     fn act(&mut self) -> io::Result<()> {
-        if self.core.next_tick().is_some_and(|tick| tick <= now()) {
-            self.core.handle(Event::Tick, now());
-        }
+        self.core.handle(Event::Tick, now());
         while let Some(action) = self.core.poll_action(now()) {
             self.meter.count(&action);
             match action {

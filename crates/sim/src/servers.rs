@@ -50,6 +50,7 @@ impl World<'_> {
     }
 
     pub fn drive_server(&mut self, index: usize) -> Option<Time> {
+        self.tell_server(index, server::Event::Tick)?;
         while let Some(action) = self.servers[index].core.as_mut()?.poll_action(self.now) {
             match action {
                 Action::Send { peer, message } => {

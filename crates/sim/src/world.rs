@@ -157,7 +157,8 @@ impl<'a> World<'a> {
         self.condition(node).alarm.take_if(|at| *at <= now)?;
         match node {
             Node::Frontend(index) => self.tell_frontend(index, tailcut_core::frontend::Event::Tick),
-            Node::Server(index) => self.tell_server(index, tailcut_core::server::Event::Tick),
+            // A server ticks whenever it is driven.
+            Node::Server(_) => Some(node),
             Node::Control(_) => None,
         }
     }

@@ -21,7 +21,7 @@ pub enum Event<I, O> {
     },
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),
-    /// The time from [`Server::next_tick`](super::Server::next_tick) has come.
+    /// The driver is awake: for [`Server::next_tick`](super::Server::next_tick), or for other events.
     Tick,
 }
 

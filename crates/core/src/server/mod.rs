@@ -23,8 +23,9 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// No peer can make us pulse faster than this.
 const SHORTEST_PULSE: Duration = Duration::from_micros(500);
 
-/// One model server. Call [`handle`](Self::handle) for every waiting event, then drain
-/// [`poll_action`](Self::poll_action), then sleep until an event or [`next_tick`](Self::next_tick).
+/// One model server. Call [`handle`](Self::handle) for every waiting event and then for
+/// [`Event::Tick`], drain [`poll_action`](Self::poll_action), and sleep until an event or
+/// [`next_tick`](Self::next_tick).
 pub struct Server<I, O> {
     bundles: Vec<Digest>,
     peers: Vec<Peer>,
@@ -36,8 +37,22 @@ pub struct Server<I, O> {
 struct Peer {
     id: PeerId,
     clock: PeerClock,
-    /// When it must hear from us again, if we hold a job that asked for pulses.
-    pulse_at: Option<Time>,
+    /// When it should hear from us again, if we hold a job that asked for pulses.
+    pulse: Option<Pulse>,
+}
+
+/// Waking up costs about as much as the message does, so a pulse leaves a little early if we are
+/// awake anyway.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Pulse {
+    latest: Time,
+    earliest: Time,
+}
+
+impl Pulse {
+    fn within(silence: Duration, now: Time) -> Self {
+        Self { latest: now + silence, earliest: now + silence * 3 / 4 }
+    }
 }
 
 /// A job that is queued or running.
@@ -73,7 +88,7 @@ impl<I, O> Server<I, O> {
         match event {
             Event::Connected(id) => {
                 let clock = PeerClock::default();
-                self.peers.push(Peer { id, clock, pulse_at: None });
+                self.peers.push(Peer { id, clock, pulse: None });
                 self.announce(id, now);
             }
             Event::Disconnected(id) => {
@@ -111,7 +126,7 @@ impl<I, O> Server<I, O> {
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        let pulses = self.peers.iter().filter_map(|peer| peer.pulse_at);
+        let pulses = self.peers.iter().filter_map(|peer| Some(peer.pulse?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
         pulses.chain(expiries).min()
     }
@@ -144,7 +159,7 @@ impl<I, O> Server<I, O> {
             return self.tell(from, News::Dropped { job: job.id, why: DropReason::Busy }, now);
         }
         let pulse = job.pulse.map(|pulse| pulse.max(SHORTEST_PULSE));
-        peer.pulse_at = peer.pulse_at.into_iter().chain(pulse.map(|pulse| now + pulse)).min();
+        peer.pulse = peer.pulse.into_iter().chain(pulse.map(|it| Pulse::within(it, now))).min();
         let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse };
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
@@ -169,7 +184,7 @@ impl<I, O> Server<I, O> {
     fn tick(&mut self, now: Time) {
         self.drop_expired(now);
         for index in 0..self.peers.len() {
-            if self.peers[index].pulse_at.is_some_and(|due| due <= now) {
+            if self.peers[index].pulse.is_some_and(|pulse| pulse.earliest <= now) {
                 self.tell(self.peers[index].id, News::Pulse, now);
             }
         }
@@ -197,7 +212,7 @@ impl<I, O> Server<I, O> {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
         let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
         let pulse = held().filter(|job| job.peer == to).filter_map(|job| job.pulse).min();
-        peer.pulse_at = pulse.map(|pulse| now + pulse);
+        peer.pulse = pulse.map(|pulse| Pulse::within(pulse, now));
 
         let others = held().filter(|job| job.peer != to).count().try_into().unwrap_or(u16::MAX);
         let (busy_percent, extra_percent) = self.lanes.usage_percent();

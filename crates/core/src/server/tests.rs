@@ -101,6 +101,20 @@ fn it_pulses_only_while_it_holds_a_job() {
 }
 
 #[test]
+fn a_pulse_that_is_nearly_due_leaves_with_other_work() {
+    let mut server = server(4);
+    server.handle(run(1, 0, 5), at(0));
+    drain(&mut server, 0);
+    server.handle(run(2, 30, 35), at(30));
+    server.handle(Event::Tick, at(30));
+    assert_eq!(drain(&mut server, 30), ["start 2"]);
+    server.handle(run(3, 40, 45), at(40));
+    server.handle(Event::Tick, at(40));
+    assert_eq!(drain(&mut server, 40), ["start 3", "pulse"]);
+    assert_eq!(server.next_tick(), Some(at(90)));
+}
+
+#[test]
 fn a_frontend_whose_clock_stood_still_is_soon_served_again() {
     let mut server = server(4);
     server.handle(run(1, 0, 20), at(0));
