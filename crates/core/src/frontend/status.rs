@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::agreement::Agreement;
 use super::link::State;
 use super::versions::Version;
@@ -11,7 +13,7 @@ use crate::Code;
 use crate::protocol::JobId;
 
 /// Counts since the frontend started.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
     /// Parity queries, by the number of members in their group.
     pub groups_by_size: Vec<u64>,
@@ -50,11 +52,13 @@ pub struct Status<C> {
     pub versions: Vec<VersionStatus<C>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Health {
     Healthy,
-    Silent,
     Slow,
+    Silent,
     /// Not connected, draining, or still loading.
     Out,
 }

@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::Code;
-use tailcut_core::frontend::{Disconnect, Health, Status, VersionStatus};
-use tailcut_observe::metrics::{self, Agreement, FrontendSnapshot, ServerHealth};
+use tailcut_core::frontend::{Disconnect, Status, VersionStatus};
+use tailcut_observe::metrics::{Agreement, FrontendSnapshot, ServerHealth};
 use tailcut_wire::LinkError;
 
 pub struct Reporter {
@@ -72,22 +72,12 @@ impl Reporter {
         let servers = servers.into_iter().map(|(server, health)| ServerHealth {
             name: server.name.to_string(),
             rack: server.rack.to_string(),
-            health: match health {
-                Health::Healthy => metrics::Health::Healthy,
-                Health::Slow => metrics::Health::Slow,
-                Health::Silent => metrics::Health::Silent,
-                Health::Out => metrics::Health::Out,
-            },
+            health,
         });
         FrontendSnapshot {
             uptime_s: self.started.elapsed().as_secs_f64(),
             agreement: versions.iter().map(agreement).collect(),
-            groups_by_size: stats.groups_by_size,
-            groups_by_losses: stats.groups_by_losses,
-            copies: stats.copies,
-            resends: stats.resends,
-            reroutes: stats.reroutes,
-            suspicions: stats.suspicions,
+            stats,
             cut_offs: self.cut_offs.map(|(why, count)| (why.reason().into(), count)).into(),
             cover,
             servers: servers.collect(),

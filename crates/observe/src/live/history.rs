@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::Serialize;
+use tailcut_core::frontend::Stats;
 
 use super::watcher::Snapshots;
 use crate::metrics::{FrontendSnapshot, Histogram, Outcomes};
@@ -67,9 +68,8 @@ impl Point {
     fn add(&mut self, before: &FrontendSnapshot, now: &FrontendSnapshot) {
         let rate =
             |old: u64, new: u64| new.saturating_sub(old) as f64 / (now.uptime_s - before.uptime_s);
-        let extra =
-            |it: &FrontendSnapshot| it.copies + it.resends + it.groups_by_size.iter().sum::<u64>();
-        self.extra_jobs += rate(extra(before), extra(now));
+        let extra = |it: &Stats| it.copies + it.resends + it.groups_by_size.iter().sum::<u64>();
+        self.extra_jobs += rate(extra(&before.stats), extra(&now.stats));
 
         let nothing = Outcomes::default();
         for new in &now.outcomes {

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde_json::{Value, json};
+use tailcut_core::frontend::Health;
 use tailcut_fleet::{Kind, Member, Status};
 
 use super::history::History;
 use super::watcher::Snapshots;
-use crate::metrics::{Agreement, FrontendSnapshot, Health, ServerSnapshot};
+use crate::metrics::{Agreement, FrontendSnapshot, ServerSnapshot};
 
 #[derive(Default, Serialize)]
 pub struct View {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tailcut_core::frontend::{Health, Stats};
 
 use super::{Histogram, Snapshot, Text};
 
@@ -15,13 +16,8 @@ pub struct FrontendSnapshot {
     /// Requests that got an error response, by its reason.
     pub errors: BTreeMap<String, u64>,
     pub agreement: Vec<Agreement>,
-    /// Parity queries, by the number of members in their group.
-    pub groups_by_size: Vec<u64>,
-    pub groups_by_losses: Vec<u64>,
-    pub copies: u64,
-    pub resends: u64,
-    pub reroutes: u64,
-    pub suspicions: u64,
+    #[serde(flatten)]
+    pub stats: Stats,
     pub cut_offs: BTreeMap<String, u64>,
     pub cover: f32,
     /// Only those that this frontend uses.
@@ -59,26 +55,12 @@ pub struct ServerHealth {
     pub health: Health,
 }
 
-/// From best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Health {
-    Healthy,
-    Slow,
-    Silent,
-    Out,
-}
-
-impl Health {
-    const ALL: [Self; 4] = [Self::Healthy, Self::Slow, Self::Silent, Self::Out];
-
-    fn word(self) -> &'static str {
-        match self {
-            Self::Healthy => "healthy",
-            Self::Slow => "slow",
-            Self::Silent => "silent",
-            Self::Out => "out",
-        }
+fn word(health: Health) -> &'static str {
+    match health {
+        Health::Healthy => "healthy",
+        Health::Slow => "slow",
+        Health::Silent => "silent",
+        Health::Out => "out",
     }
 }
 
@@ -120,22 +102,22 @@ impl FrontendSnapshot {
 
     fn write_groups(&self, text: &mut Text) {
         let mut sizes = text.counter("tailcut_groups_total", "Groups that sent a parity query.");
-        for (size, count) in self.groups_by_size.iter().enumerate().skip(1) {
+        for (size, count) in self.stats.groups_by_size.iter().enumerate().skip(1) {
             sizes.with(&[("size", &size.to_string())], count);
         }
         let mut ended = text.counter(
             "tailcut_groups_ended_total",
             "Groups that have ended, by how many members' outputs never came.",
         );
-        for (losses, count) in self.groups_by_losses.iter().enumerate() {
+        for (losses, count) in self.stats.groups_by_losses.iter().enumerate() {
             ended.with(&[("losses", &losses.to_string())], count);
         }
         text.counter("tailcut_extra_jobs_total", "Jobs sent beyond one for each query.")
-            .with(&[("kind", "parity")], self.groups_by_size.iter().sum::<u64>())
-            .with(&[("kind", "copy")], self.copies)
-            .with(&[("kind", "resend")], self.resends);
+            .with(&[("kind", "parity")], self.stats.groups_by_size.iter().sum::<u64>())
+            .with(&[("kind", "copy")], self.stats.copies)
+            .with(&[("kind", "resend")], self.stats.resends);
         text.counter("tailcut_reroutes_total", "Jobs sent on because a server had no room.")
-            .value(self.reroutes);
+            .value(self.stats.reroutes);
         text.gauge("tailcut_cover_ratio", "The share of queries that get parity or a copy.")
             .value(self.cover);
     }
@@ -162,20 +144,20 @@ impl FrontendSnapshot {
 
     fn write_servers(&self, text: &mut Text) {
         let mut servers = text.gauge("tailcut_servers", "The servers that this frontend uses.");
-        for health in Health::ALL {
+        for health in [Health::Healthy, Health::Slow, Health::Silent, Health::Out] {
             let count = self.servers.iter().filter(|server| server.health == health).count();
-            servers.with(&[("health", health.word())], count);
+            servers.with(&[("health", word(health))], count);
         }
         // A series for every pair of frontend and server would be thousands that all say "fine".
         let mut suspects =
             text.gauge("tailcut_suspected_server", "1 for each server that is not healthy.");
         for ServerHealth { name, rack, health } in &self.servers {
             if *health != Health::Healthy {
-                suspects.with(&[("server", name), ("rack", rack), ("health", health.word())], 1);
+                suspects.with(&[("server", name), ("rack", rack), ("health", word(*health))], 1);
             }
         }
         text.counter("tailcut_suspicions_total", "Times that a server stalled or kept failing.")
-            .value(self.suspicions);
+            .value(self.stats.suspicions);
         let mut cut_offs =
             text.counter("tailcut_cut_offs_total", "Connections closed on a server at fault.");
         for (reason, count) in &self.cut_offs {

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
-pub use frontend::{Agreement, FrontendSnapshot, Health, Outcomes, ServerHealth};
+pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth};
 pub use histogram::Histogram;
 pub use server::{JobCounts, ServerSnapshot};
 use tailcut_secure::Exposure;
