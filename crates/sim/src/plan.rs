@@ -56,7 +56,7 @@ pub fn fewest_spares(workload: &Workload, settings: &Settings, target: f64) -> N
 
     let servers = workload.fleet.servers;
     let mut best = try_with(servers);
-    let mut fewest_possible = settings.policy.server_count(servers, 0.0) - servers;
+    let mut fewest_possible = workload.fleet.grown_by(settings.policy.spare(0.0)) - servers;
     while best.meets_target && fewest_possible < best.spare_servers {
         let trial = try_with(fewest_possible.midpoint(best.spare_servers));
         if trial.meets_target {

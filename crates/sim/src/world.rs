@@ -71,7 +71,7 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(workload: &'a Workload, settings: &'a Settings) -> Self {
         let fleet = &workload.fleet;
-        let servers = settings.policy.server_count(fleet.servers, fleet.spare);
+        let servers = fleet.grown_by(settings.policy.spare(fleet.spare));
         let info = |index| ServerInfo {
             name: Node::Server(index).to_string().into(),
             address: index.to_string().into(),

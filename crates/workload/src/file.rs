@@ -191,8 +191,13 @@ impl Workload {
 impl Fleet {
     /// Servers and spares together.
     pub fn with_spares(&self) -> usize {
+        self.grown_by(self.spare)
+    }
+
+    /// The same, if the share of spares were `spare`.
+    pub fn grown_by(&self, spare: f64) -> usize {
         // Without the nudge, 10% of 50 would round up to 6.
-        self.servers + (self.servers as f64 * self.spare - 1e-9).ceil() as usize
+        self.servers + (self.servers as f64 * spare - 1e-9).ceil() as usize
     }
 
     /// Servers are dealt over the racks like cards, so any number of them is spread evenly.

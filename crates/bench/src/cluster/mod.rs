@@ -50,7 +50,7 @@ pub struct Setup<'a> {
 impl Setup<'_> {
     /// All model servers that run under this policy.
     pub fn servers(&self) -> usize {
-        self.policy.server_count(self.workload.fleet.servers, self.workload.fleet.spare)
+        self.workload.fleet.grown_by(self.policy.spare(self.workload.fleet.spare))
     }
 
     pub fn servers_here(&self) -> Vec<Node> {

@@ -42,7 +42,7 @@ impl<C: Code, T> Frontend<C, T> {
 
         let group =
             cover.parity.then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
-        let hold_until = if self.config.policy == Policy::Parm { now } else { expires };
+        let hold_until = if self.config.policy.rebuilds_at_once() { now } else { expires };
         let waiting = Some(Waiting { client, deadline, min_confidence, hold_until });
         let tried = SmallVec::new();
         let id = self.add_task(Task { code, input, schedule, group, waiting, tried });

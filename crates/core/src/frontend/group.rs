@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::task::Task;
 use super::timers::Timer;
 use super::timing::Schedule;
-use super::{Action, Frontend, LinkId, Policy, Tenant, VersionStatus};
+use super::{Action, Frontend, LinkId, Tenant, VersionStatus};
 use crate::protocol::JobId;
 use crate::{Code, Time};
 
@@ -98,7 +98,7 @@ impl<C: Code, T> Frontend<C, T> {
         let servers = self.subset.links.iter().filter(|link| link.serves(group.code.digest()));
         if group.members.len() >= group.code.group_size().min(servers.count() - 1) {
             self.seal(id, now);
-        } else if self.config.policy != Policy::Parm {
+        } else if !self.config.policy.fills_groups() {
             self.timers.set(task.schedule.last_call, Timer::Seal(id));
         }
     }
@@ -114,7 +114,7 @@ impl<C: Code, T> Frontend<C, T> {
         match waiting[..] {
             [] => _ = self.groups.remove(&id),
             // The same work buys a lone member an exact answer.
-            [(only, _)] if self.config.policy != Policy::Parm => self.copy(only, now),
+            [(only, _)] if !self.config.policy.fills_groups() => self.copy(only, now),
             _ => {
                 let most_patient = waiting.iter().map(|(_, it)| *it).max_by_key(|it| it.expires);
                 self.send_parity(id, most_patient.expect("some member waits"), now);

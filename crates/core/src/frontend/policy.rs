@@ -44,15 +44,23 @@ impl Policy {
         }
     }
 
-    /// How many servers run, for traffic that was sized for `servers`.
-    pub fn server_count(self, servers: usize, spare: f64) -> usize {
-        let spare = if self == Self::Replicate { 1.0 } else { spare };
-        // The nudge keeps 30 * 0.1 = 3.0000000000000004 from rounding up to 4.
-        servers + (servers as f64 * spare - 1e-9).ceil().max(0.0) as usize
+    /// The share of spare servers that it runs with, in a fleet that offers `spare`.
+    pub fn spare(self, spare: f64) -> f64 {
+        if self == Self::Replicate { 1.0 } else { spare }
     }
 
     /// Whether it ignores servers' load, and so neither reroutes a job nor refuses one at admission.
     pub(super) fn is_blind(self) -> bool {
+        self == Self::Parm
+    }
+
+    /// Whether a group waits until it is full, however long that takes.
+    pub(super) fn fills_groups(self) -> bool {
+        self == Self::Parm
+    }
+
+    /// Whether a reconstruction answers as soon as it can be made, though an exact output may come.
+    pub(super) fn rebuilds_at_once(self) -> bool {
         self == Self::Parm
     }
 
