@@ -60,8 +60,7 @@ impl<C: Code, T> Frontend<C, T> {
         if task.tried.len() >= MOST_TRIES || now >= task.schedule.last_start {
             return None;
         }
-        let extra = task.role() == Role::Parity || self.counted_on(id) > 0;
-        let longest_wait = self.longest_wait(&task.schedule, extra, now);
+        let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
         let places = match task.group.and_then(|group| self.groups.get(&group)) {
             Some(group) => group.places.clone(),
             None => self.flights_of(id).map(|(place, _)| place).collect(),
@@ -75,10 +74,20 @@ impl<C: Code, T> Frontend<C, T> {
             .filter(|route| route.wait <= longest_wait)
     }
 
+    /// Whether one more job for the task would be a precaution, and not a client's best hope.
+    fn is_precaution(&self, id: JobId) -> bool {
+        self.tasks[&id].role() == Role::Parity || self.counted_on(id) > 0
+    }
+
     /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
     /// lasting overload that would only swap prompt refusals for late ones.
-    pub(super) fn longest_wait(&self, schedule: &Schedule, extra: bool, now: Time) -> Duration {
-        if extra || self.budget.is_saturated() {
+    pub(super) fn longest_wait(
+        &self,
+        schedule: &Schedule,
+        precaution: bool,
+        now: Time,
+    ) -> Duration {
+        if precaution || self.budget.is_saturated() {
             schedule.safe_wait()
         } else {
             schedule.risky_wait(now)
@@ -87,10 +96,10 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Sends one job for the task.
     pub(super) fn send(&mut self, id: JobId, route: Route, now: Time) {
-        let is_copy = self.flights_of(id).next().is_some();
         let Some(task) = self.tasks.get(&id) else { return };
-        let extra = is_copy || task.role() == Role::Parity;
-        let longest_wait = self.longest_wait(&task.schedule, extra, now);
+        // A job that we have written off still takes up a lane, so its replacement is extra work.
+        let extra = task.role() == Role::Parity || self.flights_of(id).next().is_some();
+        let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
         let pulse = self.pulse_for(&task.schedule);
         let task = self.tasks.get_mut(&id).expect("it was just there");
         let (link, policy) = (&mut self.subset.links[route.index], self.config.policy);
