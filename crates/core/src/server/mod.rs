@@ -51,7 +51,7 @@ struct Pulse {
 
 impl Pulse {
     fn within(silence: Duration, now: Time) -> Self {
-        Self { latest: now + silence, earliest: now + silence * 3 / 4 }
+        Self { latest: now + silence, earliest: now + silence * 7 / 8 }
     }
 }
 

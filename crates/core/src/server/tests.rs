@@ -108,10 +108,10 @@ fn a_pulse_that_is_nearly_due_leaves_with_other_work() {
     server.handle(run(2, 30, 35), at(30));
     server.handle(Event::Tick, at(30));
     assert_eq!(drain(&mut server, 30), ["start 2"]);
-    server.handle(run(3, 40, 45), at(40));
-    server.handle(Event::Tick, at(40));
-    assert_eq!(drain(&mut server, 40), ["start 3", "pulse"]);
-    assert_eq!(server.next_tick(), Some(at(90)));
+    server.handle(run(3, 45, 50), at(45));
+    server.handle(Event::Tick, at(45));
+    assert_eq!(drain(&mut server, 45), ["start 3", "pulse"]);
+    assert_eq!(server.next_tick(), Some(at(95)));
 }
 
 #[test]
