@@ -36,10 +36,10 @@ def model_share(servers: list[int], folder: Path) -> float:
     return sum("onnxruntime" in sample for sample in samples) / max(len(samples), 1)
 
 
-def run_scenarios(description: str, scenarios: dict, run):
+def run_scenarios(description: str, scenarios: dict, run, policy="coded"):
     """Calls `run(name, policy, folder)` for each scenario on the command line, or for all."""
     parser = argparse.ArgumentParser(description=description.splitlines()[0])
-    parser.add_argument("--policy", default="coded")
+    parser.add_argument("--policy", default=policy)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=", ".join(scenarios))
     arguments = parser.parse_args()
     for name in arguments.scenarios or scenarios:

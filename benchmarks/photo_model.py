@@ -4,15 +4,19 @@ import io
 from pathlib import Path
 
 import numpy as np
-from onnx import GraphProto, TensorProto, helper, numpy_helper
+from onnx import GraphProto, NodeProto, TensorProto, helper, numpy_helper
+from onnx.helper import make_node as node
+from onnx.helper import make_tensor_value_info as port
 from PIL import Image
 
 import handmade
 
 SIDE, GRID, CLASSES, K = 224, 4, 10, 4
-# The model is linear in the mean colours of a grid, so its parity model under `tile` is exact.
+IMAGE = (3, SIDE, SIDE)
+# The model is linear in the mean colours of a grid, which a filter that averages preserves.
 WEIGHTS = np.random.default_rng(0).normal(0, 0.003, (3, GRID, GRID, CLASSES)).astype(np.float32)
 WEIGHTS -= WEIGHTS.mean(axis=(0, 1, 2))
+MEAN, STD = 128, 64
 
 
 def photo(width: int, height: int, seed: int) -> bytes:
@@ -38,28 +42,65 @@ def probabilities(jpeg: bytes) -> np.ndarray:
     return odds / odds.sum()
 
 
-def write_bundle(folder: Path) -> Path:
-    image = (3, SIDE, SIDE)
-    model = graph({"image": image}, "scores", WEIGHTS)
-    parity = graph({"parity": image, "present": (K,)}, "sum", np.tile(WEIGHTS, (1, 2, 2, 1)))
-    tensor = {"datatype": "UINT8", "shape": image, "layout": "CHW", "mean": [0], "std": [1]}
-    handmade.write_bundle(folder, model, parity, tensor, {"name": "tile", "k": K})
+def write_bundle(folder: Path, floats: bool) -> Path:
+    """Under `parity`, as `tailcut train` makes it. The filter costs the same whatever its weights."""
+    average = np.eye(3, dtype=int)[..., None, None] * np.pad(np.full((2, 2), 1024 // 4), 1)
+    code = {
+        "name": "parity",
+        "k": K,
+        "filter": {"weights": average.ravel().tolist(), "bias": [0] * 3},
+    }
+    datatype, mean, std = ("FP32", MEAN, STD) if floats else ("UINT8", 0, 1)
+    tensor = {"datatype": datatype, "shape": IMAGE, "layout": "CHW", "mean": [mean], "std": [std]}
+    handmade.write_bundle(folder, model(floats), parity_model(), tensor, code)
     return folder
 
 
-def graph(inputs: dict, output: str, weights: np.ndarray) -> GraphProto:
-    window = [SIDE // weights.shape[1]] * 2
+def model(floats: bool) -> GraphProto:
+    # Each class's weights add up to 0, so the mean that a float model takes away changes nothing.
+    weights = WEIGHTS.reshape(-1, CLASSES) * (STD if floats else 1)
+    image = port("image", TensorProto.FLOAT if floats else TensorProto.UINT8, ["N", *IMAGE])
+    scores = port("scores", TensorProto.FLOAT, ["N", CLASSES])
+    constants = [numpy_helper.from_array(weights, "weights")]
+    return helper.make_graph(linear("image", GRID), "colour", [image], [scores], constants)
+
+
+def parity_model() -> GraphProto:
+    """Runs the model on each tile, and adds the probabilities in pairs as the decoder expects."""
+    weights = np.einsum("cyxk,ia,jb->ciyjxabk", WEIGHTS, np.eye(2), np.eye(2))
+    half, slot, label = CLASSES // 2, np.arange(K)[:, None], np.arange(CLASSES)
+    owner = np.where(label < half, slot, (slot + 1 + label % half % (K - 1)) % K)
+    constants = {
+        "weights": np.float32(weights.reshape(-1, K * CLASSES)),
+        "by_slot": np.int64([-1, K, CLASSES]),
+        "last": np.int64([2]),
+        "places": np.eye(K * half, dtype=np.float32)[(owner * half + label % half).ravel()],
+    }
     nodes = [
-        helper.make_node("Cast", [next(iter(inputs))], ["pixels"], to=TensorProto.FLOAT),
-        helper.make_node("AveragePool", ["pixels"], ["means"], kernel_shape=window, strides=window),
-        helper.make_node("Flatten", ["means"], ["flat"]),
-        helper.make_node("MatMul", ["flat", "weights"], [output]),
+        *linear("parity", 2 * GRID),
+        node("Reshape", ["scores", "by_slot"], ["logits"]),
+        node("Softmax", ["logits"], ["shares"]),
+        node("Cast", ["present"], ["filled"], to=TensorProto.FLOAT),
+        node("Unsqueeze", ["filled", "last"], ["mask"]),
+        node("Mul", ["shares", "mask"], ["kept"]),
+        node("Flatten", ["kept"], ["terms"]),
+        node("MatMul", ["terms", "places"], ["pairs"]),
     ]
-    port = helper.make_tensor_value_info
+    shapes = {"parity": IMAGE, "present": (K,)}
     return helper.make_graph(
         nodes,
         "colour",
-        [port(name, TensorProto.UINT8, ["N", *shape]) for name, shape in inputs.items()],
-        [port(output, TensorProto.FLOAT, ["N", CLASSES])],
-        [numpy_helper.from_array(weights.reshape(-1, CLASSES), "weights")],
+        [port(name, TensorProto.UINT8, ["N", *shape]) for name, shape in shapes.items()],
+        [port("pairs", TensorProto.FLOAT, ["N", K * half])],
+        [numpy_helper.from_array(value, name) for name, value in constants.items()],
     )
+
+
+def linear(image: str, grid: int) -> list[NodeProto]:
+    window = [SIDE // grid] * 2
+    return [
+        node("Cast", [image], ["pixels"], to=TensorProto.FLOAT),
+        node("AveragePool", ["pixels"], ["means"], kernel_shape=window, strides=window),
+        node("Flatten", ["means"], ["flat"]),
+        node("MatMul", ["flat", "weights"], ["scores"]),
+    ]
