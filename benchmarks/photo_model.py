@@ -43,7 +43,7 @@ def probabilities(jpeg: bytes) -> np.ndarray:
 
 
 def write_bundle(folder: Path, floats: bool) -> Path:
-    """Under `parity`, as `tailcut train` makes it. The filter costs the same whatever its weights."""
+    """Under `parity`, as `tailcut train` makes it. Any filter costs the same as this average."""
     average = np.eye(3, dtype=int)[..., None, None] * np.pad(np.full((2, 2), 1024 // 4), 1)
     code = {
         "name": "parity",

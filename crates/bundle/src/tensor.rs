@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 
 use crate::manifest::{Datatype, InputSpec, Layout};
 
@@ -63,72 +64,82 @@ impl InputSpec {
     /// A row as CHW pixels of 0-255, which is what encoders work on. Clamping keeps one member's
     /// wild values from drowning out the rest of its group.
     pub(crate) fn pixels<'a>(&self, row: &'a [u8]) -> Cow<'a, [u8]> {
-        let size = self.size();
-        if self.datatype == Datatype::Uint8 && (self.layout == Layout::Chw || size.channels == 1) {
-            return Cow::Borrowed(row);
+        let pixels = match self.datatype {
+            Datatype::Uint8 => Cow::Borrowed(row),
+            Datatype::Fp32 => Cow::Owned(self.convert(row.as_chunks().0, |value, (mean, std)| {
+                truncate(f32::from_le_bytes(value) * std + mean + 0.5)
+            })),
+        };
+        match (self.layout, self.size().channels) {
+            (Layout::Hwc, 3) => Cow::Owned(colour_planes(&pixels)),
+            _ => pixels,
         }
-        let mut pixels = vec![0; size.values()];
-        for (channel, plane) in pixels.chunks_exact_mut(size.plane()).enumerate() {
-            let (mean, std) = self.normalisation(channel);
-            let (start, step) = self.channel_stride(channel);
-            let indices = (start..).step_by(step);
-            match self.datatype {
-                Datatype::Uint8 => plane.iter_mut().zip(indices).for_each(|(p, i)| *p = row[i]),
-                Datatype::Fp32 => {
-                    let values = row.as_chunks().0;
-                    for (pixel, index) in plane.iter_mut().zip(indices) {
-                        // The cast clamps to 0-255.
-                        *pixel = (f32::from_le_bytes(values[index]) * std + mean + 0.5) as u8;
-                    }
-                }
-            }
-        }
-        Cow::Owned(pixels)
     }
 
     /// The row for an image of the model's size, given as interleaved (HWC) pixels.
     pub fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
-        let channels = self.size().channels;
-        let mut row = vec![0; self.row_bytes()];
-        if (self.datatype, self.layout, channels) == (Datatype::Uint8, Layout::Chw, 3) {
-            // The usual case, which is several times faster with its strides fixed.
-            let (reds, rest) = row.split_at_mut(self.size().plane());
-            let (greens, blues) = rest.split_at_mut(reds.len());
-            let planes = reds.iter_mut().zip(greens).zip(blues);
-            for (((red, green), blue), pixel) in planes.zip(pixels.as_chunks().0) {
-                [*red, *green, *blue] = *pixel;
-            }
-            return row.into();
+        let pixels = match (self.layout, self.size().channels) {
+            (Layout::Chw, 3) => colour_planes(pixels),
+            _ => pixels.to_vec(),
+        };
+        let normalise = |pixel, (mean, std)| f32::to_le_bytes((f32::from(pixel) - mean) / std);
+        match self.datatype {
+            Datatype::Uint8 => pixels.into(),
+            Datatype::Fp32 => self.convert(&pixels, normalise).into_flattened().into(),
         }
-        for channel in 0..channels {
-            let (mean, std) = self.normalisation(channel);
-            let (start, step) = self.channel_stride(channel);
-            let plane = pixels[channel..].iter().step_by(channels);
-            for (&pixel, index) in plane.zip((start..).step_by(step)) {
-                match self.datatype {
-                    Datatype::Uint8 => row[index] = pixel,
-                    Datatype::Fp32 => {
-                        let value = (f32::from(pixel) - mean) / std;
-                        row.as_chunks_mut().0[index] = value.to_le_bytes();
-                    }
-                }
-            }
-        }
-        row.into()
     }
 
-    /// Where a channel's first value is in a row, and how far apart its values are.
-    fn channel_stride(&self, channel: usize) -> (usize, usize) {
-        match self.layout {
-            Layout::Chw => (channel * self.size().plane(), 1),
-            Layout::Hwc => (channel, self.size().channels),
-        }
+    /// Maps each value of a row, given its channel's [normalisation](Self::normalisation).
+    fn convert<A: Copy, B: Copy + Default>(
+        &self,
+        row: &[A],
+        each: impl Fn(A, (f32, f32)) -> B,
+    ) -> Vec<B> {
+        let size = self.size();
+        let mut converted = vec![B::default(); row.len()];
+        // This compiles the loops once for each width of vector, and runs the widest that we have.
+        dispatch!(Level::new(), _ => if (self.layout, size.channels) == (Layout::Hwc, 3) {
+            let [red, green, blue] = [0, 1, 2].map(|channel| self.normalisation(channel));
+            for (to, &[r, g, b]) in converted.as_chunks_mut().0.iter_mut().zip(row.as_chunks().0) {
+                *to = [each(r, red), each(g, green), each(b, blue)];
+            }
+        } else {
+            let planes = converted.chunks_mut(size.plane()).zip(row.chunks(size.plane()));
+            for (channel, (to, from)) in planes.enumerate() {
+                let normalisation = self.normalisation(channel);
+                for (to, &from) in to.iter_mut().zip(from) {
+                    *to = each(from, normalisation);
+                }
+            }
+        });
+        converted
     }
 
     /// A channel's mean and standard deviation.
     pub fn normalisation(&self, channel: usize) -> (f32, f32) {
         (self.mean[channel % self.mean.len()], self.std[channel % self.std.len()])
     }
+}
+
+/// From HWC to CHW.
+fn colour_planes(interleaved: &[u8]) -> Vec<u8> {
+    let mut planes = vec![0; interleaved.len()];
+    let (reds, rest) = planes.split_at_mut(interleaved.len() / 3);
+    let (greens, blues) = rest.split_at_mut(reds.len());
+    dispatch!(Level::new(), _ => {
+        let places = reds.iter_mut().zip(greens).zip(blues);
+        for (((red, green), blue), pixel) in places.zip(interleaved.as_chunks().0) {
+            [*red, *green, *blue] = *pixel;
+        }
+    });
+    planes
+}
+
+/// The same as `value as u8`, which the compiler does not vectorise.
+#[inline(always)]
+fn truncate(value: f32) -> u8 {
+    // From 2^23 on, a float's last bits count in ones.
+    (value.clamp(0.0, 255.0).trunc() + 8_388_608.0).to_bits() as u8
 }
 
 pub(crate) fn floats(little_endian: &[u8]) -> impl Iterator<Item = f32> {

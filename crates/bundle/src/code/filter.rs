@@ -4,6 +4,10 @@
 //! The filter is one convolution. Its stride is the grid's shape, its window reaches one pixel
 //! further on every side, and beyond the image lies black.
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i16x32, i32x16};
+use fearless_simd_macros::simd;
+
 use super::Encoder;
 use super::grid::Grid;
 use crate::manifest::{FilterSpec, require};
@@ -20,26 +24,25 @@ const RUN: usize = 32;
 #[derive(Debug)]
 pub struct Filter {
     grid: Grid,
-    spec: FilterSpec,
-    /// For each of one output channel's weights, where its pixels start in the dealt-out member.
-    starts: Vec<usize>,
+    /// For each output channel, its taps and its bias.
+    channels: Vec<(Vec<Tap>, i32)>,
+}
+
+/// Two weights whose pixels are neighbours in a deck, since one instruction does both.
+#[derive(Debug)]
+struct Tap {
+    /// Where the pixels start in the dealt-out member.
+    start: usize,
+    /// The first weight is in the low half.
+    weights: i32,
 }
 
 impl Filter {
     pub fn new(grid: Grid, spec: Option<&FilterSpec>) -> Result<Self, String> {
-        let spec = spec.ok_or("this code needs a `code.filter`")?.clone();
+        let FilterSpec { weights, bias } = spec.ok_or("this code needs a `code.filter`")?;
         let Grid { image, rows, columns, .. } = grid;
-        let mut filter = Self { grid, spec, starts: Vec::new() };
-        for channel in 0..image.channels {
-            for y in 0..rows + 2 {
-                for x in 0..columns + 2 {
-                    filter.starts.push(filter.position(channel, y, x));
-                }
-            }
-        }
-
-        let FilterSpec { weights, bias } = &filter.spec;
-        let (biases, expected) = (image.channels, image.channels * filter.starts.len());
+        let window = image.channels * (rows + 2) * (columns + 2);
+        let (biases, expected) = (image.channels, image.channels * window);
         require!(
             weights.len() == expected && bias.len() == biases,
             "`code.filter` must hold {expected} weights and {biases} biases for this input and k"
@@ -48,7 +51,26 @@ impl Filter {
             bias.iter().all(|bias| bias.unsigned_abs() <= MAX_BIAS),
             "a bias in `code.filter` is beyond {MAX_BIAS}"
         );
+        let mut filter = Self { grid, channels: Vec::new() };
+        let taps = weights.chunks_exact(window).map(|weights| filter.taps(weights));
+        filter.channels = taps.zip(bias.iter().copied()).collect();
         Ok(filter)
+    }
+
+    /// Pairs each of one output channel's weights with the one a stride further, if there is one.
+    fn taps(&self, weights: &[i16]) -> Vec<Tap> {
+        let Grid { rows, columns, .. } = self.grid;
+        let mut taps = Vec::new();
+        for (index, row) in weights.chunks_exact(columns + 2).enumerate() {
+            for x in 0..columns {
+                let (first, second) = (row[x], row.get(x + columns).copied().unwrap_or(0));
+                taps.push(Tap {
+                    start: self.position(index / (rows + 2), index % (rows + 2), x),
+                    weights: i32::from(second) << 16 | i32::from(first.cast_unsigned()),
+                });
+            }
+        }
+        taps
     }
 
     /// The length of a row in a deck: a tile's, and room for the window's overhang.
@@ -57,7 +79,7 @@ impl Filter {
     }
 
     /// A member is dealt out into one deck for each position within a stride. The pixels that a
-    /// weight multiplies then lie side by side, and the compiler turns the loop into vector code.
+    /// weight multiplies then lie side by side, ready to be loaded as a vector.
     /// This is where a pixel lands, with `y` and `x` counted from the black border.
     fn position(&self, channel: usize, y: usize, x: usize) -> usize {
         let Grid { rows, columns, tile_height, .. } = self.grid;
@@ -65,7 +87,8 @@ impl Filter {
         (deck * (tile_height + 3) + y / rows) * self.pitch() + x / columns
     }
 
-    fn deal(&self, member: &[u8], decks: &mut [i16]) {
+    #[simd]
+    fn deal<S: Simd>(&self, _: S, member: &[u8], decks: &mut [i16]) {
         let Grid { image, columns, .. } = self.grid;
         for (channel, plane) in member.chunks_exact(image.plane()).enumerate() {
             for first in 0..columns {
@@ -82,20 +105,46 @@ impl Filter {
         }
     }
 
-    /// One output channel's next pixels, for windows that begin at the start of `decks`.
-    fn convolve(&self, decks: &[i16], weights: &[i16], bias: i32) -> [u8; RUN] {
-        // Starting from a half rounds half up.
-        let mut totals = [bias + (1 << (FRACTION_BITS - 1)); RUN];
-        for (&weight, &start) in weights.iter().zip(&self.starts) {
-            for (total, &pixel) in totals.iter_mut().zip(&decks[start..][..RUN]) {
-                *total += i32::from(weight) * i32::from(pixel);
+    #[simd]
+    fn draw<S: Simd>(&self, simd: S, members: &[&[u8]], parity: &mut [u8]) {
+        let Grid { image, tile_height, tile_width, .. } = self.grid;
+        let mut decks = vec![0; self.position(image.channels, 0, 0) + RUN];
+        let mut tile = vec![0; (tile_height * self.pitch()).next_multiple_of(RUN)];
+        for (slot, member) in members.iter().enumerate() {
+            self.deal(simd, member, &mut decks);
+            let planes = parity.chunks_exact_mut(image.plane());
+            for ((taps, bias), plane) in self.channels.iter().zip(planes) {
+                for (index, run) in tile.as_chunks_mut().0.iter_mut().enumerate() {
+                    *run = convolve(simd, &decks[index * RUN..], taps, *bias);
+                }
+                let rows = plane[self.grid.corner(slot)..].chunks_mut(image.width);
+                for (to, from) in rows.zip(tile.chunks_exact(self.pitch())).take(tile_height) {
+                    to[..tile_width].copy_from_slice(&from[..tile_width]);
+                }
             }
         }
-        totals.map(|total| (total >> FRACTION_BITS).clamp(0, 255) as u8)
     }
 }
 
+/// One output channel's next pixels, for windows that begin at the start of `decks`.
+#[inline(always)]
+fn convolve<S: Simd>(simd: S, decks: &[i16], taps: &[Tap], bias: i32) -> [u8; RUN] {
+    // Starting from a half rounds half up.
+    let mut even = i32x16::splat(simd, bias + (1 << (FRACTION_BITS - 1)));
+    let mut odd = even;
+    for tap in taps {
+        let weights: i16x32<S> = i32x16::splat(simd, tap.weights).bitcast();
+        let pixels = &decks[tap.start..tap.start + RUN + 1];
+        even += i16x32::from_slice(simd, &pixels[..RUN]).pairwise_dot_product(weights);
+        odd += i16x32::from_slice(simd, &pixels[1..]).pairwise_dot_product(weights);
+    }
+    let [even, odd] = [even >> FRACTION_BITS, odd >> FRACTION_BITS];
+    let pixels: i16x32<S> = (even.clamp(0, 255) | odd.clamp(0, 255) << 16).bitcast();
+    pixels.to_array().map(|pixel| pixel as u8)
+}
+
 /// Copies every Nth pixel. The loop vectorises only when N is a constant.
+#[inline(always)]
 fn every<const N: usize>(row: &[u8], deck: &mut [i16]) {
     let (strides, rest) = row.as_chunks::<N>();
     deck.iter_mut().zip(strides).for_each(|(to, stride)| *to = stride[0].into());
@@ -106,21 +155,6 @@ fn every<const N: usize>(row: &[u8], deck: &mut [i16]) {
 
 impl Encoder for Filter {
     fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
-        let Grid { image, tile_height, tile_width, .. } = self.grid;
-        let mut decks = vec![0; self.position(image.channels, 0, 0) + RUN];
-        let mut tile = vec![0; (tile_height * self.pitch()).next_multiple_of(RUN)];
-        for (slot, member) in members.iter().enumerate() {
-            self.deal(member, &mut decks);
-            let filters = self.spec.weights.chunks_exact(self.starts.len()).zip(&self.spec.bias);
-            for ((weights, bias), plane) in filters.zip(parity.chunks_exact_mut(image.plane())) {
-                for (index, run) in tile.as_chunks_mut().0.iter_mut().enumerate() {
-                    *run = self.convolve(&decks[index * RUN..], weights, *bias);
-                }
-                let rows = plane[self.grid.corner(slot)..].chunks_mut(image.width);
-                for (to, from) in rows.zip(tile.chunks_exact(self.pitch())).take(tile_height) {
-                    to[..tile_width].copy_from_slice(&from[..tile_width]);
-                }
-            }
-        }
+        dispatch!(Level::new(), simd => self.draw(simd, members, parity));
     }
 }

@@ -158,8 +158,9 @@ fn floats(data: &[u8]) -> impl Iterator<Item = f32> {
 }
 
 fn is_ordinary(spec: &InputSpec, data: &[u8]) -> bool {
-    let ordinary = ordinary_values(spec);
-    floats(data).all(|value| ordinary.contains(&value))
+    let (least, most) = ordinary_values(spec).into_inner();
+    // A loop that never stops early vectorises.
+    floats(data).fold(true, |all, value| all & (least <= value) & (value <= most))
 }
 
 /// [`ORDINARY_PIXELS`] as the model takes them, by the most lenient channel.
