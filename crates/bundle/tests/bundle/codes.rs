@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tailcut_bundle::{Bundle, Input, InputError};
 use tailcut_core::{Code, Role};
@@ -13,6 +14,10 @@ fn encode(bundle: &Bundle, members: &[&[u8]]) -> Vec<u8> {
     let members: Vec<Input> =
         members.iter().map(|row| Bytes::copy_from_slice(row).into()).collect();
     bundle.encode(&members).data.to_vec()
+}
+
+fn cells(depth: usize, height: usize, width: usize) -> impl Iterator<Item = (usize, usize, usize)> {
+    (0..depth * height * width).map(move |i| (i / width / height, i / width % height, i % width))
 }
 
 fn three_classes(form: &str) -> Bundle {
@@ -54,6 +59,37 @@ fn tiles_of_an_odd_side_average_overlapping_windows() {
     let bundle = Scratch::coded("tile", 2, [1, 1, 5]).open().unwrap();
     let parity = encode(&bundle, &[&[0, 3, 30, 60, 90], &[1, 1, 0, 0, 1]]);
     assert_eq!(parity, [11, 60, 1, 0, 0, 1, 1]);
+}
+
+/// The twins are small, and cover only the group sizes that the trainer offers.
+#[test]
+fn a_filter_is_a_plain_convolution_for_every_grid() {
+    let (channels, height, width) = (3, 13, 151);
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    for (k, rows, columns) in [(2, 1, 2), (4, 2, 2), (6, 2, 3), (9, 3, 3), (12, 3, 4), (16, 4, 4)] {
+        let window = channels * (rows + 2) * (columns + 2);
+        let weights: Vec<i32> = (0..3 * window).map(|_| rng.random_range(-300..=300)).collect();
+        let bias = [0, 1 << 17, 1 << 18];
+        let code = json!({"name": "slots", "k": k, "losses_covered": 1,
+                          "filter": {"weights": weights, "bias": bias}});
+        let scratch = Scratch::coded("slots", k, [channels, height, width]).set("/code", code);
+        let member: Vec<u8> = (0..channels * height * width).map(|_| rng.random()).collect();
+        let parity = encode(&scratch.open().unwrap(), &[&member]);
+
+        // Counted from the black border.
+        let pixel = |channel: usize, y: usize, x: usize| {
+            let inside = (1..=height).contains(&y) && (1..=width).contains(&x);
+            if inside { member[(channel * height + y - 1) * width + x - 1].into() } else { 0 }
+        };
+        for (out, y, x) in cells(channels, height / rows, width / columns) {
+            let terms = cells(channels, rows + 2, columns + 2).zip(&weights[out * window..]);
+            let total: i32 = terms
+                .map(|((c, dy, dx), weight)| weight * pixel(c, y * rows + dy, x * columns + dx))
+                .sum();
+            let expected = ((total + bias[out] + 512) >> 10).clamp(0, 255) as u8;
+            assert_eq!(parity[(out * height + y) * width + x], expected, "k={k}: {out}, {y}, {x}");
+        }
+    }
 }
 
 #[test]
