@@ -100,7 +100,14 @@ impl Args {
 /// Serves until SIGTERM or SIGINT, then answers the queries that it has accepted.
 pub fn run(args: Args) -> anyhow::Result<()> {
     tailcut_wire::raise_open_file_limit();
+    keep_freed_buffers();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
+}
+
+/// glibc gives freed memory back so eagerly that each photo's buffers are faulted in anew. Once it
+/// has seen a large block freed it keeps up to twice that much: see `M_MMAP_THRESHOLD` in mallopt(3).
+fn keep_freed_buffers() {
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(4 << 20)));
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {

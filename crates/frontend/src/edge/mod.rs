@@ -38,7 +38,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::connection::{Acceptor, Protocol};
-use self::workers::Workers;
+use self::workers::{Cores, Workers};
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
@@ -78,9 +78,9 @@ pub async fn serve(
         dispatcher,
         draining: AtomicBool::new(false),
         memory: body::Memory::new(settings.max_buffered_bytes()),
-        tensor_workers: Workers::start("tensor", threads)?,
-        photo_workers: Workers::start("photo", threads)?,
-        large_photo_workers: Workers::start("large-photo", threads)?,
+        tensor_workers: Workers::start("tensor", threads, Cores::Any)?,
+        photo_workers: Workers::start("photo", threads, Cores::OneEach)?,
+        large_photo_workers: Workers::start("large-photo", threads, Cores::Any)?,
         settings,
         access,
     });
