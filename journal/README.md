@@ -31,6 +31,7 @@ If you read only three, take 01, 22 and 26.
 - [40](40-batching-and-the-runtime.md) Batching, and which runtime
 - [42](42-where-a-query-spends-its-time.md) Where a query spends its time
 - [43](43-memory-that-was-not-given-back.md) Memory that was freed, and not given back
+- [44](44-a-core-for-each-photo-worker.md) A cheaper encoder, and a core for each photo worker
 
 ## Versions and the fleet
 - [02](02-bundles-and-runtime.md) Bundles that prove what they are
