@@ -43,14 +43,16 @@ def workload(rounds):
 
 
 def nodes(folder):
-    """The role, resident MB and open files of each node that keeps its files under `folder`."""
+    """The role, resident MB, heap MB and open files of each node that keeps its files there."""
     for process in Path("/proc").glob("[0-9]*"):
         try:
             command = (process / "cmdline").read_text(errors="replace")
             if f"--cache\0{folder}" in command:
-                pages = int((process / "statm").read_text().split()[1])
-                megabytes = pages * os.sysconf("SC_PAGE_SIZE") / 2**20
-                yield command.split("\0")[1], megabytes, len(os.listdir(process / "fd"))
+                # Shared pages are the program itself, which is read in as its parts are first used.
+                pages = (process / "statm").read_text().split()[1:3]
+                resident, shared = (int(n) * os.sysconf("SC_PAGE_SIZE") / 2**20 for n in pages)
+                files = len(os.listdir(process / "fd"))
+                yield command.split("\0")[1], resident, resident - shared, files
         except OSError:
             continue  # It has just exited.
 
@@ -61,9 +63,12 @@ def sample(folder):
         of_role = [node[1:] for node in found if node[0] == role]
         if not of_role:
             return None
-        megabytes, files = zip(*of_role, strict=True)
+        megabytes, heaps, files = zip(*of_role, strict=True)
         figures[f"{role}_median_mb"] = round(statistics.median(megabytes), 1)
         figures[f"{role}_largest_mb"] = round(max(megabytes), 1)
+        figures[f"{role}_median_heap_mb"] = round(statistics.median(heaps), 1)
+        figures[f"{role}_largest_heap_mb"] = round(max(heaps), 1)
+        figures[f"{role}_median_files"] = statistics.median(files)
         figures[f"{role}_most_files"] = max(files)
     return figures
 
