@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
-use crate::edge;
+use crate::{edge, runtime};
 
 /// How long the ready line waits for a server.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -48,6 +48,11 @@ pub struct Args {
     /// back. Raise it if clients see late responses.
     #[arg(long, value_name = "MS", default_value_t = Config::DEFAULT_MARGIN.as_secs_f64() * 1e3)]
     margin_ms: f64,
+    /// Wake no more often than this, to save CPU. Answers take about twice this much longer, and
+    /// the margin grows to match. Try 500 for a frontend that fills its core.
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=10_000))]
+    gather_us: u64,
     /// Stop serving a version's reconstructions while their live agreement with the model is below
     /// this share [default: four fifths of the agreement measured in training].
     #[arg(long, value_name = "SHARE")]
@@ -77,6 +82,10 @@ impl Args {
         ]
     }
 
+    fn gather(&self) -> Duration {
+        Duration::from_micros(self.gather_us)
+    }
+
     fn config(&self, name: &str) -> anyhow::Result<Config> {
         let Self { spare, margin_ms, .. } = *self;
         ensure!(spare.is_finite() && spare >= 0.0, "`--spare` is {spare}; pass 0 or more");
@@ -90,7 +99,8 @@ impl Args {
             name,
             policy: self.policy,
             spare,
-            margin,
+            // A request may wait that long to be read, and its response as long again to leave.
+            margin: margin.saturating_add(2 * self.gather()),
             agreement_floor: self.agreement_floor,
             seed: rand::random(),
         })
@@ -100,14 +110,7 @@ impl Args {
 /// Serves until SIGTERM or SIGINT, then answers the queries that it has accepted.
 pub fn run(args: Args) -> anyhow::Result<()> {
     tailcut_wire::raise_open_file_limit();
-    keep_freed_buffers();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
-}
-
-/// glibc gives freed memory back so eagerly that each photo's buffers are faulted in anew. Once it
-/// has seen a large block freed it keeps up to twice that much: see `M_MMAP_THRESHOLD` in mallopt(3).
-fn keep_freed_buffers() {
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(4 << 20)));
+    runtime::build(args.gather())?.block_on(serve(args))
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {

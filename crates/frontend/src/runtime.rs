@@ -1,0 +1,31 @@
+//! The one thread that serves queries, and how eagerly it wakes.
+
+use std::cell::Cell;
+use std::io;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::{Builder, Runtime};
+
+thread_local! {
+    static WOKE: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// A runtime that looks at its sockets no more than once in each `gather`, unless it has work in
+/// hand. What comes meanwhile shares one wake-up, and one write to each server.
+pub fn build(gather: Duration) -> io::Result<Runtime> {
+    keep_freed_buffers();
+    let mut builder = Builder::new_current_thread();
+    if !gather.is_zero() {
+        builder.on_thread_unpark(|| WOKE.set(Instant::now()));
+        builder.on_thread_park(move || {
+            std::thread::sleep(gather.saturating_sub(WOKE.get().elapsed()));
+        });
+    }
+    builder.enable_all().build()
+}
+
+/// glibc gives freed memory back so eagerly that each photo's buffers are faulted in anew. Once it
+/// has seen a large block freed it keeps up to twice that much: see `M_MMAP_THRESHOLD` in mallopt(3).
+fn keep_freed_buffers() {
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(4 << 20)));
+}
