@@ -18,6 +18,9 @@ use super::error::Error;
 const NICENESS: i32 = 5;
 /// Added to that for work in the background, which then gets an eighth of a contested core.
 const BACKGROUND_NICENESS: i32 = 9;
+/// A job that has given up keeps its place in the queue until a thread gets to it, so without this
+/// a flood of impatient requests could take any amount of memory.
+const MOST_UNFINISHED: usize = 16_384;
 
 /// From a worker, runs `job` well below the other workers. A thread cannot win its priority back, so
 /// this one lives only as long as the job.
@@ -80,6 +83,15 @@ impl Workers {
         start_by: Instant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
+        let busy = || {
+            Error::overloaded(
+                "this frontend is busy decoding other requests; retry later, send small \
+                 binary tensors, or raise `--decode-threads`",
+            )
+        };
+        if self.unfinished.load(Relaxed) >= MOST_UNFINISHED {
+            return Err(busy());
+        }
         // Only we own the job, so its body is freed as soon as we give up or the client hangs up.
         let unstarted = Arc::new(Mutex::new(Some(job)));
         let (claim, (sender, mut result)) = (Arc::downgrade(&unstarted), oneshot::channel());
@@ -92,12 +104,7 @@ impl Workers {
         let result = match tokio::time::timeout_at(start_by.into(), &mut result).await {
             Ok(result) => result,
             Err(_) if thread_is_free || unstarted.lock().unwrap().take().is_none() => result.await,
-            Err(_) => {
-                return Err(Error::overloaded(
-                    "this frontend is busy decoding other requests; retry later, send small \
-                     binary tensors, or raise `--decode-threads`",
-                ));
-            }
+            Err(_) => return Err(busy()),
         };
         result.unwrap_or_else(|_| {
             Err(Error::bad_input("the body could not be decoded; encode it anew and retry"))
@@ -150,6 +157,26 @@ mod tests {
             release.send(7).unwrap();
         };
         assert_eq!(tokio::join!(first, second).0.ok(), Some(7));
+    }
+
+    #[tokio::test]
+    async fn jobs_that_gave_up_cannot_pile_up_without_bound() {
+        let workers = Workers::start("test", 1, Cores::Any).unwrap();
+        let (release, released) = mpsc::channel();
+        let first = workers.run(later(), move || Ok(released.recv().unwrap()));
+        let flood = async {
+            for _ in 0..2 * MOST_UNFINISHED {
+                // Polled once and dropped, as when a client hangs up.
+                tokio::select! {
+                    biased;
+                    _ = workers.run(later(), || Ok(())) => {}
+                    () = std::future::ready(()) => {}
+                }
+            }
+            assert_eq!(workers.unfinished.load(Relaxed), MOST_UNFINISHED);
+            release.send(()).unwrap();
+        };
+        assert!(tokio::join!(biased; first, flood).0.is_ok());
     }
 
     #[tokio::test]
