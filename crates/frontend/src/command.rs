@@ -51,8 +51,7 @@ pub struct Args {
     /// Wake no more often than this, to save CPU. Answers take about twice this much longer, and
     /// the margin grows to match. Try 500 for a frontend that fills its core.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
-    #[arg(value_parser = clap::value_parser!(u64).range(..=10_000))]
-    gather_us: u64,
+    gather_us: u32,
     /// Stop serving a version's reconstructions while their live agreement with the model is below
     /// this share [default: four fifths of the agreement measured in training].
     #[arg(long, value_name = "SHARE")]
@@ -83,7 +82,7 @@ impl Args {
     }
 
     fn gather(&self) -> Duration {
-        Duration::from_micros(self.gather_us)
+        Duration::from_micros(self.gather_us.into())
     }
 
     fn config(&self, name: &str) -> anyhow::Result<Config> {
@@ -91,6 +90,13 @@ impl Args {
         ensure!(spare.is_finite() && spare >= 0.0, "`--spare` is {spare}; pass 0 or more");
         let margin = Duration::try_from_secs_f64(margin_ms / 1e3)
             .map_err(|_| anyhow!("`--margin-ms` is {margin_ms}; pass 0 or more"))?;
+        // A request may wait that long to be read, and its response as long again to leave.
+        let margin = margin.saturating_add(2 * self.gather());
+        ensure!(
+            self.gather_us == 0 || margin <= self.edge.deadline() / 4,
+            "`--gather-us` makes the margin {margin:?}, which is over a quarter of the deadline; \
+             pass less"
+        );
         let floor_is_a_share =
             self.agreement_floor.is_none_or(|floor| (0.0..=1.0).contains(&floor));
         ensure!(floor_is_a_share, "`--agreement-floor` is a share; pass 0 to 1");
@@ -99,8 +105,7 @@ impl Args {
             name,
             policy: self.policy,
             spare,
-            // A request may wait that long to be read, and its response as long again to leave.
-            margin: margin.saturating_add(2 * self.gather()),
+            margin,
             agreement_floor: self.agreement_floor,
             seed: rand::random(),
         })
@@ -211,4 +216,27 @@ fn shutdown_signal() -> std::io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    #[test]
+    fn gathering_widens_the_margin_or_is_refused() {
+        let margin = |gather| {
+            let line = Line::parse_from(["frontend", "--store=s", "--deadline-ms=60", gather]);
+            line.args.config("name").map(|config| config.margin.as_micros())
+        };
+        assert_eq!(margin("--gather-us=500").unwrap(), 3500);
+        assert!(margin("--gather-us=6500").is_err());
+    }
 }

@@ -163,7 +163,7 @@ mod tests {
     async fn jobs_that_gave_up_cannot_pile_up_without_bound() {
         let workers = Workers::start("test", 1, Cores::Any).unwrap();
         let (release, released) = mpsc::channel();
-        let first = workers.run(later(), move || Ok(released.recv().unwrap()));
+        let first = workers.run(later(), move || Ok(released.recv().is_ok()));
         let flood = async {
             for _ in 0..2 * MOST_UNFINISHED {
                 // Polled once and dropped, as when a client hangs up.
