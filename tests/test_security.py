@@ -255,3 +255,23 @@ def test_floats_that_are_no_pixels_are_answered_outside_any_group(start_fleet, t
             for batch, answer in zip(batches, pool.map(send, batches), strict=True):
                 np.testing.assert_allclose(answer.scores, oracle.scores(batch), atol=0.2)
                 rebuilt += answer.parameters["kind"] == "reconstructed"
+
+
+def test_a_drain_waits_for_a_handshake_and_its_request(secured, images, oracle):
+    frontend = secured.start_frontend("--drain-ms=0")
+    host, port = frontend["http"].split(":")
+    body, token = json.dumps(json_request(images[:1])), secured.tokens["photos"]
+
+    def has_stopped_listening():
+        with socket.socket() as probe:
+            return probe.connect_ex((host, int(port))) != 0
+
+    with closing(http.client.HTTPConnection(frontend["http"], timeout=PATIENCE_S)) as client:
+        client.connect()
+        frontend["process"].terminate()
+        wait_until(has_stopped_listening, "the end of the drain")
+        time.sleep(1.5)
+        client.sock = secured.trust().wrap_socket(client.sock, server_hostname=host)
+        client.request("POST", INFER, body, {"authorization": f"Bearer {token}"})
+        oracle.check_exact(images[:1], json.load(client.getresponse())["outputs"][0]["data"])
+    assert frontend["process"].wait(PATIENCE_S) == 0

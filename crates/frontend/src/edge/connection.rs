@@ -29,6 +29,8 @@ const BACKLOG: u32 = 65_535;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a closing connection waits for a silent client.
 const LINGER: Duration = Duration::from_millis(250);
+/// How long a new connection has for its first request, even in a drain.
+const FIRST_CALL: Duration = Duration::from_secs(1);
 /// Bounds a request's head, and how much of a body is read in one turn.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// One gRPC connection may carry all of a frontend's traffic.
@@ -147,12 +149,8 @@ impl Acceptor {
             }
             tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
         };
-        let mut stopping = self.stopping.clone();
-        let secured = tokio::select! {
-            secured = timeout(self.edge.settings.read_timeout(), handshake) => secured,
-            _ = stopping.wait_for(|&stopping| stopping) => return,
-        };
-        if let Ok(Some(socket)) = secured {
+        // A drain waits for this too: the client has a request ready, and cannot send it sooner.
+        if let Ok(Some(socket)) = timeout(self.edge.settings.read_timeout(), handshake).await {
             self.serve(socket, protocol).await;
         }
     }
@@ -244,12 +242,16 @@ impl Acceptor {
         let patience = self.edge.settings.read_timeout();
         let mut connection = pin!(connection);
         let mut observer = Observer::new();
-        let mut stopping = self.stopping.clone();
+        let (mut stopping, opened) = (self.stopping.clone(), Instant::now());
+        let mut stop = pin!(async {
+            _ = stopping.wait_for(|&stopping| stopping).await;
+            super::wait_for_requests(opened + FIRST_CALL).await;
+        });
         loop {
             tokio::select! {
                 biased;
                 _ = &mut connection => return Ending::Closed,
-                _ = stopping.wait_for(|&stopping| stopping) => break,
+                () = &mut stop => break,
                 () = sleep(patience / 4) => {}
             }
             let crowded = self.places.available_permits() <= self.few_places;

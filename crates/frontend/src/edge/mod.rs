@@ -29,7 +29,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
 pub use connection::listen;
@@ -100,12 +100,16 @@ pub async fn serve(
     acceptor.close(http, Protocol::Http);
     acceptor.close(grpc, Protocol::Grpc);
     drop(acceptor);
-    // A connection looks idle until its request has been read. After a pause of ours timers fire
-    // before sockets are polled, so yield as well: that polls them.
-    tokio::time::sleep(LAST_CALL).await;
-    tokio::task::yield_now().await;
+    wait_for_requests(Instant::now() + LAST_CALL).await;
     stop.send_replace(true);
     // Each connection holds a receiver.
     stop.closed().await;
     Ok(())
+}
+
+/// A connection looks idle until its request has been read. After a pause of ours timers fire
+/// before sockets are polled, so this yields as well: that polls them.
+async fn wait_for_requests(until: Instant) {
+    tokio::time::sleep_until(until.into()).await;
+    tokio::task::yield_now().await;
 }
