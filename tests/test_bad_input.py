@@ -1,6 +1,7 @@
 """Bad input gets an error that names the fix, while good queries flow and are checked."""
 
 import gzip
+import io
 import json
 import random
 import socket
@@ -13,6 +14,7 @@ from threading import Event
 import grpc
 import numpy as np
 import pytest
+from PIL import Image
 from tritonclient.grpc import service_pb2
 from tritonclient.utils import InferenceServerException
 
@@ -222,6 +224,14 @@ def test_stalled_clients_are_told_so_and_idle_ones_are_kept(start_fleet, images,
             assert stalled.recv(1) == b""
         idle.sendall(whole)
         assert read_response(idle)[0] == 200
+
+
+def test_a_refusal_does_not_wait_for_a_photo_to_be_decoded(fleet):
+    # It is small to upload, and takes a tenth of a second or more to decode.
+    Image.new("RGB", (8000, 8000)).save(photo := io.BytesIO(), "PNG")
+    status, body = request(fleet, "/classify?timeout=10000", photo.getvalue())
+    assert (status, body["reason"]) == (504, "deadline")
+    assert "being decoded" in body["error"]
 
 
 def test_hoarded_bodies_shut_out_only_large_requests(start_fleet, images, oracle):

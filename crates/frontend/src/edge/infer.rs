@@ -1,7 +1,9 @@
 //! Turns a batch into queries, and their outcomes into a reply. All transports come through here.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Refusal, Tenant};
 
 use super::Edge;
@@ -19,13 +21,7 @@ impl Edge {
         deadline: Instant,
     ) -> Result<Reply, Error> {
         if deadline <= Instant::now() {
-            let rows = vec![Err(Refusal::Deadline); batch.rows()];
-            self.dispatcher.meter.count(&batch.bundle, &rows, arrived.elapsed());
-            return Err(Error::new(
-                Reason::Refused(Refusal::Deadline),
-                "the deadline passed while the request was being read; allow a longer `timeout` \
-                 (it is in microseconds), or send less",
-            ));
+            return Err(self.too_late(&batch.bundle, batch.rows(), arrived, "read"));
         }
         // Every row is queued before the first is awaited.
         let submit = |input| {
@@ -46,6 +42,22 @@ impl Edge {
         }
         self.dispatcher.meter.count(&batch.bundle, &rows, arrived.elapsed());
         Reply::new(batch, rows)
+    }
+
+    /// Refuses rows that ran out of time before they became queries.
+    pub(super) fn too_late(
+        &self,
+        bundle: &Arc<Bundle>,
+        rows: usize,
+        arrived: Instant,
+        being: &str,
+    ) -> Error {
+        self.dispatcher.meter.count(bundle, &vec![Err(Refusal::Deadline); rows], arrived.elapsed());
+        let advice = format!(
+            "the deadline passed while the request was being {being}; allow a longer `timeout` \
+             (it is in microseconds), or send less"
+        );
+        Error::new(Reason::Refused(Refusal::Deadline), advice)
     }
 
     /// When a batch is due whose head came at `arrived`.

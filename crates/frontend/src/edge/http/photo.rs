@@ -9,6 +9,7 @@ use hyper::header::CONTENT_ENCODING;
 use serde::Serialize;
 use tailcut_bundle::{Bundle, is_small_photo};
 use tailcut_observe::trace::Parent;
+use tokio::time::timeout_at;
 
 use super::{Received, Response, json_response, to_json};
 use crate::catalog::NotFound;
@@ -77,23 +78,27 @@ pub async fn classify(
     }
     let max_bytes = edge.settings.max_body_bytes();
     let is_small = encoding == Encoding::Identity && is_small_photo(&body);
+    let model = bundle.clone();
     let decode = move || {
         let photo = encoding.decode(body, max_bytes)?;
-        let row = bundle.input_from_photo(&photo)?;
-        Batch::new(bundle, id.as_deref(), options, 1, row)
+        let row = model.input_from_photo(&photo)?;
+        Batch::new(model, id.as_deref(), options, 1, row)
     };
     let start_by = arrived + options.timeout.unwrap_or(DECODING_ALLOWANCE);
-    let batch = if is_small {
-        edge.photo_workers.run(start_by, decode).await?
-    } else {
-        edge.large_photo_workers.run(start_by, || in_background(decode)).await?
+    let decoding = async {
+        if is_small {
+            edge.photo_workers.run(start_by, decode).await
+        } else {
+            edge.large_photo_workers.run(start_by, || in_background(decode)).await
+        }
     };
+    // A decoder cannot be stopped, and may be starved of CPU. The refusal must not wait for it.
+    let last_start = if options.timeout.is_some() { arrived } else { start_by };
+    let batch = timeout_at(edge.deadline(last_start, options.timeout).into(), decoding).await;
+    let batch = batch.map_err(|_| edge.too_late(&bundle, 1, arrived, "decoded"))??;
     lease.grow_to(batch.bytes())?;
 
-    let start = match options.timeout {
-        Some(_) => arrived,
-        None => Instant::now().min(arrived + DECODING_ALLOWANCE),
-    };
+    let start = Instant::now().min(last_start);
     let reply = edge.infer(batch, tenant, start, edge.deadline(start, options.timeout)).await?;
     let mut body = to_json(&Classified::new(&reply, top));
     body.push(b'\n');
