@@ -114,7 +114,11 @@ def run(doors, server_addresses, seed, path, stop):
 
 
 def _over_http(door, path, body, headers):
-    connection = http.client.HTTPConnection(door.http, timeout=GIVE_UP_S)
+    connection = (
+        http.client.HTTPSConnection(door.http, timeout=GIVE_UP_S, context=door.tls)
+        if door.certificate
+        else http.client.HTTPConnection(door.http, timeout=GIVE_UP_S)
+    )
     try:
         connection.request("POST", path, body, headers)
         response = connection.getresponse()
@@ -128,8 +132,7 @@ def _over_http(door, path, body, headers):
 def _over_grpc(door, model, array):
     tensor = grpc.InferInput("image", array.shape, "UINT8" if array.dtype == np.uint8 else "FP32")
     tensor.set_data_from_numpy(array)
-    own_connection = [("grpc.use_local_subchannel_pool", 1)]
-    with grpc.InferenceServerClient(door.grpc, channel_args=own_connection) as client:
+    with grpc.InferenceServerClient(door.grpc, **door.grpc_options) as client:
         try:
             client.infer(model, [tensor], request_id="hostile", client_timeout=GIVE_UP_S)
         except InferenceServerException as error:

@@ -22,22 +22,24 @@ ROWS = [1] * 14 + [2, 3, 4, 5, 8, 16, 24, 32, 64, 128]
 TIMEOUTS_MS = [None] * 12 + [DEADLINE_MS] * 4 + [230, 450, 2000, 5]
 
 
-def run(name, doors, pins, queries_per_s, seed, path, sent, stop):
+def run(kind, name, doors, pins, queries_per_s, seed, path, sent, stop):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()
     with path.open("wb") as file:
-        asyncio.run(Client(name, doors, pins, seed, file).run(queries_per_s, sent, stop))
+        asyncio.run(kind(name, doors, pins, seed, file).run(queries_per_s, sent, stop))
 
 
 class Client:
+    rows_per_request = sum(ROWS) / len(ROWS)
+
     def __init__(self, name, doors, pins, seed, file):
         self.name, self.doors, self.pins, self.file = name, doors, pins, file
         self.random = random.Random(seed)
         self.connections = {}
 
     async def run(self, queries_per_s, sent, stop):
-        requests_per_s = queries_per_s * len(ROWS) / sum(ROWS)
+        requests_per_s = queries_per_s / self.rows_per_request
         due = time.monotonic()
         async with asyncio.TaskGroup() as requests:
             for number in itertools.takewhile(lambda _: not stop.value, itertools.count()):
@@ -81,40 +83,41 @@ class Client:
         """A new one for each of a frontend's lives, so that no failure echoes the last life."""
         key = door.name, door.boots.value, triton
         if key not in self.connections:
+            tls = {"ssl": True, "ssl_context": door.tls} if door.certificate else {}
             self.connections[key] = (
-                http.InferenceServerClient(door.http, conn_limit=0, conn_timeout=GIVE_UP_S)
+                http.InferenceServerClient(door.http, conn_limit=0, conn_timeout=GIVE_UP_S, **tls)
                 if triton is http
-                else grpc.InferenceServerClient(
-                    door.grpc, channel_args=[("grpc.use_local_subchannel_pool", 1)]
-                )
+                else grpc.InferenceServerClient(door.grpc, **door.grpc_options)
             )
         return self.connections[key]
 
     async def _send(self, exchange: Exchange, door):
-        triton = grpc if exchange.transport == "grpc" else http
-        as_json = {"binary_data": False} if exchange.transport == "json" else {}
-        tensor = triton.InferInput("image", [len(exchange.images), 1, 28, 28], "UINT8")
-        tensor.set_data_from_numpy(images()[exchange.images], **as_json)
         exchange.sent = time.monotonic()
         try:
             async with asyncio.timeout(GIVE_UP_S):
-                result = await self._connection(door, triton).infer(
-                    "fashion",
-                    [tensor],
-                    model_version=exchange.pinned,
-                    outputs=[triton.InferRequestedOutput("scores", **as_json)],
-                    request_id=exchange.id,
-                    timeout=exchange.timeout_us,
-                    parameters=dict(exchange.options),
-                )
+                await self._ask(exchange, door)
         except InferenceServerException as error:
             exchange.status, exchange.error = error.status(), error.message()
         except (aiohttp.ClientError, OSError) as error:
             exchange.error = repr(error)
-        else:
-            _read_answer(exchange, result)
         exchange.ended = time.monotonic()
         pickle.dump(exchange, self.file)
+
+    async def _ask(self, exchange: Exchange, door):
+        triton = grpc if exchange.transport == "grpc" else http
+        as_json = {"binary_data": False} if exchange.transport == "json" else {}
+        tensor = triton.InferInput("image", [len(exchange.images), 1, 28, 28], "UINT8")
+        tensor.set_data_from_numpy(images()[exchange.images], **as_json)
+        result = await self._connection(door, triton).infer(
+            "fashion",
+            [tensor],
+            model_version=exchange.pinned,
+            outputs=[triton.InferRequestedOutput("scores", **as_json)],
+            request_id=exchange.id,
+            timeout=exchange.timeout_us,
+            parameters=dict(exchange.options),
+        )
+        _read_answer(exchange, result)
 
 
 def _read_answer(exchange: Exchange, result):

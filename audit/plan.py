@@ -7,6 +7,8 @@ from dataclasses import dataclass
 MEDIAN_MS = 160
 DEADLINE_MS = 300
 DRAIN_MS = 3000
+# A frontend takes the next at each restart, and they begin at different ones.
+GATHER_US = (0, 500, 2000)
 # How long anything may take that has no deadline of its own, such as a node's start.
 PATIENCE_S = 90
 
@@ -17,8 +19,11 @@ class Plan:
     racks: int
     # One frontend for each. With several policies, it takes the next at each restart.
     policies: tuple[tuple[str, ...], ...]
+    # The frontends that clients reach over TLS.
+    with_tls: tuple[int, ...]
     clients: int
     queries_per_s: int
+    photos_per_s: int
     fault_gap_s: float
     # The audit goes on until it has had this many.
     queries: int
@@ -26,6 +31,7 @@ class Plan:
     # With fewer than these, it has not tested enough to pass.
     reconstructions: int
     multiple_losses: int
+    photos_of_each_form: int
     # Any process can be kept off its core for a while, the client too. A response that is later
     # than this, from a frontend that was not frozen, breaks the first promise.
     grace_s: float
@@ -44,13 +50,16 @@ FULL = Plan(
     servers=24,
     racks=6,
     policies=(("auto",), ("auto",), ("auto",), ("coded",), ("parm",), RIVALS),
+    with_tls=(0, 1),
     clients=6,
     queries_per_s=22_000,
+    photos_per_s=200,
     fault_gap_s=0.8,
     queries=10_000_000,
     faults=500,
     reconstructions=10_000,
     multiple_losses=1_000,
+    photos_of_each_form=300,
     grace_s=1,
     thorough=True,
 )
@@ -59,13 +68,16 @@ SHORT = Plan(
     servers=6,
     racks=6,
     policies=(("auto",), ("parm",)),
+    with_tls=(0,),
     clients=1,
     queries_per_s=600,
+    photos_per_s=20,
     fault_gap_s=0.7,
     queries=10_000,
     faults=20,
     reconstructions=20,
     multiple_losses=0,
+    photos_of_each_form=0,
     grace_s=20,
     thorough=False,
 )

@@ -35,18 +35,37 @@ def _run_directly(model: bytes) -> np.ndarray:
     return _session(model).run(None, {"image": images()})[0]
 
 
+@cache
+def _run_nearby(model: bytes, pixels: bytes) -> tuple[np.ndarray, float]:
+    image = np.frombuffer(pixels, np.uint8).reshape(1, 1, 28, 28)
+    nudges = np.random.default_rng(0).choice((-1, 1), (64, 1, 28, 28))
+    nudges[0], nudges[1], nudges[2] = 0, -1, 1
+    nearby = np.clip(image + nudges, 0, 255).astype(np.uint8)
+    logs = np.log(softmax(_session(model).run(None, {"image": nearby})[0]))
+    return logs[0], np.abs(logs - logs[0]).max()
+
+
 class Version:
     def __init__(self, folder: Path):
         self.folder = folder
         manifest = (folder / "manifest.json").read_bytes()
         self.digest = hashlib.sha256(manifest).hexdigest()
+        self.labels = json.loads(manifest)["output"]["labels"]
         self.code = json.loads(manifest)["code"]
         assert (self.code["name"], self.code["k"]) == ("parity", 4), "the only code written here"
 
     @cached_property
     def scores(self) -> np.ndarray:
         """The exact output for each image."""
-        return _run_directly((self.folder / "model.onnx").read_bytes())
+        return _run_directly(self._model)
+
+    def near(self, pixels: bytes) -> tuple[np.ndarray, float]:
+        """An image's log probabilities, and how far one grey level in every pixel moves them."""
+        return _run_nearby(self._model, pixels)
+
+    @cached_property
+    def _model(self) -> bytes:
+        return (self.folder / "model.onnx").read_bytes()
 
     @cached_property
     def _parity_model(self):

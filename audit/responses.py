@@ -5,10 +5,14 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from . import photos
 from .plan import DEADLINE_MS
 from .record import Exchange, History
+from .reference import softmax
 
 TOLERANCE = 1e-4
+# What a photo without a `timeout` may spend on its upload and decoding.
+PHOTO_EXTRA_S = 2
 REFUSALS = ("overloaded", "unavailable", "deadline")
 STATUSES = {
     "overloaded": ("429", "RESOURCE_EXHAUSTED"),
@@ -62,7 +66,7 @@ class Checker:
 
     def breaches(self, exchange: Exchange):
         rows = len(exchange.images)
-        self.counts["queries"] += rows
+        self.counts[_unit(exchange)] += rows
         self.counts["hostile requests" if exchange.deserves else "requests"] += 1
         if not exchange.deserves:
             version, exact_only = (
@@ -87,7 +91,7 @@ class Checker:
         elif reason in STATUSES:
             yield from self._refusal(exchange, reason, spans)
         else:
-            self.counts["queries to a frontend that was down"] += rows
+            self.counts[f"{_unit(exchange)} to a frontend that was down"] += rows
             # A draining frontend owes a response to whatever was sent before it was told to.
             lost_connection = exchange.status in (None, "StatusCode.UNAVAILABLE")
             excused = any(
@@ -106,6 +110,8 @@ class Checker:
         # A frozen frontend's clock starts, at the latest, when it wakes.
         woke = [span.end for span in spans if span.state == "frozen"]
         allowed_s = (exchange.timeout_us or DEADLINE_MS * 1000) / 1e6
+        if exchange.transport in photos.FORMS and not exchange.timeout_us:
+            allowed_s += PHOTO_EXTRA_S
         late_s = exchange.ended - max([exchange.sent, *woke]) - allowed_s
         for limit_ms in (0, 20, 100):
             if late_s * 1000 > limit_ms:
@@ -115,7 +121,7 @@ class Checker:
 
     def _refusal(self, exchange, reason, spans):
         if not exchange.deserves:
-            self.counts[f"queries refused: {reason}"] += len(exchange.images)
+            self.counts[f"{_unit(exchange)} refused: {reason}"] += len(exchange.images)
         if exchange.status.removeprefix("StatusCode.") not in STATUSES[reason]:
             yield "clear errors", f"{reason} came with status {exchange.status}"
         if exchange.deserves:
@@ -129,10 +135,11 @@ class Checker:
             yield "one response", f"good input got {exchange.error}"
 
     def _answer(self, exchange):
-        marks, version, rows = exchange.marks, exchange.version, len(exchange.images)
+        marks, version = exchange.marks, exchange.version
+        is_photo = exchange.transport in photos.FORMS
         if exchange.echoed_id != exchange.id:
             yield "one response", f"got the response to {exchange.echoed_id}"
-        if version not in self.versions or marks.get("version") != version:
+        if version not in self.versions or not (is_photo or marks.get("version") == version):
             yield "marked", f"has version {version} and {marks}"
             return
         if exchange.pinned not in ("", version):
@@ -141,7 +148,40 @@ class Checker:
         windows = self.maybe_live.get(version, ())
         if not any(start <= exchange.ended and began <= end for start, end in windows):
             yield "catches up", f"{version} has not been live since this frontend began"
+        yield from self._photo(exchange) if is_photo else self._tensor(exchange)
 
+    def _photo(self, exchange):
+        marks, version = exchange.marks, self.versions[exchange.version]
+        form, [image], kind = exchange.transport, exchange.images, marks.get("kind")
+        classes, ranked = marks.get("classes", []), marks.get("scores", [])
+        if (
+            kind not in ("exact", "reconstructed")
+            or (kind == "reconstructed") != ("group" in marks and "confidence" in marks)
+            or (sorted(classes), len(ranked)) != (list(range(10)), 10)
+            or marks.get("labels") != [version.labels[each] for each in classes]
+            or ranked != sorted(ranked, reverse=True)
+        ):
+            yield "marked", f"its kind, labels, scores and classes do not add up: {marks}"
+            return
+        got = np.log(ranked)[np.argsort(classes)]
+        self.counts[f"photos {kind}: {form}"] += 1
+        if kind == "reconstructed":
+            yield from self._declines(exchange, marks["confidence"])
+            claim = exchange.id, 0, marks["group"], marks["confidence"], got.tolist()
+            self.found.reconstructions.append(claim)
+        elif form == photos.LOSSLESS:
+            # Scores that are each within the tolerance give logarithms within twice that.
+            right = np.log(softmax(version.scores[image]))
+            error = np.abs(got - right).max()
+            if not error <= 2 * TOLERANCE or classes[0] != right.argmax():
+                yield "exact", f"is off by {error} from version {exchange.version}"
+        else:
+            right, leeway = version.near(photos.pixels(form, image))
+            if not (error := np.abs(got - right).max()) <= leeway:
+                yield "like Pillow", f"is off by {error}, and a grey level explains {leeway}"
+
+    def _tensor(self, exchange):
+        marks, rows = exchange.marks, len(exchange.images)
         kinds = marks.get("row_kinds", "exact").split(",")
         weakest = max(kinds, key=lambda kind: {"exact": 0, "reconstructed": 1}.get(kind, 2))
         if (
@@ -181,12 +221,15 @@ class Checker:
         if sound is None or sound > 1e-6:
             yield "marked", f"its groups and confidences do not add up: {marks}"
             return
-        if "exact_only" in exchange.options or least < exchange.options.get("min_confidence", 0):
-            yield "declines", f"asked for {exchange.options}, and got one of confidence {least}"
+        yield from self._declines(exchange, least)
         self.found.reconstructions += [
             (exchange.id, row, groups[row], float(texts[row]), exchange.scores[row].tolist())
             for row in rows.tolist()
         ]
+
+    def _declines(self, exchange, least):
+        if "exact_only" in exchange.options or least < exchange.options.get("min_confidence", 0):
+            yield "declines", f"asked for {exchange.options}, and got one of confidence {least}"
 
     def _refused_rows(self, exchange, rows):
         reasons = dict(enumerate(exchange.marks.get("row_reasons", "").split(",")))
@@ -210,6 +253,10 @@ class Checker:
             if version != exchange.pinned
             for start, end in windows
         )
+
+
+def _unit(exchange) -> str:
+    return "photos" if exchange.transport in photos.FORMS else "queries"
 
 
 def _when_maybe_live(sightings) -> dict[str, list[list[float]]]:

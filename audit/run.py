@@ -14,6 +14,7 @@ from tritonclient.utils import InferenceServerException
 from . import hostile, load
 from .faults import LONGER_THAN_A_LEASE_S, Faults
 from .fleet import Fleet
+from .photos import Photographer
 from .plan import PATIENCE_S, Plan
 from .processes import CONTEXT, Unmet, in_process, wait_for
 from .record import History, Sighting
@@ -78,11 +79,12 @@ def _start_clients(plan, fleet, pins, sent, stop) -> list:
     doors, folder = [frontend.door for frontend in fleet.frontends], fleet.folder / "exchanges"
     rate, addresses = plan.queries_per_s / plan.clients, fleet.server_addresses
     clients = [in_process(hostile.run, doors, addresses, random.random(), folder / "hostile", stop)]
-    for index, count in enumerate(sent):
-        name, seed = f"client{index}", random.random()
-        clients.append(
-            in_process(load.run, name, doors, pins, rate, seed, folder / name, count, stop)
-        )
+    loads = [(load.Client, f"client{index}", rate, count) for index, count in enumerate(sent)]
+    # Photos come on top of the queries that the plan asks for.
+    loads.append((Photographer, "photos", plan.photos_per_s, CONTEXT.RawValue("q")))
+    for kind, name, per_s, count in loads:
+        traffic = doors, pins, per_s, random.random(), folder / name, count, stop
+        clients.append(in_process(load.run, kind, name, *traffic))
     return clients
 
 
@@ -126,7 +128,8 @@ def _wait_until_well(fleet, operator) -> str:
 def _answers(door, version) -> bool:
     tensor = triton.InferInput("image", [1, 1, 28, 28], "UINT8")
     tensor.set_data_from_numpy(images()[:1])
-    with triton.InferenceServerClient(door.http) as client:
+    tls = {"ssl": True, "ssl_context_factory": lambda **_: door.tls} if door.certificate else {}
+    with triton.InferenceServerClient(door.http, **tls) as client:
         try:
             result = client.infer(
                 "fashion", [tensor], timeout=10_000_000, parameters={"exact_only": True}

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import groups, responses
+from . import groups, photos, responses
 from .processes import CONTEXT, die_with_parent
 from .record import read_audit_logs, read_pickles
 from .reference import versions
@@ -38,6 +38,8 @@ def judge(folder: Path) -> Findings:
         "queries exact": plan.queries // (2 if plan.thorough else 20),
         "reconstructions computed again": plan.reconstructions,
         "multiple losses": plan.multiple_losses,
+        **{f"photos exact: {form}": plan.photos_of_each_form for form in photos.FORMS},
+        f"photos reconstructed: {photos.LOSSLESS}": plan.photos_of_each_form,
     }.items():
         if counts[name] < least:
             found.breaches.append(("tested enough", f"{name}: {counts[name]}, of {least} needed"))
