@@ -61,33 +61,60 @@ priority that had been lowered to protect the tail.
 A second auditor, who had not read the code either, compared the list with the documents again. That
 added three kinds of bad request, and a fault: a frontend that is frozen until its drain has run out,
 with requests waiting unread. No limit or check was loosened. Then `make audit` ran with a fresh seed
-after each late change to the code. These are all the full runs, and **none found a breach.**
+after each late change to the code. These are all the full runs of that harness, and **none found a breach.**
 
-| Commit | 7a2008a | ee011ee | ff0505b | f33b011 | 7f8dc03 |
-|---|--:|--:|--:|--:|--:|
-| Seed | 1720027395 | 1646142972 | 1402204196 | 920087027 | 159591050 |
-| Queries | 10,755,543 | 10,566,300 | 10,644,357 | 10,734,828 | 10,591,767 |
-| Requests | 862,374 | 846,217 | 850,942 | 858,463 | 852,011 |
-| Faults, not counting stalls | 589 | 583 | 580 | 572 | 573 |
-| Deployments confirmed, all kept | 57 | 37 | 52 | 39 | 43 |
-| Exact answers, all within 1e-4 | 9,166,518 | 8,921,702 | 9,054,836 | 9,160,101 | 9,052,943 |
-| Reconstructions, all computed again and matching | 294,990 | 286,417 | 298,783 | 284,451 | 272,579 |
-| Groups that lost two or more | 49,248 | 53,578 | 51,116 | 51,586 | 48,620 |
-| Hostile requests | 8,765 | 8,643 | 8,670 | 8,754 | 8,681 |
-| Requests that ended after their deadline, at the client | 3.9% | 1.8% | 1.9% | 1.9% | 1.7% |
-| ... leaving out those with a 5 ms deadline | 6,319 | 45 | 286 | 12 | 14 |
-| Requests over 20 ms late | 3,392 | 14 | 45 | 19 | 13 |
-| Requests over 100 ms late | 32 | 0 | 0 | 0 | 0 |
-| The latest | 179 ms | 52 ms | 46 ms | 30 ms | 36 ms |
-| The latest broken connection | 42 ms | 18 ms | 43 ms | 12 ms | 18 ms |
-| The audit's 16 cores, share busy | 72% | 54% | 56% | 56% | 53% |
-| Load average of all 32, median and highest | 56, 70 | 21, 33 | 21, 26 | 24, 34 | 19, 23 |
+| Commit | 7a2008a | ee011ee | ff0505b | f33b011 | 7f8dc03 | f65ff14 |
+|---|--:|--:|--:|--:|--:|--:|
+| Seed | 1720027395 | 1646142972 | 1402204196 | 920087027 | 159591050 | 178092765 |
+| Queries | 10,755,543 | 10,566,300 | 10,644,357 | 10,734,828 | 10,591,767 | 10,776,950 |
+| Requests | 862,374 | 846,217 | 850,942 | 858,463 | 852,011 | 859,878 |
+| Faults, not counting stalls | 589 | 583 | 580 | 572 | 573 | 556 |
+| Deployments confirmed, all kept | 57 | 37 | 52 | 39 | 43 | 43 |
+| Exact answers, all within 1e-4 | 9,166,518 | 8,921,702 | 9,054,836 | 9,160,101 | 9,052,943 | 9,229,825 |
+| Reconstructions, all computed again and matching | 294,990 | 286,417 | 298,783 | 284,451 | 272,579 | 275,598 |
+| Groups that lost two or more | 49,248 | 53,578 | 51,116 | 51,586 | 48,620 | 53,393 |
+| Hostile requests | 8,765 | 8,643 | 8,670 | 8,754 | 8,681 | 8,865 |
+| Requests that ended after their deadline, at the client | 3.9% | 1.8% | 1.9% | 1.9% | 1.7% | 1.5% |
+| ... leaving out those with a 5 ms deadline | 6,319 | 45 | 286 | 12 | 14 | 84 |
+| Requests over 20 ms late | 3,392 | 14 | 45 | 19 | 13 | 17 |
+| Requests over 100 ms late | 32 | 0 | 0 | 0 | 0 | 0 |
+| The latest | 179 ms | 52 ms | 46 ms | 30 ms | 36 ms | 39 ms |
+| The latest broken connection | 42 ms | 18 ms | 43 ms | 12 ms | 18 ms | 39 ms |
+| The audit's 16 cores, share busy | 72% | 54% | 56% | 56% | 53% | 46% (sampled) |
+| Load average of all 32, median and highest | 56, 70 | 21, 33 | 21, 26 | 24, 34 | 19, 23 | not kept |
 
 Lateness includes the Python client's own delays, and follows the machine's load. So these runs too
 say nothing of the deadline to the millisecond. They also had a calmer machine than the run that
 failed, so finding 1 was tried again by hand, on ff0505b, beside four busy loops on one core. After
 SIGKILL a connection closed in 0.01-0.05 s, and **in 0.07-0.36 s while two 12-megapixel photos were
 being decoded** (eight tries each), since those threads still have a low priority. That is within the
-audit's second, and longer than Kestrel's deadline. The audit itself sends no such photo.
+audit's second, and longer than Kestrel's deadline. These runs sent no such photo.
 
-The slowest rollout on ee011ee took up to 70 s, through nine faults on etcd. The limit is 90.
+The slowest rollout on ee011ee took up to 70 s, through nine faults on etcd. On f65ff14 it took up to 38 s.
+The limit is 90.
+
+## With photos, gathering and TLS, it failed
+A third auditor, who had not read the code, added 200 good photos a second (2% of them large),
+`--gather-us` of 0, 500 and 2,000 in turn, and TLS for the clients of two frontends. No limit or check
+was loosened. It ran once on f65ff14, with seed 921671286. Its 16 cores were 69% busy, and the load
+average of all 32 was 44 (highest 52).
+
+| | |
+|---|--:|
+| Queries, and photos besides | 10,623,872 and 96,495 |
+| Faults, not counting stalls | 564 |
+| Exact answers to queries, and to photos, all matching | 8,936,958 and 86,122 |
+| Reconstructions, 1,182 of them of photos, all computed again and matching | 284,042 |
+| Requests that ended after their deadline, at the client | 4.7% |
+| Requests over 20 ms late, and over 100 ms | 1,348 and 67 |
+| The slowest rollout | up to 28 s |
+| **Requests with neither an answer nor a reason** | **77** |
+| **Requests that ended over a second late** | **1** |
+
+1. **A frontend with TLS dropped requests when it woke after its drain had run out.** All 77 were over
+   HTTPS, in four of the five such faults on those frontends, and with every `--gather-us`. The three
+   on plain frontends lost none, and nor did gRPC. We infer that these were new connections, whose
+   handshake was still waiting when the frontend woke.
+2. **A 12-megapixel JPEG with a `timeout` of 300 ms was refused 1,055 ms after it.** Another, just
+   before, was 949 ms late. Their frontend was not frozen, and no small photo in the run was over 105 ms
+   late. We infer that the refusal waits for a decoding thread, which a busy machine starves.
