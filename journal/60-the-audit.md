@@ -118,3 +118,34 @@ average of all 32 was 44 (highest 52).
 2. **A 12-megapixel JPEG with a `timeout` of 300 ms was refused 1,055 ms after it.** Another, just
    before, was 949 ms late. Their frontend was not frozen, and no small photo in the run was over 105 ms
    late. We infer that the refusal waits for a decoding thread, which a busy machine starves.
+
+## After two fixes it passed
+- **The drain** now waits for a pending handshake, and gives a new connection a second for its first
+  request (38f16fd).
+- **A photo** is refused at its deadline, while its decoder runs on (f95f7dc).
+
+Each has a regression test. A fourth auditor, who had not read the code, found that the extension had
+loosened no earlier check, limit, timing or workload. The same harness then ran once on 81c183c, with
+seed 174937291, and **found no breach.**
+
+| | Before | After |
+|---|--:|--:|
+| Queries, and photos besides | 10,623,872 and 96,495 | 10,626,329 and 96,216 |
+| Faults, not counting stalls | 564 | 583 |
+| Exact answers to queries, and to photos, all matching | 8,936,958 and 86,122 | 8,920,564 and 86,034 |
+| Reconstructions, all computed again and matching | 284,042 | 285,821 |
+| Frozen drains on frontends with TLS | 5 | 4 |
+| ... HTTPS requests owed in them | 698 | 576 |
+| ... answered, refused with a reason, and **lost** | 349, 272 and **77** | 224, 352 and **0** |
+| Large photos with a `timeout` of 300 ms or less | 573 | 541 |
+| ... refused as `deadline` | 172 | 140 |
+| ... the latest, past its deadline | **1,055 ms** | **71 ms** |
+| Requests that ended after their deadline, at the client | 4.7% | 4.1% |
+| Requests over 20 ms late, and over 100 ms | 1,348 and 67 | 775 and 5 |
+| The latest of all | 1,055 ms | 148 ms |
+| The audit's 16 cores, share busy | 69% | 61% |
+| Load average of all 32, median and highest | 44, 52 | 29, 47 |
+
+The machine was calmer this time, so decoding threads were probably starved less. But the second fix
+shows without that: a 12-megapixel JPEG with a 5 ms `timeout` was refused a median of 81 ms late before,
+and 3 ms late after (39 and 40 of them).
