@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `f8a2ef6`. Later versions are measured against it.
+Commit `f8a2ef6`. Later versions are measured against it.
 
 Its `auto` has subsets, load-aware routing, sealing by deadline and held reconstructions, with ParM's
 tile code. It does not notice stalls, re-send, shed parity, or adapt to a fast model.

@@ -22,5 +22,5 @@ So nothing leaked. glibc was keeping the pages that an unloaded model leaves bet
 
 A server calls `malloc_trim` after it has freed a model, off the serving thread. Another allocator
 would not see ONNX Runtime's allocations unless it replaced the C library's, and a low threshold for
-`mmap` would tax every photo; we tried neither. The soak before and after is in
-[BENCHMARKS.md](../BENCHMARKS.md#memory-over-half-an-hour).
+`mmap` would tax every photo; we tried neither. In the next soak the median
+server went from 47.6 to 51.5 MB, with half of that in the first round.

@@ -32,6 +32,8 @@ If you read only three, take 01, 22 and 26.
 - [42](42-where-a-query-spends-its-time.md) Where a query spends its time
 - [43](43-memory-that-was-not-given-back.md) Memory that was freed, and not given back
 - [44](44-a-core-for-each-photo-worker.md) A cheaper encoder, and a core for each photo worker
+- [48](48-fewer-wake-ups.md) Fewer wake-ups, and why they did not decide `kestrel-quarter`
+- [49](49-the-creep-that-was-not-a-leak.md) A frontend's memory: steps, not a leak
 
 ## Versions and the fleet
 - [02](02-bundles-and-runtime.md) Bundles that prove what they are
