@@ -37,3 +37,9 @@ So the aim of 0.01% was met in four runs of six, and on these machines that is d
 
 We were wrong about partitions, in a good way. We expected frontends left with a tenth of the servers to refuse nearly everything. They
 reached along the ring for stand-ins, and after five seconds they missed next to nothing.
+
+## The code or the machines?
+
+Later code missed 20 times as much on other machines, so we ran `556d048` and the final `f95f7dc` in turns on a third set, which turned noisy after we had picked its quietest.
+The old code missed 0.05% to 0.54% there and the final 0.11% to 0.25%, each winning two pairs of four, and a run with no faults missed 0.35%.
+So the machines are enough to explain the rise, but such noise would hide a small regression, and the final code has not yet met the target at full size.
