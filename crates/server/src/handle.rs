@@ -42,7 +42,7 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub seed: u64,
     /// For benchmarks: add one byte to this file for each inference started, so that its length is
-    /// a count that survives SIGKILL. Many servers may share one.
+    /// a count that survives SIGKILL. Servers that shared one would wait for each other.
     #[arg(long, value_name = "FILE")]
     pub work_log: Option<PathBuf>,
     #[command(flatten)]

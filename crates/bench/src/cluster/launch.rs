@@ -82,20 +82,25 @@ pub struct Launcher {
     policy: Policy,
     dir: PathBuf,
     audited: bool,
-    /// Servers add a byte for each inference they start, so the count survives SIGKILL. It is in
-    /// memory, where no write waits for a disk.
-    work_log: File,
+    /// A server adds a byte for each inference it starts, so the count survives SIGKILL. These are
+    /// in memory, where no write waits for a disk. Each server has its own, as writers share a
+    /// file's lock: one that lost its core while holding it would stall all the others.
+    work_logs: BTreeMap<Node, File>,
     launches: u64,
 }
 
 impl Launcher {
     pub fn new(setup: &Setup, homes: &BTreeMap<Node, Home>) -> Result<Self> {
+        let mut work_logs = BTreeMap::new();
+        for &node in homes.keys().filter(|node| setup.audited && matches!(node, Node::Server(_))) {
+            work_logs.insert(node, memfd_create("work-log", MemfdFlags::CLOEXEC)?.into());
+        }
         let launcher = Self {
             workload: setup.workload.clone(),
             policy: setup.policy,
             dir: std::path::absolute(setup.dir)?,
             audited: setup.audited,
-            work_log: memfd_create("work-log", MemfdFlags::CLOEXEC)?.into(),
+            work_logs,
             launches: 0,
         };
         launcher
@@ -137,12 +142,8 @@ impl Launcher {
             format!("--rack={}", rack_name(&self.workload, index)),
             format!("--lanes={}", service.lanes),
         ]);
-        if self.audited {
-            command.arg(format!(
-                "--work-log=/proc/{}/fd/{}",
-                std::process::id(),
-                self.work_log.as_raw_fd()
-            ));
+        if let Some(log) = self.work_logs.get(&Node::Server(index)) {
+            command.arg(format!("--work-log=/proc/{}/fd/{}", std::process::id(), log.as_raw_fd()));
         }
         // `--host` is only taken together with the same flag.
         command.args(home.host.as_ref().map(|_| "--insecure"));
@@ -173,7 +174,7 @@ impl Launcher {
     }
 
     pub fn inferences_started(&self) -> Result<u64> {
-        Ok(self.work_log.metadata()?.len())
+        self.work_logs.values().map(|log| Ok(log.metadata()?.len())).sum()
     }
 
     pub fn audit_log(&self, node: Node) -> PathBuf {
