@@ -48,3 +48,5 @@ is whether the virtual machine's host takes them away. The same two commits, alt
 No run broke a promise. On the busy host, misses come in spells of seconds, with next to none in between. In the worst run the
 machine got 18 cores' worth of the 24 that it wanted, and much less during its spell, which a tenth off our cost would not have covered.
 The quiet host's two worst runs each had one bad second, on all frontends at once.
+
+Even that was not the whole of it. Every run here had [a lock in the benchmark](63-a-lock-in-the-benchmark.md), which we found afterwards.

@@ -61,6 +61,7 @@ If you read only three, take 01, 22 and 26.
 - [46](46-kestrel-on-real-machines.md) Kestrel at full size
 - [47](47-what-grows.md) What grows with the fleet
 - [59](59-loadgen.md) A verdict that is not ours: MLPerf LoadGen
+- [63](63-a-lock-in-the-benchmark.md) What gave out first was a lock in the benchmark
 
 ## Looking for bugs
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
