@@ -33,16 +33,16 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
 fn use_every_part(bundle: &Bundle) {
     let (row_bytes, k) = (bundle.input_bytes(Role::Model), bundle.group_size());
     // Larger ones are valid, and would only slow the fuzzer down.
-    if k * row_bytes + bundle.output_values(Role::Parity) > 1 << 18 {
+    if k * row_bytes + bundle.roles().map(|role| bundle.output_values(role)).sum::<usize>() > 1 << 18 {
         return;
     }
     let photo = bundle.input_from_photo(include_bytes!("../../demo/photo.jpg")).unwrap();
     assert_eq!(photo.len(), row_bytes);
     let output = |role| Arc::from(vec![0.5; bundle.output_values(role)]);
-    for size in [1, k] {
-        bundle.encode(&vec![Input::from(Bytes::from(vec![1; row_bytes])); size]);
-        let mut outputs = vec![Some(output(Role::Model)); size];
+    for (size, members) in [1, k].into_iter().filter_map(|it| Some((bundle.best_size(it)?, it))) {
+        bundle.encode(size, &vec![Input::from(Bytes::from(vec![1; row_bytes])); members]);
+        let mut outputs = vec![Some(output(Role::Model)); members];
         outputs[0] = None;
-        bundle.decode(0, &output(Role::Parity), &outputs);
+        bundle.decode(size, 0, &output(Role::Parity(size)), &outputs);
     }
 }

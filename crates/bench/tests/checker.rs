@@ -44,9 +44,10 @@ fn direct(version: usize, query: usize) -> Arc<[f32]> {
 /// Rebuilds query 0 from the parity query of queries 0 to 3, and the given outputs for 1 to 3.
 fn decode(parity_version: usize, others: [Arc<[f32]>; 3]) -> Arc<[f32]> {
     let members: Vec<Input> = IMAGES[..4].iter().map(|image| image.clone().into()).collect();
-    let parity = run(parity_version, Role::Parity, &BUNDLES[0].encode(&members).data);
+    let size = BUNDLES[0].best_size(members.len()).unwrap();
+    let parity = run(parity_version, Role::Parity(size), &BUNDLES[0].encode(size, &members).data);
     let outputs: Vec<_> = [None].into_iter().chain(others.map(Some)).collect();
-    BUNDLES[0].decode(0, &parity, &outputs).output
+    BUNDLES[0].decode(size, 0, &parity, &outputs).output
 }
 
 fn audit_line(group: &str, queries: [usize; 4]) -> Value {

@@ -92,12 +92,13 @@ impl Lab {
     /// Each member's reconstruction, had it been the one lost.
     fn rebuild(&mut self, group: &[Member]) -> Vec<Rebuilt<Arc<[f32]>>> {
         let inputs: Vec<_> = group.iter().map(|(input, _)| input.clone()).collect();
-        let parity = self.runtime.run(Role::Parity, &self.bundle.encode(&inputs).data);
+        let size = self.bundle.best_size(group.len()).expect("the bundle has a parity model");
+        let parity = self.runtime.run(Role::Parity(size), &self.bundle.encode(size, &inputs).data);
         let parity = parity.expect("the parity model runs").into();
         let rebuild = |lost: usize| {
             let mut outputs: Vec<_> = group.iter().map(|(_, it)| Some(it.clone())).collect();
             outputs[lost] = None;
-            self.bundle.decode(lost, &parity, &outputs)
+            self.bundle.decode(size, lost, &parity, &outputs)
         };
         (0..group.len()).map(rebuild).collect()
     }

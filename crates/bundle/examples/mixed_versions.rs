@@ -29,6 +29,7 @@ fn main() -> Result<()> {
     };
 
     let k = old.group_size();
+    let size = old.best_size(k).expect("the bundle has a parity model");
     let mix = |(members, parity)| Mix { members, parity, agreed: 0, right: 0, confidence: 0.0 };
     let mut mixes: Vec<_> = (0..k).map(|n| (n, false)).chain([(0, true)]).map(mix).collect();
     let total = data.len() / k * k;
@@ -37,7 +38,7 @@ fn main() -> Result<()> {
         let inputs: Vec<Input> = inputs.collect::<Result<_>>()?;
         let outputs = inputs.iter().map(|input| run_both(Role::Model, input));
         let outputs = outputs.collect::<Result<Vec<_>>>()?;
-        let parities = run_both(Role::Parity, &old.encode(&inputs))?;
+        let parities = run_both(Role::Parity(size), &old.encode(size, &inputs))?;
         for (lost, mix) in (0..k).flat_map(|lost| (0..=k).map(move |mix| (lost, mix))) {
             let mix = &mut mixes[mix];
             let arrived = |slot: usize| {
@@ -45,7 +46,7 @@ fn main() -> Result<()> {
                 (slot != lost).then(|| outputs[slot][usize::from(is_new)].clone())
             };
             let arrived: Vec<_> = (0..k).map(arrived).collect();
-            let rebuilt = old.decode(lost, &parities[usize::from(mix.parity)], &arrived);
+            let rebuilt = old.decode(size, lost, &parities[usize::from(mix.parity)], &arrived);
             let label = top_class(&rebuilt.output);
             mix.agreed += usize::from(label == top_class(&outputs[lost][0]));
             mix.right += usize::from(Some(label) == data.label(first + lost));

@@ -13,6 +13,7 @@ pub const FORMAT: u32 = 1;
 const MAX_SIDE: usize = 4096;
 const MAX_CLASSES: usize = 1 << 20;
 const MAX_GROUP_SIZE: usize = 16;
+const MAX_SIZES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -84,6 +85,21 @@ pub struct CodeSpec {
     /// Without them every reconstruction's confidence is `measured.agreement`.
     #[serde(default)]
     pub confidence: Vec<Vec<(f32, f32)>>,
+    /// The ways to run the parity model. A manifest that lists none has one for each number of
+    /// members, all of which compute every slot.
+    #[serde(default)]
+    pub sizes: Vec<SizeSpec>,
+}
+
+/// One way to run the parity model, for exactly this many members.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SizeSpec {
+    pub members: usize,
+    /// Its measured time, over one query's.
+    pub time: f32,
+    /// Its multiply-adds, over those of a full group's best size.
+    pub work: f32,
+    pub agreement: f32,
 }
 
 /// One convolution, in 1/1024ths.
@@ -156,8 +172,14 @@ impl Manifest {
         let Header { format } = serde_json::from_slice(json).map_err(|error| error.to_string())?;
         require!(format == FORMAT, "it has format {format}, and this tailcut reads {FORMAT}");
 
-        let manifest: Self = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+        let mut manifest: Self = serde_json::from_slice(json).map_err(|error| error.to_string())?;
         manifest.check()?;
+        if manifest.code.sizes.is_empty() {
+            let agreement = manifest.measured.agreement as f32;
+            let size = |members| SizeSpec { members, time: 1.0, work: 1.0, agreement };
+            manifest.code.sizes = (1..=manifest.code.k).rev().map(size).collect();
+        }
+        manifest.code.check_sizes()?;
         Ok(manifest)
     }
 
@@ -183,6 +205,27 @@ impl Manifest {
             base_top1.into_iter().chain([agreement]).all(|share| (0.0..=1.0).contains(&share)),
             "`measured` must hold shares from 0 to 1"
         );
+        Ok(())
+    }
+}
+
+impl CodeSpec {
+    fn check_sizes(&self) -> Result<(), String> {
+        let Self { k, sizes, .. } = self;
+        require!(
+            sizes.len() <= MAX_SIZES
+                && (1..=*k).all(|members| sizes.iter().any(|size| size.members == members)),
+            "`code.sizes` must have one for each of 1 to {k} members, and {MAX_SIZES} at most"
+        );
+        for SizeSpec { members, time, work, agreement } in sizes {
+            require!(
+                (1..=*k).contains(members)
+                    && [time, work].iter().all(|ratio| (1e-3..=1e3).contains(*ratio))
+                    && (0.0..=1.0).contains(agreement),
+                "each of `code.sizes` must have 1 to {k} `members`, a `time` and `work` from 0.001 \
+                 to 1000, and an `agreement` from 0 to 1"
+            );
+        }
         Ok(())
     }
 }

@@ -69,7 +69,7 @@ impl Runtime {
 
         let mut runtime = Self { input: input.clone(), k: code.k, model, parity };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
-        for role in [Role::Model, Role::Parity].repeat(2) {
+        for role in bundle.roles().chain(bundle.roles()) {
             runtime.run(role, &vec![1; bundle.input_bytes(role)])?;
         }
         Ok(runtime)
@@ -87,7 +87,7 @@ impl Runtime {
                 inputs.iter().try_for_each(|input| self.input.check(input))?;
                 (self.run_model(inputs), &self.model)
             }
-            Role::Parity => {
+            Role::Parity(_) => {
                 let expected = self.input.size().values() + self.k;
                 if let Some(input) = inputs.iter().find(|input| input.len() != expected) {
                     return Err(InputError::Length { found: input.len(), expected }.into());

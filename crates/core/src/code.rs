@@ -1,4 +1,4 @@
-use crate::{Digest, Role};
+use crate::{Digest, Role, SizeId};
 
 /// One model version's parity code. The core decides when to encode and decode; this does the
 /// arithmetic, on real tensors in a frontend and on symbols in the simulator.
@@ -14,6 +14,22 @@ pub trait Code {
     /// The most members a group can have: k.
     fn group_size(&self) -> usize;
 
+    /// The ways to run the parity model: at least one for each number of members from 1 to k. With
+    /// none, the version gives exact answers only.
+    fn sizes(&self) -> &[ParitySize];
+
+    /// The sizes for a group of `members`.
+    fn sizes_for(&self, members: usize) -> impl Iterator<Item = (SizeId, &ParitySize)> {
+        let sizes = (0..=u8::MAX).map(SizeId).zip(self.sizes());
+        sizes.filter(move |(_, size)| size.members == members)
+    }
+
+    /// The most faithful size for a group of `members`, however long it takes.
+    fn best_size(&self, members: usize) -> Option<SizeId> {
+        let best = self.sizes_for(members).max_by(|a, b| a.1.agreement.total_cmp(&b.1.agreement));
+        best.map(|(id, _)| id)
+    }
+
     /// How many members of a group can be missing with each still rebuilt.
     fn losses_covered(&self) -> usize;
 
@@ -25,17 +41,28 @@ pub trait Code {
     /// Whether `output` could have come from this bundle. A server that fails this is treated as lost.
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool;
 
-    /// The parity query of a group of 1 to k members, in slot order.
-    fn encode(&self, members: &[Self::Input]) -> Self::Input;
+    /// The parity query of as many members as `size` is for, in slot order.
+    fn encode(&self, size: SizeId, members: &[Self::Input]) -> Self::Input;
 
     /// Rebuilds the member in `slot`. `outputs` has one entry for each member: `None` at `slot`,
     /// and at no more than [`Code::losses_covered`] places in all.
     fn decode(
         &self,
+        size: SizeId,
         slot: usize,
         parity: &Self::Output,
         outputs: &[Option<Self::Output>],
     ) -> Rebuilt<Self::Output>;
+}
+
+/// One way to run the parity model. With fewer members, or more time, each can have more pixels.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ParitySize {
+    pub members: usize,
+    /// Its time over one query's, on the machine that made the bundle.
+    pub time: f32,
+    /// The share of its reconstructions that had the model's own label there.
+    pub agreement: f32,
 }
 
 /// An approximation of one member's output.

@@ -10,6 +10,6 @@ pub mod protocol;
 pub mod server;
 mod time;
 
-pub use code::{Code, Rebuilt};
-pub use protocol::{Digest, Role};
+pub use code::{Code, ParitySize, Rebuilt};
+pub use protocol::{Digest, Role, SizeId};
 pub use time::Time;

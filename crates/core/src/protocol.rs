@@ -25,10 +25,26 @@ impl fmt::Debug for Digest {
 }
 
 /// Which of a bundle's two models a job runs. Any server takes either role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     Model,
-    Parity,
+    Parity(SizeId),
+}
+
+impl Role {
+    pub fn is_parity(self) -> bool {
+        self != Self::Model
+    }
+}
+
+/// A place in a bundle's list of [sizes](crate::Code::sizes).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SizeId(pub u8);
+
+impl SizeId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
 }
 
 /// Chosen by the frontend, and never used twice on one connection.

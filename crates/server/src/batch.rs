@@ -56,7 +56,7 @@ fn probes(bundle: &Bundle, role: Role) -> Vec<Vec<u8>> {
         let mut pixels: Vec<u8> = noise.collect();
         match role {
             Role::Model => spec.row_from_interleaved(&pixels).into(),
-            Role::Parity => {
+            Role::Parity(_) => {
                 pixels.resize(bundle.input_bytes(role), 1);
                 pixels
             }

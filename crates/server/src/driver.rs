@@ -183,7 +183,7 @@ impl Driver {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
             ToServer::Run(job) => {
-                let model = self.models.iter().find(|model| model.digest() == job.bundle).cloned();
+                let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
                 ToServer::Run(job.map_input(|input| Work { model, input }))
             }
         }

@@ -25,7 +25,7 @@ impl Meter {
         let jobs = &mut self.jobs;
         match action {
             Action::Start { role: Role::Model, .. } => jobs.model_runs += 1,
-            Action::Start { role: Role::Parity, .. } => jobs.parity_runs += 1,
+            Action::Start { role: Role::Parity(_), .. } => jobs.parity_runs += 1,
             Action::Send { message, .. } => match message.news {
                 News::Done { queued, ran, .. } => {
                     jobs.queued.record(queued);

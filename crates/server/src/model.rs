@@ -1,5 +1,6 @@
 //! A bundle that is loaded and warm, and inferences on it.
 
+use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -8,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, ensure};
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest, Runtime};
+use tailcut_core::protocol::Job;
 use tailcut_core::{Code, Digest, Role};
 
 use crate::backend::Remote;
@@ -18,8 +20,8 @@ const TIMED_RUNS: usize = 5;
 pub struct Model {
     bundle: Arc<Bundle>,
     inline: bool,
-    /// The largest batch of queries, and of parity queries.
-    most_rows: [usize; 2],
+    /// The largest batch of each kind of job that is batched.
+    most_rows: HashMap<Role, usize>,
     used: AtomicBool,
     engine: Engine,
 }
@@ -37,13 +39,14 @@ impl Model {
         inline_below: Duration,
     ) -> anyhow::Result<Self> {
         let mut first = Runtime::load(bundle)?;
-        let cost =
-            cost(&mut first, bundle, Role::Model)?.max(cost(&mut first, bundle, Role::Parity)?);
+        let costs = bundle.roles().map(|role| cost(&mut first, bundle, role));
+        let cost = costs.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         let inline = cost < inline_below;
         // A batch may hold up the loop for no longer than a single inference may.
-        let most_rows = [Role::Model, Role::Parity].map(|role| {
-            if inline { batch::most_rows(&mut first, bundle, role, inline_below) } else { 1 }
-        });
+        let batched = bundle.roles().filter(|_| inline);
+        let most_rows: HashMap<_, _> = batched
+            .map(|role| (role, batch::most_rows(&mut first, bundle, role, inline_below)))
+            .collect();
         let mut runtimes = vec![Mutex::new(first)];
         while !inline && runtimes.len() < threads {
             runtimes.push(Mutex::new(Runtime::load(bundle)?));
@@ -58,7 +61,7 @@ impl Model {
         Self {
             bundle: Arc::clone(bundle),
             inline: false,
-            most_rows: [1; 2],
+            most_rows: HashMap::new(),
             used: false.into(),
             engine,
         }
@@ -76,6 +79,11 @@ impl Model {
         self.bundle.digest()
     }
 
+    /// Whether the job names this bundle, and a size that it has.
+    pub fn can_run<I>(&self, job: &Job<I>) -> bool {
+        self.digest() == job.bundle && self.bundle.roles().any(|role| role == job.role)
+    }
+
     pub fn manifest(&self) -> &Manifest {
         self.bundle.manifest()
     }
@@ -86,7 +94,7 @@ impl Model {
     }
 
     pub fn most_rows(&self, role: Role) -> usize {
-        self.most_rows[usize::from(role == Role::Parity)]
+        self.most_rows.get(&role).copied().unwrap_or(1)
     }
 
     /// Whether it has run a job since the last call.

@@ -134,7 +134,8 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
     for inline_below_us in [0, u64::MAX] {
         let server = Server::start(&Settings { lanes: Some(4), inline_below_us, ..one_lane(0.0) });
         let mut frontend = server.connect();
-        let role = |id| if id % 2 == 0 { Role::Model } else { Role::Parity };
+        let role =
+            |id| if id % 2 == 0 { Role::Model } else { Role::Parity(tailcut_core::SizeId(0)) };
         let mut jobs: Vec<_> = (0..100).map(|id| job(id, &bundle, role(id))).collect();
         frontend.run(jobs.clone());
         while !jobs.is_empty() {

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use tailcut_core::{Code, Digest, Rebuilt, Role};
+use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
 use crate::Settings;
 
@@ -50,6 +50,7 @@ fn version_of(bundle: Digest) -> u64 {
 pub struct SymbolCode {
     digest: Digest,
     group_size: usize,
+    sizes: Vec<ParitySize>,
     losses_covered: usize,
     confidence: f32,
 }
@@ -60,6 +61,9 @@ impl SymbolCode {
         Self {
             digest: digest_of(version),
             group_size,
+            sizes: (1..=group_size)
+                .map(|members| ParitySize { members, time: 1.0, agreement: agreement as f32 })
+                .collect(),
             losses_covered,
             confidence: agreement as f32,
         }
@@ -78,6 +82,10 @@ impl Code for SymbolCode {
         self.group_size
     }
 
+    fn sizes(&self) -> &[ParitySize] {
+        &self.sizes
+    }
+
     fn losses_covered(&self) -> usize {
         self.losses_covered
     }
@@ -94,14 +102,20 @@ impl Code for SymbolCode {
         true
     }
 
-    fn encode(&self, members: &[Symbol]) -> Symbol {
+    fn encode(&self, _: SizeId, members: &[Symbol]) -> Symbol {
         match self.losses_covered {
             1 => Symbol::One(sum(members.iter())),
             _ => Symbol::Slots(members.into()),
         }
     }
 
-    fn decode(&self, slot: usize, parity: &Symbol, outputs: &[Option<Symbol>]) -> Rebuilt<Symbol> {
+    fn decode(
+        &self,
+        _: SizeId,
+        slot: usize,
+        parity: &Symbol,
+        outputs: &[Option<Symbol>],
+    ) -> Rebuilt<Symbol> {
         let output = match parity {
             Symbol::One(all) => Symbol::One(all.wrapping_sub(sum(outputs.iter().flatten()))),
             Symbol::Slots(slots) => slots[slot].clone(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
-use tailcut_core::{Digest, Role, Time};
+use tailcut_core::{Digest, Role, SizeId, Time};
 
 use crate::LinkError;
 
@@ -39,7 +39,10 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(RUN);
                 out.put_u64_le(job.id.0);
                 out.put_slice(&job.bundle.0);
-                out.put_u8(u8::from(job.role == Role::Parity));
+                out.put_u8(match job.role {
+                    Role::Model => 0,
+                    Role::Parity(size) => size.0.saturating_add(1),
+                });
                 out.put_u64_le(job.sent_at.as_nanos());
                 out.put_u64_le(job.start_by.as_nanos());
                 put_duration(out, job.patience);
@@ -68,7 +71,11 @@ impl Decode for ToServer<Bytes> {
             RUN => Self::Run(Job {
                 id: JobId(rest.try_get_u64_le()?),
                 bundle: get_digest(rest)?,
-                role: if get_flag(rest)? { Role::Parity } else { Role::Model },
+                role: rest
+                    .try_get_u8()?
+                    .checked_sub(1)
+                    .map(SizeId)
+                    .map_or(Role::Model, Role::Parity),
                 sent_at: Time::from_nanos(rest.try_get_u64_le()?),
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
                 patience: get_duration(rest)?,

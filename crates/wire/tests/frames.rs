@@ -69,7 +69,7 @@ fn request() -> impl Strategy<Value = Request> {
         ToServer::Run(Job {
             id: JobId(id),
             bundle: Digest(bundle),
-            role: if parity { Role::Parity } else { Role::Model },
+            role: if parity { Role::Parity(tailcut_core::SizeId(0)) } else { Role::Model },
             input: input.into(),
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),

@@ -7,7 +7,7 @@ use anyhow::Result;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use tailcut_bundle::Input;
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Role, SizeId};
 
 use super::oracle::{matches, on_all_cores, scores};
 use super::{Checker, Rebuilt, Violation};
@@ -18,6 +18,9 @@ struct Line<'a> {
     group: &'a str,
     version: &'a str,
     digest: &'a str,
+    /// Frontends from before bundles had sizes log none.
+    #[serde(default)]
+    size: u8,
     slot: usize,
     #[serde(borrow)]
     members: Vec<Member<'a>>,
@@ -39,6 +42,7 @@ impl Member<'_> {
 /// A reconstruction whose audit line is sound, ready to be computed again.
 struct Recipe<'a> {
     answer: Rebuilt<'a>,
+    size: SizeId,
     slot: usize,
     /// Each member's image, and whether the decoder had its output.
     members: Vec<(usize, bool)>,
@@ -65,14 +69,17 @@ impl<'a> Checker<'a> {
             if let Err(violation) = verdict {
                 self.flag(violation, format_args!("query {id} in group {}", line.group));
             }
-            audited.insert((id, line.group), verdict.ok().map(|members| (line.slot, members)));
+            audited.insert(
+                (id, line.group),
+                verdict.ok().map(|members| (SizeId(line.size), line.slot, members)),
+            );
         }
 
         let mut recipes: Vec<Vec<Recipe>> = self.versions.iter().map(|_| Vec::new()).collect();
         for answer in std::mem::take(&mut self.rebuilt) {
             match answer.group.and_then(|group| audited.remove(&(answer.id, group))) {
-                Some(Some((slot, members))) => {
-                    recipes[answer.version].push(Recipe { answer, slot, members })
+                Some(Some((size, slot, members))) => {
+                    recipes[answer.version].push(Recipe { answer, size, slot, members })
                 }
                 Some(None) => {}
                 None => self.flag(
@@ -119,6 +126,7 @@ impl<'a> Checker<'a> {
 
         let lost = line.members.iter().filter(|member| !member.arrived).count();
         require(lost <= bundle.losses_covered(), Violation::TooManyLost)?;
+        require(usize::from(line.size) < bundle.sizes().len(), Violation::WrongReconstruction)?;
         // Promise 4 wants the exact output whenever there is one.
         require(!line.members[line.slot].arrived, Violation::WrongReconstruction)?;
         Ok(queries
@@ -130,17 +138,21 @@ impl<'a> Checker<'a> {
 
     fn recompute(&mut self, version: usize, recipes: &[Recipe]) -> Result<()> {
         let (version, images) = (&self.versions[version], self.images);
-        let expected =
-            on_all_cores(version.bundle, recipes, |runtime, Recipe { slot, members, .. }| {
+        let expected = on_all_cores(
+            version.bundle,
+            recipes,
+            |runtime, Recipe { size, slot, members, .. }| {
                 let inputs: Vec<Input> =
                     members.iter().map(|&(image, _)| images[image].clone().into()).collect();
-                let parity = runtime.run(Role::Parity, &version.bundle.encode(&inputs).data)?;
+                let parity = runtime
+                    .run(Role::Parity(*size), &version.bundle.encode(*size, &inputs).data)?;
                 let outputs: Vec<_> = members
                     .iter()
                     .map(|&(image, arrived)| arrived.then(|| version.direct[image].clone()))
                     .collect();
-                Ok(version.bundle.decode(*slot, &parity.into(), &outputs).output)
-            })?;
+                Ok(version.bundle.decode(*size, *slot, &parity.into(), &outputs).output)
+            },
+        )?;
         for (Recipe { answer, .. }, expected) in recipes.iter().zip(expected) {
             let got = scores(answer.scores);
             if !matches(&got, &expected) {

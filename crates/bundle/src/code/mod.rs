@@ -18,9 +18,9 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tailcut_core::{Code, Digest, Rebuilt, Role};
+use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
-use crate::manifest::require;
+use crate::manifest::{SizeSpec, require};
 use crate::{Bundle, CodeName, Form, Manifest};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
@@ -70,6 +70,7 @@ pub(crate) trait Decoder: Debug + Send + Sync {
 pub(crate) struct Scheme {
     encoder: Box<dyn Encoder>,
     pub decoder: Box<dyn Decoder>,
+    sizes: Vec<ParitySize>,
 }
 
 impl Scheme {
@@ -96,17 +97,33 @@ impl Scheme {
             (1..=most).contains(&claimed),
             "`code.losses_covered` is {claimed}, and this code covers {most}"
         );
-        Ok(Self { encoder, decoder })
+        let size =
+            |&SizeSpec { members, time, agreement, .. }| ParitySize { members, time, agreement };
+        Ok(Self { encoder, decoder, sizes: code.sizes.iter().map(size).collect() })
     }
 }
 
 impl Bundle {
+    /// Every kind of job that this bundle has.
+    pub fn roles(&self) -> impl Iterator<Item = Role> + use<> {
+        let sizes = (0..=u8::MAX).map(SizeId).take(self.scheme.sizes.len());
+        [Role::Model].into_iter().chain(sizes.map(Role::Parity))
+    }
+
+    /// A job's multiply-adds: 1 for a query, and for a full group's parity query at its best size.
+    pub fn work(&self, role: Role) -> f32 {
+        match role {
+            Role::Model => 1.0,
+            Role::Parity(size) => self.manifest().code.sizes[size.index()].work,
+        }
+    }
+
     /// Bytes in one input to the model in `role`.
     pub fn input_bytes(&self, role: Role) -> usize {
         let Manifest { input, code, .. } = self.manifest();
         match role {
             Role::Model => input.row_bytes(),
-            Role::Parity => input.size().values() + code.k,
+            Role::Parity(_) => input.size().values() + code.k,
         }
     }
 
@@ -114,7 +131,7 @@ impl Bundle {
     pub fn output_name(&self, role: Role) -> &str {
         match role {
             Role::Model => &self.manifest().output.name,
-            Role::Parity => self.scheme.decoder.parity_output().0,
+            Role::Parity(_) => self.scheme.decoder.parity_output().0,
         }
     }
 
@@ -122,7 +139,7 @@ impl Bundle {
     pub fn output_values(&self, role: Role) -> usize {
         match role {
             Role::Model => self.manifest().output.classes,
-            Role::Parity => self.scheme.decoder.parity_output().1.iter().product(),
+            Role::Parity(_) => self.scheme.decoder.parity_output().1.iter().product(),
         }
     }
 }
@@ -137,6 +154,10 @@ impl Code for Bundle {
 
     fn group_size(&self) -> usize {
         self.manifest().code.k
+    }
+
+    fn sizes(&self) -> &[ParitySize] {
+        &self.scheme.sizes
     }
 
     fn losses_covered(&self) -> usize {
@@ -157,12 +178,12 @@ impl Code for Bundle {
     }
 
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
-    fn encode(&self, members: &[Input]) -> Input {
+    fn encode(&self, size: SizeId, members: &[Input]) -> Input {
         let spec = &self.manifest().input;
         let images: Vec<_> = members.iter().map(|member| spec.pixels(&member.data)).collect();
         let images: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
 
-        let mut query = vec![0; self.input_bytes(Role::Parity)];
+        let mut query = vec![0; self.input_bytes(Role::Parity(size))];
         let (pixels, present) = query.split_at_mut(spec.size().values());
         self.scheme.encoder.encode(&images, pixels);
         present[..members.len()].fill(1);
@@ -171,6 +192,7 @@ impl Code for Bundle {
 
     fn decode(
         &self,
+        _: SizeId,
         slot: usize,
         parity: &Self::Output,
         outputs: &[Option<Self::Output>],

@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use anyhow::ensure;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -115,7 +116,8 @@ fn parity_cost(bundle: &Bundle, runtime: &mut Runtime, query: Input) -> anyhow::
     const ROUNDS: std::ops::Range<usize> = 9..500;
     const ENOUGH: Duration = Duration::from_secs(1);
 
-    let parity = bundle.encode(&vec![query.clone(); bundle.group_size()]);
+    let size = bundle.best_size(bundle.group_size()).context("it has no parity model")?;
+    let parity = bundle.encode(size, &vec![query.clone(); bundle.group_size()]);
     let mut time = |role, input: &Input| {
         let start = Instant::now();
         runtime.run(role, &input.data).map(|_| start.elapsed())
@@ -127,7 +129,7 @@ fn parity_cost(bundle: &Bundle, runtime: &mut Runtime, query: Input) -> anyhow::
             break;
         }
         base_times.push(time(Role::Model, &query)?);
-        parity_times.push(time(Role::Parity, &parity)?);
+        parity_times.push(time(Role::Parity(size), &parity)?);
     }
     Ok(median(parity_times).div_duration_f64(median(base_times)))
 }

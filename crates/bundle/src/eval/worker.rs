@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anyhow::Context;
 use anyhow::ensure;
 use tailcut_core::{Code, Role};
 
@@ -93,11 +94,12 @@ impl<'a> Worker<'a> {
 
     fn rebuild_each(&mut self, group: &[Member], counts: &mut Counts) -> anyhow::Result<()> {
         let inputs: Vec<Input> = group.iter().map(|member| member.input.clone()).collect();
-        let parity = self.run(Role::Parity, &self.bundle.encode(&inputs).data)?;
+        let size = self.bundle.best_size(group.len()).context("it has no parity model")?;
+        let parity = self.run(Role::Parity(size), &self.bundle.encode(size, &inputs).data)?;
         for (slot, lost) in group.iter().enumerate() {
             let mut outputs: Vec<_> = group.iter().map(|m| Some(m.output.clone())).collect();
             outputs[slot] = None;
-            let rebuilt = self.bundle.decode(slot, &parity, &outputs);
+            let rebuilt = self.bundle.decode(size, slot, &parity, &outputs);
             let label = top_class(&rebuilt.output);
             let agreed = label == top_class(&lost.output);
             counts.rebuilt += 1;

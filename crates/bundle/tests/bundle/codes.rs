@@ -6,14 +6,17 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tailcut_bundle::{Bundle, Input, InputError};
-use tailcut_core::{Code, Role};
+use tailcut_core::Code;
 
 use crate::{Scratch, assert_refused, bytes_of};
+
+/// In a manifest that lists no sizes, the first is for a full group, and all decode alike.
+const FULL: tailcut_core::SizeId = tailcut_core::SizeId(0);
 
 fn encode(bundle: &Bundle, members: &[&[u8]]) -> Vec<u8> {
     let members: Vec<Input> =
         members.iter().map(|row| Bytes::copy_from_slice(row).into()).collect();
-    bundle.encode(&members).data.to_vec()
+    bundle.encode(bundle.best_size(members.len()).unwrap(), &members).data.to_vec()
 }
 
 fn cells(depth: usize, height: usize, width: usize) -> impl Iterator<Item = (usize, usize, usize)> {
@@ -113,7 +116,7 @@ fn float_rows_go_back_to_clamped_chw_pixels() {
 fn subtraction_recovers_the_lost_member() {
     let outputs = [scores([1.0, 2.0, 3.0]), None, scores([0.5, 0.5, -4.0])];
     let bundle = three_classes("logits");
-    let rebuilt = bundle.decode(1, &[1.5, 4.5, -1.0].into(), &outputs);
+    let rebuilt = bundle.decode(FULL, 1, &[1.5, 4.5, -1.0].into(), &outputs);
     assert_eq!(*rebuilt.output, [0.0, 2.0, 0.0]);
     // This bundle has no calibration curve.
     assert_eq!(rebuilt.confidence, bundle.manifest().measured.agreement as f32);
@@ -122,7 +125,8 @@ fn subtraction_recovers_the_lost_member() {
 #[test]
 fn rebuilt_probabilities_are_a_distribution_with_the_same_top_class() {
     let bundle = three_classes("probabilities");
-    let rebuild = |parity: [f32; 3]| bundle.decode(0, &parity.into(), &[None, scores([0.5; 3])]);
+    let rebuild =
+        |parity: [f32; 3]| bundle.decode(FULL, 0, &parity.into(), &[None, scores([0.5; 3])]);
     assert_eq!(*rebuild([0.25, 2.0, 1.0]).output, [0.0, 0.75, 0.25]);
 
     let all_negative = rebuild([0.0, 0.1, 0.4]).output;
@@ -133,7 +137,7 @@ fn rebuilt_probabilities_are_a_distribution_with_the_same_top_class() {
 #[test]
 #[should_panic(expected = "not decodable")]
 fn two_losses_are_never_decoded_by_subtraction() {
-    three_classes("logits").decode(0, &[0.0; 3].into(), &[None, None, scores([0.0; 3])]);
+    three_classes("logits").decode(FULL, 0, &[0.0; 3].into(), &[None, None, scores([0.0; 3])]);
 }
 
 /// A learned code for three members of four classes, whose filter does not matter.
@@ -157,7 +161,7 @@ fn pairs_recover_each_member_from_a_perfect_parity_output_and_need_every_sibling
         let mut outputs = members.map(|member| Some(Arc::from(member)));
         outputs[slot] = None;
         let is_right = |outputs: &[_]| {
-            let rebuilt = bundle.decode(slot, &parity, outputs).output;
+            let rebuilt = bundle.decode(FULL, slot, &parity, outputs).output;
             rebuilt.iter().zip(members[slot]).all(|(found, exact)| (found - exact).abs() < 1e-6)
         };
         assert!(is_right(&outputs));
@@ -175,7 +179,7 @@ fn only_slots_may_claim_to_cover_several_losses() {
     assert_refused(learned("slots", 4).open(), &["this code covers 3"]);
 
     let parity = [[1.0, 0.0, 0.0, 0.0], [0.0, 0.25, 0.75, 0.0], [0.25; 4]].concat().into();
-    let rebuilt = learned("slots", 3).open().unwrap().decode(1, &parity, &[None, None, None]);
+    let rebuilt = learned("slots", 3).open().unwrap().decode(FULL, 1, &parity, &[None, None, None]);
     assert_eq!(*rebuilt.output, [0.0, 0.25, 0.75, 0.0]);
 }
 
@@ -184,7 +188,7 @@ fn confidence_follows_the_curve_for_the_size_of_the_group() {
     let bundle = learned("slots", 3).open().unwrap();
     let confidence = |top: f32, members| {
         let parity = [1.0 - top, top, 0.0, 0.0].repeat(3).into();
-        bundle.decode(0, &parity, &vec![None; members]).confidence
+        bundle.decode(FULL, 0, &parity, &vec![None; members]).confidence
     };
     for (top, members, expected) in [(0.5, 3, 0.5), (0.75, 3, 0.7), (1.0, 3, 0.9), (1.0, 1, 0.1)] {
         assert!((confidence(top, members) - expected).abs() < 1e-6);
@@ -209,7 +213,7 @@ fn a_filter_or_curve_that_does_not_fit_is_refused() {
 #[test]
 fn garbage_is_not_plausible() {
     let bundle = three_classes("logits");
-    for role in [Role::Model, Role::Parity] {
+    for role in bundle.roles() {
         assert!(bundle.is_plausible(role, &[-50.0, 0.0, 50.0].into()));
         assert!(!bundle.is_plausible(role, &[0.0; 2].into()));
         for bad in [f32::NAN, f32::NEG_INFINITY, f32::MAX] {

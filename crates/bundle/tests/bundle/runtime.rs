@@ -5,7 +5,6 @@ use std::fs;
 use serde_json::json;
 use tailcut_bundle::eval::{Summary, evaluate};
 use tailcut_bundle::{Bundle, Dataset, MODEL_FILE, Runtime, Split};
-use tailcut_core::Role;
 
 use crate::{Scratch, assert_refused, demo};
 
@@ -13,7 +12,7 @@ use crate::{Scratch, assert_refused, demo};
 fn a_wrong_length_is_rejected_and_harms_no_later_query() {
     let bundle = Bundle::open(demo("bundles/1")).unwrap();
     let mut runtime = Runtime::load(&bundle).unwrap();
-    for role in [Role::Model, Role::Parity] {
+    for role in bundle.roles() {
         let length = bundle.input_bytes(role);
         let before = runtime.run(role, &vec![1; length]).unwrap();
         assert_eq!(before.len(), bundle.output_values(role));

@@ -42,7 +42,8 @@ fn every_code_and_group_size_matches_the_trainer() {
         let pixels: Vec<u8> = (0..case.exact.len() * values).map(noise).collect();
         let members: Vec<Input> =
             pixels.chunks(values).map(|row| Bytes::copy_from_slice(row).into()).collect();
-        let query = bundle.encode(&members).data;
+        let size = bundle.best_size(members.len()).unwrap();
+        let query = bundle.encode(size, &members).data;
         let hex: String = query.iter().map(|byte| format!("{byte:02x}")).collect();
         assert_eq!(hex, case.parity_query_hex, "{name}");
 
@@ -50,7 +51,7 @@ fn every_code_and_group_size_matches_the_trainer() {
         for (slot, expected) in case.rebuilt.iter().enumerate() {
             let mut outputs: Vec<_> = case.exact.iter().map(|o| Some(Arc::from(&o[..]))).collect();
             outputs[slot] = None;
-            let rebuilt = bundle.decode(slot, &parity, &outputs);
+            let rebuilt = bundle.decode(size, slot, &parity, &outputs);
             let found = rebuilt.output.iter().chain([&rebuilt.confidence]);
             for (found, expected) in found.zip(expected.iter().chain([&case.confidence[slot]])) {
                 assert!((found - expected).abs() < 1e-3, "{name}: {found} is not {expected}");

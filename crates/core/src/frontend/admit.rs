@@ -9,7 +9,7 @@ use super::task::{Task, Waiting};
 use super::timers::Timer;
 use super::timing::Schedule;
 use super::{Action, Frontend, Policy, Query, Refusal};
-use crate::{Code, Digest, Time};
+use crate::{Code, Digest, Role, Time};
 
 /// The redundancy that a query gets before any sign of trouble.
 #[derive(Default)]
@@ -29,7 +29,7 @@ impl<C: Code, T> Frontend<C, T> {
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
         let open_group = version.tenants.open_group(tenant);
-        let cover = self.choose_cover(&schedule, exact_only, now);
+        let cover = self.choose_cover(&schedule, exact_only || code.sizes().is_empty(), now);
         let open_group = open_group.filter(|_| cover.parity);
 
         let (route, joins) = match self.place(code.digest(), open_group, &schedule, now) {
@@ -45,7 +45,8 @@ impl<C: Code, T> Frontend<C, T> {
         let hold_until = if self.config.policy.rebuilds_at_once() { now } else { expires };
         let waiting = Some(Waiting { client, deadline, min_confidence, hold_until });
         let tried = SmallVec::new();
-        let id = self.add_task(Task { code, input, schedule, group, waiting, tried });
+        let id =
+            self.add_task(Task { code, role: Role::Model, input, schedule, group, waiting, tried });
 
         // Members never wait for their group: only the parity query does.
         self.send(id, route, now);

@@ -51,7 +51,7 @@ impl Agreement {
         }
         let slot = self.checks() as usize % group.outputs.len();
         let Some(exact) = group.outputs[slot].take() else { return };
-        let rebuilt = group.code.decode(slot, parity, &group.outputs);
+        let rebuilt = group.code.decode(group.size, slot, parity, &group.outputs);
         let agrees = group.code.same_label(&exact, &rebuilt.output);
         self.average += (f32::from(u8::from(agrees)) - self.average) / WINDOW;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Ring, Tenant, VersionStatus};
 use crate::protocol::{ToFrontend, ToServer};
-use crate::{Code, Time};
+use crate::{Code, SizeId, Time};
 
 /// One connection to a server. A reconnection gets a new id, so stale events do no harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,6 +100,7 @@ pub struct Answer<C: Code> {
 pub struct Reconstruction<I> {
     /// Unique within one run of one frontend.
     pub group: u64,
+    pub size: SizeId,
     pub slot: usize,
     pub confidence: f32,
     /// The group's queries, in slot order.

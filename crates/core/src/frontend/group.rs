@@ -9,7 +9,7 @@ use super::timers::Timer;
 use super::timing::Schedule;
 use super::{Action, Frontend, LinkId, Tenant, VersionStatus};
 use crate::protocol::JobId;
-use crate::{Code, Time};
+use crate::{Code, Role, SizeId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupId(pub u64);
@@ -31,6 +31,8 @@ pub struct Group<C: Code> {
     pub inputs: Vec<C::Input>,
     pub outputs: Vec<Option<C::Output>>,
     pub parity: Parity<C::Output>,
+    /// Chosen when the group is sealed.
+    pub size: SizeId,
     pub places: SmallVec<[Place; 8]>,
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
@@ -78,6 +80,7 @@ impl<C: Code, T> Frontend<C, T> {
             inputs: Vec::with_capacity(size),
             outputs: Vec::with_capacity(size),
             parity: Parity::Unsent,
+            size: SizeId(0),
             places: SmallVec::new(),
             live_tasks: 0,
         };
@@ -127,10 +130,19 @@ impl<C: Code, T> Frontend<C, T> {
         group.parity = Parity::Running;
         group.live_tasks += 1;
         self.stats.count_group(group.members.len());
-        let (code, input) = (group.code.clone(), group.code.encode(&group.inputs));
+        group.size = group.code.best_size(group.members.len()).expect("each count has a size");
+        let (code, input) = (group.code.clone(), group.code.encode(group.size, &group.inputs));
+        let role = Role::Parity(group.size);
         let tried = SmallVec::new();
-        let task =
-            self.add_task(Task { code, input, schedule, group: Some(id), waiting: None, tried });
+        let task = self.add_task(Task {
+            code,
+            role,
+            input,
+            schedule,
+            group: Some(id),
+            waiting: None,
+            tried,
+        });
         match self.route_again(task, now) {
             Some(route) => self.send(task, route, now),
             None => self.give_up_if_hopeless(task, super::Refusal::Overloaded, now),

@@ -35,9 +35,10 @@ impl<C: Code, T> Frontend<C, T> {
             return None;
         }
 
-        let rebuilt = group.code.decode(slot, parity, &group.outputs);
+        let rebuilt = group.code.decode(group.size, slot, parity, &group.outputs);
         let reconstruction = Some(Reconstruction {
             group: id.0,
+            size: group.size,
             slot,
             confidence: rebuilt.confidence,
             members: group.inputs.clone(),

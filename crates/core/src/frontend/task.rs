@@ -22,6 +22,7 @@ const PATIENT_TRY: usize = 3;
 /// A task's id is that of its jobs, as it never has two on one connection.
 pub struct Task<C: Code, T> {
     pub code: Arc<C>,
+    pub role: Role,
     pub input: C::Input,
     pub schedule: Schedule,
     pub group: Option<GroupId>,
@@ -37,12 +38,6 @@ pub struct Waiting<T> {
     pub min_confidence: f32,
     /// A reconstruction is held back until then. It is the last moment, unless a job is in trouble.
     pub hold_until: Time,
-}
-
-impl<C: Code, T> Task<C, T> {
-    pub fn role(&self) -> Role {
-        if self.waiting.is_some() { Role::Model } else { Role::Parity }
-    }
 }
 
 impl<C: Code, T> Frontend<C, T> {
@@ -76,7 +71,7 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Whether one more job for the task would be a precaution, and not a client's best hope.
     fn is_precaution(&self, id: JobId) -> bool {
-        self.tasks[&id].role() == Role::Parity || self.counted_on(id) > 0
+        self.tasks[&id].role.is_parity() || self.counted_on(id) > 0
     }
 
     /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
@@ -98,7 +93,7 @@ impl<C: Code, T> Frontend<C, T> {
     pub(super) fn send(&mut self, id: JobId, route: Route, now: Time) {
         let Some(task) = self.tasks.get(&id) else { return };
         // A job that we have written off still takes up a lane, so its replacement is extra work.
-        let extra = task.role() == Role::Parity || self.flights_of(id).next().is_some();
+        let extra = task.role.is_parity() || self.flights_of(id).next().is_some();
         let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
         let pulse = self.pulse_for(&task.schedule);
         let task = self.tasks.get_mut(&id).expect("it was just there");
@@ -122,7 +117,7 @@ impl<C: Code, T> Frontend<C, T> {
             overdue_at: now + patience + timing.overdue + timing.grace,
         });
 
-        let (bundle, role, input) = (task.code.digest(), task.role(), task.input.clone());
+        let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
         let (sent_at, written_off) = (now, link.is_suspect());
         link.flights.push(Flight { job: id, bundle, role, sent_at, expires, watch, written_off });
         let start_by = last_start;

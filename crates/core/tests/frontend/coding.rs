@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
+use tailcut_core::Code;
 use tailcut_core::frontend::{Disconnect, Policy, Refusal};
-use tailcut_core::{Code, Role};
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
 
@@ -27,7 +27,7 @@ fn with_few_servers_groups_shrink_so_that_none_runs_two_parts() {
     let mut h = Harness::new(Policy::Auto, 3, 1);
     h.query(1);
     h.query(10);
-    assert_eq!(h.jobs(11)[0].job.role, Role::Parity);
+    assert!(h.jobs(11)[0].job.role.is_parity());
     assert_eq!(h.sent.iter().map(|sent| sent.server).collect::<BTreeSet<_>>().len(), 3);
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tailcut_core::frontend::*;
 use tailcut_core::protocol::{DropReason, Job, Load, News, ToFrontend, ToServer};
-use tailcut_core::{Code, Digest, Rebuilt, Role, Time};
+use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
 pub const LANES: u16 = 10;
@@ -29,6 +29,13 @@ impl Code for Multiply {
         4
     }
 
+    fn sizes(&self) -> &[ParitySize] {
+        const fn size(members: usize) -> ParitySize {
+            ParitySize { members, time: 1.0, agreement: 0.9 }
+        }
+        const { &[size(1), size(2), size(3), size(4)] }
+    }
+
     fn losses_covered(&self) -> usize {
         self.losses_covered
     }
@@ -45,11 +52,11 @@ impl Code for Multiply {
         *output >= 0
     }
 
-    fn encode(&self, members: &[i64]) -> i64 {
+    fn encode(&self, _: SizeId, members: &[i64]) -> i64 {
         members.iter().sum()
     }
 
-    fn decode(&self, _: usize, parity: &i64, outputs: &[Option<i64>]) -> Rebuilt<i64> {
+    fn decode(&self, _: SizeId, _: usize, parity: &i64, outputs: &[Option<i64>]) -> Rebuilt<i64> {
         Rebuilt { output: parity - outputs.iter().flatten().sum::<i64>(), confidence: 0.9 }
     }
 }

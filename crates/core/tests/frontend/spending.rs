@@ -1,13 +1,13 @@
 use std::time::Duration;
 
+use tailcut_core::Code;
 use tailcut_core::frontend::{Policy, Refusal};
 use tailcut_core::protocol::{Load, News};
-use tailcut_core::{Code, Role};
 
 use crate::harness::{DEADLINE_MS, Harness, Outcome};
 
 fn parity_jobs(h: &Harness) -> usize {
-    h.sent.iter().filter(|sent| sent.job.role == Role::Parity).count()
+    h.sent.iter().filter(|sent| sent.job.role.is_parity()).count()
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn reconstructions_stop_while_live_agreement_is_low() {
             (next..next + 4).for_each(|input| h.query(input));
             next += 4;
             for sent in std::mem::take(&mut h.sent) {
-                let error = if sent.job.role == Role::Parity { parity_error } else { 0 };
+                let error = if sent.job.role.is_parity() { parity_error } else { 0 };
                 h.reply(&sent, sent.job.bundle, sent.job.input + error);
             }
         }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use tailcut_core::Role;
 use tailcut_core::frontend::{Policy, Refusal, Tenant};
 
 use crate::harness::{DEADLINE_MS, Harness, Outcome};
@@ -18,7 +17,7 @@ fn interleaved_tenants_fill_groups_of_their_own() {
         ask(&mut h, 1, 1..2);
         ask(&mut h, 2, 100..101);
     }
-    let parities = h.sent.iter().filter(|sent| sent.job.role == Role::Parity);
+    let parities = h.sent.iter().filter(|sent| sent.job.role.is_parity());
     assert_eq!(parities.map(|sent| sent.job.input).collect::<Vec<_>>(), [4, 400]);
 }
 
@@ -30,7 +29,7 @@ fn a_tenant_that_ruins_its_agreement_loses_only_its_own_reconstructions() {
         for group in 0..800 {
             ask(&mut h, 1, 4 * group..4 * group + 4);
             for sent in std::mem::take(&mut h.sent) {
-                let error = i64::from(sent.job.role == Role::Parity);
+                let error = i64::from(sent.job.role.is_parity());
                 h.reply(&sent, sent.job.bundle, sent.job.input + error);
             }
         }

@@ -46,6 +46,7 @@ impl Audit {
             "group": group,
             "version": bundle.manifest().version,
             "digest": bundle.digest().to_string(),
+            "size": made.size.0,
             "slot": made.slot,
             "members": members.collect::<Vec<_>>(),
         });

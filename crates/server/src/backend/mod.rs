@@ -94,7 +94,7 @@ impl Backend {
     fn name(&self, bundle: &Bundle, role: Role) -> Name {
         let template = match role {
             Role::Model => &self.args.backend_model,
-            Role::Parity => &self.args.backend_parity,
+            Role::Parity(_) => &self.args.backend_parity,
         };
         let manifest = bundle.manifest();
         let name = template

@@ -21,7 +21,11 @@ pub fn rounds(bundle: &Bundle) -> Result<Vec<[Probe; 2]>> {
         let input = input(bundle, role, round);
         anyhow::Ok(Probe { role, expected: runtime.run(role, &input)?, input })
     };
-    (0..ROUNDS).map(|round| Ok([probe(Role::Model, round)?, probe(Role::Parity, round)?])).collect()
+    (0..ROUNDS)
+        .map(|round| {
+            Ok([probe(Role::Model, round)?, probe(Role::Parity(tailcut_core::SizeId(0)), round)?])
+        })
+        .collect()
 }
 
 /// Stripes whose width doubles each round: pure noise looks alike to most models.
@@ -31,7 +35,7 @@ fn input(bundle: &Bundle, role: Role, round: u64) -> Vec<u8> {
     let stripes = std::iter::repeat_with(|| std::iter::repeat_n(random.random::<u8>(), 1 << round));
     let pixels = stripes.flatten().take(manifest.input.size().values());
     match (role, manifest.input.datatype) {
-        (Role::Parity, _) => pixels.chain(std::iter::repeat_n(1, manifest.code.k)).collect(),
+        (Role::Parity(_), _) => pixels.chain(std::iter::repeat_n(1, manifest.code.k)).collect(),
         (Role::Model, Datatype::Uint8) => pixels.collect(),
         (Role::Model, Datatype::Fp32) => {
             let (mean, std) = (manifest.input.mean[0], manifest.input.std[0]);

@@ -65,7 +65,8 @@ pub(super) struct Models {
 
 impl Models {
     pub fn new(backend: Arc<Backend>, bundle: Arc<Bundle>) -> Result<Self> {
-        let names = [Role::Model, Role::Parity].map(|role| backend.name(&bundle, role));
+        let names = [Role::Model, Role::Parity(tailcut_core::SizeId(0))]
+            .map(|role| backend.name(&bundle, role));
         let rounds = probes::rounds(&bundle)?;
         Ok(Self { backend, bundle, names, rounds, binary: false.into(), trusted: false.into() })
     }
@@ -133,7 +134,7 @@ impl Models {
     }
 
     fn name(&self, role: Role) -> &Name {
-        &self.names[usize::from(role == Role::Parity)]
+        &self.names[usize::from(role.is_parity())]
     }
 
     fn unload(&self) {

@@ -47,7 +47,7 @@ pub fn of_job<'a>(
     let spec = &bundle.manifest().input;
     let inputs = match role {
         Role::Model => vec![Tensor::new(&spec.name, spec.datatype, &spec.shape, input)],
-        Role::Parity => {
+        Role::Parity(_) => {
             let size = spec.size();
             let image = [size.channels, size.height, size.width];
             let (pixels, present) = input.split_at(size.values());
