@@ -40,6 +40,19 @@ pub struct InputSpec {
     /// One value for all channels, or one for each.
     pub mean: Vec<f32>,
     pub std: Vec<f32>,
+    #[serde(default)]
+    pub resize: Resize,
+}
+
+/// How a photo of any shape is brought to the model's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Resize {
+    /// All of it, stretched to fit.
+    #[default]
+    Squeeze,
+    /// Its middle, in proportion: torchvision's `Resize(256)` and `CenterCrop(224)`, at any size.
+    Crop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

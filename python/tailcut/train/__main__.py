@@ -6,6 +6,7 @@ from pathlib import Path
 
 from . import Unusable, train
 from .codes import CODES, GRIDS
+from .images import RESIZES
 from .run import MINUTES, STEPS
 
 
@@ -42,6 +43,7 @@ add = parser.add_argument_group("what the ONNX file does not say").add_argument
 add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
 add("--std", type=numbers, nargs="+", help="of 0-255: one number each, or one for each channel")
 add("--size", type=height_x_width, metavar="HxW", help="if the model takes any size")
+add("--resize", choices=RESIZES, help="stretch a photo, or take its middle (default: squeeze)")
 add("--output", metavar="NAME", help="the class scores, if the model has several outputs")
 add("--labels", type=lines, metavar="FILE", help="class names, one a line (default: the folders')")
 add("--name", help="the name that clients ask for (default: the file's)")

@@ -100,6 +100,7 @@ def write(
             "layout": model.layout,
             "mean": model.mean,
             "std": model.std,
+            "resize": model.resize,
         },
         "output": {
             "name": model.output_name,

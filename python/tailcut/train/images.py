@@ -11,6 +11,7 @@ from PIL import Image, ImageOps
 from .errors import Unusable
 
 SUFFIXES = (".jpg", ".jpeg", ".png")
+RESIZES = ("squeeze", "crop")
 CACHE_BYTES = 1 << 30
 """Decoded images are kept up to this size. The rest are read from disk each time."""
 
@@ -18,10 +19,12 @@ CACHE_BYTES = 1 << 30
 class Images:
     """Images of one shape, as UINT8 [C, H, W], with their classes if the data set gives them."""
 
-    def __init__(self, folder: Path, shape: tuple[int, int, int]):
+    def __init__(self, folder: Path, shape: tuple[int, int, int], resize: str = "squeeze"):
+        if resize not in RESIZES:
+            raise Unusable(f"`--resize` is `{resize}`", f"pass {' or '.join(RESIZES)}")
         if not folder.is_dir():
             raise Unusable(f"`{folder}` is not a folder", "pass a folder of images or IDX files")
-        self.folder, self.shape = folder, shape
+        self.folder, self.shape, self.resize = folder, shape, resize
         self.labels: np.ndarray | None = None
         self.class_names: list[str] | None = None
         self.unreadable: set[Path] = set()
@@ -93,18 +96,33 @@ class Images:
         return pixels[found], indices[found]
 
     def _decode(self, source: Path | np.ndarray) -> np.ndarray:
-        """Does what the frontend does to a photo: turn it upright and stretch it to size."""
+        """Does what the frontend does to a photo: turn it upright and bring it to size."""
         channels, height, width = self.shape
         if isinstance(source, np.ndarray):
-            if (1, *source.shape) == self.shape:
+            if (1, *source.shape) == self.shape and self.resize == "squeeze":
                 return source[None]
             image = Image.fromarray(source)
         else:
             with Image.open(source) as file:
                 image = ImageOps.exif_transpose(file)
         image = image.convert("L" if channels == 1 else "RGB")
-        image = image.resize((width, height), Image.Resampling.BILINEAR)
+        box = middle(image.size, (width, height)) if self.resize == "crop" else None
+        image = image.resize((width, height), Image.Resampling.BILINEAR, box)
         return np.atleast_3d(image).transpose(2, 0, 1)
+
+
+def middle(size: tuple[int, int], target: tuple[int, int]) -> tuple[float, float, float, float]:
+    """The box that is left after resizing an image to cover 8/7 of `target` and cutting out the
+    middle. All of the rounding is torchvision's."""
+    cover = [side * 8 // 7 for side in target]
+    tightest = int(cover[0] * size[1] < cover[1] * size[0])
+    edges = []
+    for whole, kept in zip(size, target, strict=True):
+        resized = cover[tightest] * whole // size[tightest]
+        margin = round((resized - kept) / 2)
+        edges.append((margin * whole / resized, (margin + kept) * whole / resized))
+    (left, right), (top, bottom) = edges
+    return left, top, right, bottom
 
 
 def read_idx(path: Path) -> np.ndarray:

@@ -34,9 +34,10 @@ class Model:
         std: Sequence[float] | None = None,
         size: tuple[int, int] | None = None,
         output: str | None = None,
+        resize: str = "squeeze",
         gpu: bool = False,
     ):
-        self.path = path
+        self.path, self.resize = path, resize
         try:
             self.bytes = _as_one_file(path)
             self.session = open_session(self.bytes, gpu)

@@ -35,6 +35,7 @@ def train(
     mean: float | Sequence[float] | None = None,
     std: float | Sequence[float] | None = None,
     size: tuple[int, int] | None = None,
+    resize: str = "squeeze",
     output: str | None = None,
     name: str | None = None,
     version: str = "1",
@@ -58,10 +59,10 @@ def train(
     bundle.check_free(out)
 
     device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
-    model = Model(Path(model), mean, std, size, output, gpu=device.type == "cuda")
+    model = Model(Path(model), mean, std, size, output, resize, gpu=device.type == "cuda")
     task = Task(model.image_shape, model.classes, model.form)
     _check_fit(model, task, k, labels)
-    images = Images(Path(data), model.image_shape)
+    images = Images(Path(data), model.image_shape, resize)
     kept, training = split(images)
     say(f"{model}; {len(images)} images")
 
@@ -76,7 +77,7 @@ def train(
 
     settings = {
         "model": bundle.sha256(model.bytes),
-        "preprocessing": [model.mean, model.std, model.image_shape, model.output_name],
+        "preprocessing": [model.mean, model.std, model.image_shape, resize, model.output_name],
         "data": images.fingerprint(),
         "code": code,
         "k": k,

@@ -68,6 +68,33 @@ fn a_photo_taken_sideways_is_turned_upright() {
 }
 
 #[test]
+fn a_crop_is_the_middle_of_the_resized_photo_whichever_way_it_was_taken() {
+    let input = json!({"name": "image", "datatype": "UINT8", "shape": [1, 14, 14], "layout": "CHW",
+                       "mean": [0], "std": [1], "resize": "crop"});
+    let cropping = Scratch::coded("sum", 2, [1, 14, 14]).set("/input", input).open().unwrap();
+    for orientation in 1..=8 {
+        let mut exif = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0".to_vec();
+        exif.extend([orientation, 0, 0, 0, 0, 0, 0]);
+        let mut jpeg = Vec::new();
+        let mut encoder = JpegEncoder::new_with_quality(&mut jpeg, 100);
+        encoder.set_exif_metadata(exif).unwrap();
+        pattern().write_with_encoder(encoder).unwrap();
+
+        // Torchvision makes 50x37 into 21x16, and of the 7 pixels to spare puts 4 first.
+        let (height, width, top, left) =
+            if orientation <= 4 { (16, 21, 1, 4) } else { (21, 16, 4, 1) };
+        let resized = taking([1, height, width]).input_from_photo(&jpeg).unwrap();
+        let rows = resized.chunks(width).skip(top).take(14);
+        let middle: Vec<u8> = rows.flat_map(|row| &row[left..left + 14]).copied().collect();
+        assert_close(&cropping.input_from_photo(&jpeg).unwrap(), &middle, 1);
+    }
+    for (width, height) in [(1, 1), (60_000, 1), (1, 60_000)] {
+        let thin = file(GrayImage::new(width, height), ImageFormat::Png);
+        assert_eq!(cropping.input_from_photo(&thin).unwrap().len(), 14 * 14);
+    }
+}
+
+#[test]
 fn a_bomb_is_refused_from_its_header() {
     let bundle = taking([1, 3, 4]);
     let mut jpeg = file(pattern(), ImageFormat::Jpeg);
