@@ -1,6 +1,7 @@
 """Starts real fleets with `tailcut up`, and knows what they should answer."""
 
 import gzip
+import hashlib
 import json
 import os
 import signal
@@ -124,6 +125,10 @@ def wait_until(condition, what: str):
         assert time.monotonic() < give_up, f"waited {PATIENCE_S} s for {what}"
         time.sleep(0.02)
     return value
+
+
+def digest_of(bundle: Path) -> str:
+    return hashlib.sha256((bundle / "manifest.json").read_bytes()).hexdigest()
 
 
 def sample_images() -> np.ndarray:

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from fleets import PATIENCE_S, ROOT, WORKLOAD, frozen, wait_until
+from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, WORKLOAD, digest_of, frozen, wait_until
 from tailcut.client import AsyncClient, BadRequest, Client, Refused
 
 # Long, so that a busy machine changes nothing. A frozen frontend is left after 0.4 s.
@@ -29,6 +29,7 @@ def test_a_blocking_client_is_shared_by_threads(fleet, images, oracle):
         batches = [images[i : i + 1 + i % 3] for i in range(200)]
         for batch, answer in zip(batches, pool.map(client.infer, batches), strict=True):
             assert (answer.kind, answer.version, answer.frontend) == ("exact", "1", fleet.http)
+            assert answer.digest == digest_of(DEMO_BUNDLE)
             oracle.check_exact(batch, answer.scores)
 
 

@@ -13,10 +13,10 @@ from PIL import Image
 from tritonclient.grpc import service_pb2, service_pb2_grpc
 
 from clients import INFER, TRANSPORTS, Triton, json_request, request
-from fleets import DEMO_BUNDLE, ROOT
+from fleets import DEMO_BUNDLE, ROOT, digest_of
 
 LABELS = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["output"]["labels"]
-EXACT = {"kind": "exact", "version": "1"}
+EXACT = {"kind": "exact", "version": "1", "digest": digest_of(DEMO_BUNDLE)}
 
 
 @pytest.fixture(params=TRANSPORTS)
@@ -129,6 +129,7 @@ def test_a_photo_gets_labels(fleet, images, oracle, path):
         "1",
         "my photo",
     )
+    assert body["digest"] == EXACT["digest"]
 
     logits = oracle.scores(images[:1])[0]
     best = np.argsort(-logits)[:3]

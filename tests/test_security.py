@@ -230,7 +230,8 @@ def test_groups_stay_within_a_tenant(own, images):
     tenants = {frozenset(member["id"] for member in members) for members in groups}
     assert tenants <= {frozenset(["photos"]), frozenset(["search"])}
     # Nothing else is in a response, so nothing of a neighbour's can be.
-    known = {"version", "kind", "group", "confidence", "row_kinds", "row_groups", "row_confidences"}
+    known = {"version", "digest", "kind", "group", "confidence"}
+    known |= {"row_kinds", "row_groups", "row_confidences"}
     assert {name for answer in answers for name in answer.get("parameters", [])} <= known
 
 

@@ -23,6 +23,7 @@ const TRAINED_FOR: &str = "tailcut.trained_for";
 pub struct Bundle {
     dir: PathBuf,
     digest: Digest,
+    digest_hex: String,
     manifest: Manifest,
     pub(crate) scheme: Scheme,
 }
@@ -58,7 +59,8 @@ impl Bundle {
         let manifest = Manifest::parse(&json).map_err(invalid)?;
         let scheme = Scheme::new(&manifest).map_err(invalid)?;
 
-        let bundle = Self { dir, digest: sha256(&json), manifest, scheme };
+        let digest = sha256(&json);
+        let bundle = Self { dir, digest, digest_hex: digest.to_string(), manifest, scheme };
         for file in bundle.manifest.files.keys() {
             let content = bundle.read_verified(file)?;
             if file == PARITY_FILE {
@@ -75,6 +77,11 @@ impl Bundle {
     /// The SHA-256 of the manifest, which in turn holds every other file's.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// The digest as every answer and the store spell it.
+    pub fn digest_hex(&self) -> &str {
+        &self.digest_hex
     }
 
     pub fn dir(&self) -> &Path {

@@ -17,6 +17,11 @@ class Answer:
     frontend: str
     """The address that answered."""
 
+    @property
+    def digest(self) -> str | None:
+        """Names the bundle that answered by its content. None from a frontend too old to say."""
+        return self.parameters.get("digest")
+
 
 class Failure(Exception):
     def __init__(self, reason: str, message: str):

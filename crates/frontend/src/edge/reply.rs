@@ -85,6 +85,8 @@ impl Reply {
             ("kind", Parameter::Text(self.kind().into())),
             // kserve's HTTP client drops the response's own `model_version`.
             ("version", Parameter::Text(self.bundle.manifest().version.as_str().into())),
+            // A version's name is only as lasting as the store. This names the weights themselves.
+            ("digest", Parameter::Text(self.bundle.digest_hex().into())),
         ];
         if self.rows.len() > 1 || self.kind() != "exact" {
             parameters.push(("row_kinds", self.by_row(|row| Some(row_kind(row)))));

@@ -37,6 +37,7 @@ struct Asked {
 struct Classified<'a> {
     model_name: &'a str,
     model_version: &'a str,
+    digest: &'a str,
     #[serde(skip_serializing_if = "Option::is_none")]
     id: Option<&'a str>,
     kind: &'a str,
@@ -145,6 +146,7 @@ impl<'a> Classified<'a> {
         Self {
             model_name: &manifest.model,
             model_version: &manifest.version,
+            digest: reply.bundle.digest_hex(),
             id: reply.id.as_deref(),
             kind: reply.kind(),
             group: reconstruction.map(|rebuilt| rebuilt.group.as_str()),
