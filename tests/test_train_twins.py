@@ -12,6 +12,7 @@ import torch
 
 from tailcut.train.codes import CODES, GRIDS, Learned, Task
 from tailcut.train.confidence import confidence
+from tailcut.train.forms import FORMS, Form
 
 FILE = Path(__file__).parents[1] / "crates/bundle/tests/twins.json"
 SHAPES = {2: (3, 5, 7), 3: (1, 9, 6), 4: (3, 6, 8), 9: (3, 8, 10)}
@@ -25,7 +26,8 @@ def noise(*shape: int) -> torch.Tensor:
 @torch.no_grad()
 def make_case(name: str, k: int, full: bool) -> dict:
     members, classes = (k, 5) if full else (k // 2, 6)
-    task = Task(SHAPES[k], classes, "logits" if full == (k % 2 == 0) else "probabilities")
+    form = Form(FORMS[(list(GRIDS).index(k) + full) % len(FORMS)], threshold=0.4)
+    task = Task(SHAPES[k], classes, form)
     code = CODES[name](task, k, [(2, 1)]).eval()
     if isinstance(code, Learned):
         # Wild enough to clip at both ends.
@@ -35,13 +37,12 @@ def make_case(name: str, k: int, full: bool) -> dict:
 
     present = (torch.arange(k) < members).float()[None]
     query = code.encode(noise(1, k, *task.shape).byte(), present)
-    exact = noise(1, k, classes) / 64
+    exact = noise(1, k, classes) / 64 - 2
     output = noise(*code(query, present).shape).flip(-1) / 256 + 0.01
-    if task.form == "probabilities":
-        exact = exact.softmax(-1)
-        output = output.softmax(-1) if name == "slots" else output
+    if not form.is_logits:
+        exact = form.activate(exact)
+        output = form.activate(output) if name == "slots" else output
     rebuilt = code.decode(output, exact, present)[0, :members]
-    first, second = task.probabilities(rebuilt).topk(2).values.T
 
     def rounded(values: torch.Tensor | np.ndarray) -> list:
         return np.round(np.array(values.tolist()), 6).tolist()
@@ -49,12 +50,12 @@ def make_case(name: str, k: int, full: bool) -> dict:
     return {
         "code": code.spec() | {"confidence": curves},
         "shape": task.shape,
-        "form": task.form,
+        "output": {"name": "x", "classes": classes} | form.spec(),
         "exact": rounded(exact[0, :members]),
         "parity_query_hex": torch.cat([query.flatten(), present[0]]).byte().numpy().tobytes().hex(),
         "parity_output": rounded(output.flatten()),
         "rebuilt": rounded(rebuilt),
-        "confidence": rounded(confidence(curves[members - 1], (first - second).numpy())),
+        "confidence": rounded(confidence(curves[members - 1], form.gap(rebuilt))),
     }
 
 

@@ -9,7 +9,7 @@ use sha2::{Digest as _, Sha256};
 use tailcut_core::Digest;
 
 use crate::code::Scheme;
-use crate::{Manifest, PhotoError, photo, scores};
+use crate::{Manifest, PhotoError, photo};
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
@@ -92,11 +92,6 @@ impl Bundle {
     /// milliseconds, so keep this off any thread that has deadlines.
     pub fn input_from_photo(&self, file: &[u8]) -> Result<Bytes, PhotoError> {
         photo::to_row(file, &self.manifest.input)
-    }
-
-    /// An exact or rebuilt output as shares that add up to 1.
-    pub fn probabilities(&self, scores: &[f32]) -> Vec<f32> {
-        scores::probabilities(self.manifest.output.form, scores)
     }
 
     /// Reads a file that the manifest lists. It is checked on every read, because the disk can

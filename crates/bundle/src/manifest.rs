@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MODEL_FILE, PARITY_FILE};
+use crate::{Form, MODEL_FILE, PARITY_FILE};
 
 /// The manifest format that this build reads.
 pub const FORMAT: u32 = 1;
@@ -75,14 +75,10 @@ pub struct OutputSpec {
     pub name: String,
     pub classes: usize,
     pub form: Form,
+    /// For a tagger: see [`OutputSpec::tag_threshold`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub threshold: Option<f32>,
     pub labels: Option<Vec<String>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Form {
-    Logits,
-    Probabilities,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,7 +90,7 @@ pub struct CodeSpec {
     /// The learned encoder of `parity` and `slots`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterSpec>,
-    /// For groups of 1 to k members, points of (gap between the two top classes, confidence).
+    /// For groups of 1 to k members, points of (gap to another answer, confidence).
     /// Without them every reconstruction's confidence is `measured.agreement`.
     #[serde(default)]
     pub confidence: Vec<Vec<(f32, f32)>>,
@@ -136,7 +132,7 @@ pub enum CodeName {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measured {
     pub base_top1: Option<f64>,
-    /// How often a reconstruction has the model's own label.
+    /// How often a reconstruction has the model's own answer: its label, or its set of tags.
     pub agreement: f64,
 }
 
@@ -285,6 +281,8 @@ impl OutputSpec {
         );
         let labels = self.labels.as_ref().map_or(classes, Vec::len);
         require!(labels == classes, "`output.labels` has {labels} names for {classes} classes");
+        let threshold = self.tag_threshold();
+        require!(0.0 < threshold && threshold < 1.0, "`output.threshold` must be between 0 and 1");
         Ok(())
     }
 }

@@ -105,7 +105,7 @@ def write(
         "output": {
             "name": model.output_name,
             "classes": model.classes,
-            "form": model.form,
+            **model.form.spec(),
             "labels": labels,
         },
         "code": code.spec() | {"confidence": curves},

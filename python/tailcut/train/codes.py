@@ -10,13 +10,11 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
 
+from .forms import Form
 from .networks import Classifier, Layers, Shape
 
 GRIDS = {2: (1, 2), 3: (2, 2), 4: (2, 2), 9: (3, 3)}
 """The rows and columns of tiles in the parity query of each group size."""
-
-FLOOR = 1e-6
-"""The least probability that the `parity` decoder gives a class, so that it has a logarithm."""
 
 
 @dataclass(frozen=True)
@@ -25,19 +23,9 @@ class Task:
 
     shape: Shape
     classes: int
-    form: str
+    form: Form
     temperature: float = 1.0
     """Softens the model's outputs until its second and third choices are worth learning from."""
-
-    def probabilities(self, scores: Tensor) -> Tensor:
-        if self.form == "logits":
-            return scores.softmax(-1)
-        # Rebuilt probabilities can be negative, even all of them. Softmax then keeps their order.
-        shares = F.normalize(scores.clamp_min(0), p=1, dim=-1)
-        return torch.where(scores.amax(-1, keepdim=True) > 0, shares, scores.softmax(-1))
-
-    def logits(self, scores: Tensor) -> Tensor:
-        return scores if self.form == "logits" else scores.clamp_min(1e-30).log()
 
 
 class Code(nn.Module):
@@ -97,7 +85,7 @@ class Published(Code):
     def decode(self, output: Tensor, exact: Tensor, present: Tensor) -> Tensor:
         exact = exact * present[..., None]
         rest = output[:, None] - (exact.sum(1, keepdim=True) - exact)
-        return rest if self.task.form == "logits" else self.task.probabilities(rest)
+        return torch.from_numpy(self.task.form.in_range(rest))
 
     def loss(self, members: Tensor, exact: Tensor, present: Tensor) -> Tensor:
         output = self(self.encode(members, present), present)
@@ -190,9 +178,7 @@ class Learned(Code):
     def loss(self, members: Tensor, exact: Tensor, present: Tensor) -> Tensor:
         # No tile sees another, so partial and one-class groups need no training of their own.
         estimate = self.network(self.filter(members.flatten(0, 1)))
-        target = self.task.logits(exact.flatten(0, 1))
-        estimate, target = ((z / self.task.temperature).log_softmax(-1) for z in (estimate, target))
-        return F.kl_div(estimate, target, reduction="batchmean", log_target=True)
+        return self.task.form.loss(estimate, exact.flatten(0, 1), self.task.temperature)
 
     def spec(self) -> dict:
         weights, bias = (x.flatten().int().tolist() for x in self.filter.whole_numbers())
@@ -235,14 +221,13 @@ class Parity(Learned):
         return scores[:, self.terms].sum(1)
 
     def forward(self, parity: Tensor, present: Tensor) -> Tensor:
-        return self.pair_up(self.estimate(parity).softmax(-1), present)
+        return self.pair_up(self.task.form.activate(self.estimate(parity)), present)
 
     def decode(self, output: Tensor, exact: Tensor, present: Tensor) -> Tensor:
-        exact = self.task.probabilities(exact)
+        exact = torch.from_numpy(self.task.form.probabilities(exact))
         # Taking away all members and putting one back leaves the siblings taken away.
         rest = (output - self.pair_up(exact.flatten(0, 1), present))[:, self.places] + exact
-        shares = F.normalize(rest.clamp_min(FLOOR), p=1, dim=-1)
-        return shares.log() if self.task.form == "logits" else shares
+        return torch.from_numpy(self.task.form.scores(rest))
 
 
 class Slots(Learned):
@@ -257,8 +242,8 @@ class Slots(Learned):
 
     def forward(self, parity: Tensor, present: Tensor) -> Tensor:
         scores = self.estimate(parity)
-        if self.task.form == "probabilities":
-            scores = scores.softmax(-1)
+        if not self.task.form.is_logits:
+            scores = self.task.form.activate(scores)
         return (scores * present.reshape(-1, 1).float()).reshape(-1, self.k, self.task.classes)
 
     def decode(self, output: Tensor, exact: Tensor, present: Tensor) -> Tensor:

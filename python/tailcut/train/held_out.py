@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from .codes import Code, Task
+from .codes import Code
 from .errors import Unusable
 from .images import Images
 from .model import Model
@@ -38,7 +38,7 @@ class Rebuilt:
     labels: Tensor
     agrees: Tensor
     gap: Tensor
-    """Between the two highest rebuilt probabilities."""
+    """How far the rebuilt scores are from giving another answer."""
 
     @property
     def agreement(self) -> float:
@@ -88,13 +88,6 @@ class HeldOut:
     def top1(self, labels: Tensor, images: Tensor | slice = slice(None)) -> float | None:
         return None if self.truth is None else (labels == self.truth[images]).float().mean().item()
 
-    def temperature(self, task: Task) -> float:
-        """The one at which the model's top class has a probability of 0.65 on average."""
-        logits, temperatures = task.logits(self.exact), torch.logspace(-2, 2, 81)
-        tops = torch.stack([(logits / t).softmax(1).amax(1).mean() for t in temperatures])
-        # With few classes the top one has a large share at any temperature.
-        return temperatures[(tops - max(0.65, 0.3 + 1 / task.classes)).abs().argmin()].item()
-
     def random_groups(self, members: int) -> Tensor:
         return torch.arange(len(self) // members * members).view(-1, members)
 
@@ -105,13 +98,13 @@ class HeldOut:
 
     @torch.no_grad()
     def rebuild(self, code: Code, groups: Tensor) -> Rebuilt:
-        members, tops = groups.shape[1], []
+        members, parts = groups.shape[1], []
         slots = torch.arange(code.k)
         for part in groups.split(16):
             part, present = part[:, slots % members], (slots < members).expand(len(part), -1)
             output = code(code.encode(self.pixels[part], present.float()), present)
             scores = code.decode(output, self.exact[part], present.float())[:, :members]
-            tops.append(code.task.probabilities(scores).topk(2))
-        shares, labels = (torch.cat(field) for field in zip(*tops, strict=True))
-        labels = labels[..., 0]
-        return Rebuilt(groups, labels, labels == self.labels[groups], -shares.diff()[..., 0])
+            parts.append(scores)
+        scores, form = torch.cat(parts), code.task.form
+        agrees, gap = form.same_answer(scores, self.exact[groups]), form.gap(scores)
+        return Rebuilt(groups, scores.argmax(-1), torch.from_numpy(agrees), torch.from_numpy(gap))

@@ -10,6 +10,7 @@ import onnx
 import onnxruntime as ort
 
 from .errors import Unusable
+from .forms import Form
 
 DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
 
@@ -148,7 +149,7 @@ class Model:
             )
         self.classes = scores.shape[1]
         sums_to_one = scores.min() >= 0 and np.allclose(scores.sum(1), 1, atol=1e-3)
-        self.form = "probabilities" if sums_to_one else "logits"
+        self.form = Form("probabilities" if sums_to_one else "logits")
 
     @property
     def image_shape(self) -> tuple[int, int, int]:

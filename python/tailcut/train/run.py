@@ -89,7 +89,7 @@ def train(
     # A small network gains nothing from more threads. The others read and label its images.
     torch.set_num_threads(min(max(1, 2 * threads // 3), 8 if model.is_small else 24))
     torch.set_flush_denormal(True)
-    task = replace(task, temperature=held_out.temperature(task))
+    task = replace(task, temperature=model.form.temperature(held_out.exact))
     saved = checkpoint.saved
     layers = saved["layers"] if saved else choose_layers(model, CODES[code], task, k)
     torch.manual_seed(seed)

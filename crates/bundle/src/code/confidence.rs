@@ -1,8 +1,8 @@
 //! How sure a reconstruction is.
 //!
 //! Its own top probability is no guide: that is the model's doubt about the image, and we want the
-//! chance of having the model's label. Training measures that chance against the gap between the
-//! two top classes, for each size of group, and the manifest holds the curves.
+//! chance of having the model's answer. Training measures that chance against the gap to
+//! another answer, for each size of group, and the manifest holds the curves.
 
 use crate::Manifest;
 use crate::manifest::require;
@@ -20,16 +20,11 @@ pub(super) fn check(curves: &[Vec<(f32, f32)>], k: usize) -> Result<(), String> 
     Ok(())
 }
 
-/// The chance that `probabilities`, rebuilt in a group of `members`, have the model's own label.
-pub(super) fn estimate(manifest: &Manifest, members: usize, probabilities: &[f32]) -> f32 {
+/// The chance that scores with this `gap`, rebuilt in a group of `members`, give the model's answer.
+pub(super) fn estimate(manifest: &Manifest, members: usize, gap: f32) -> f32 {
     let Some(curve) = manifest.code.confidence.get(members - 1) else {
         return manifest.measured.agreement as f32;
     };
-    let (first, second) = probabilities.iter().fold((0.0, 0.0), |(first, second), &share| {
-        (share.max(first), share.min(first).max(second))
-    });
-    let gap = first - second;
-
     let above = curve.partition_point(|point| point.0 < gap);
     if above == 0 || above == curve.len() {
         return curve[above.saturating_sub(1)].1;

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
 use crate::manifest::{SizeSpec, require};
-use crate::{Bundle, CodeName, Form, Manifest};
+use crate::{Bundle, CodeName, Manifest};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
@@ -169,7 +169,7 @@ impl Code for Bundle {
     }
 
     fn same_label(&self, a: &Arc<[f32]>, b: &Arc<[f32]>) -> bool {
-        crate::top_class(a) == crate::top_class(b)
+        self.manifest().output.same_answer(a, b)
     }
 
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool {
@@ -205,13 +205,9 @@ impl Code for Bundle {
         );
 
         let scores = self.scheme.decoder.decode(slot, parity, outputs);
-        let probabilities = self.probabilities(&scores);
-        let confidence = confidence::estimate(self.manifest(), outputs.len(), &probabilities);
-        // A client of a model that gives probabilities should never see a negative one.
-        let output = match self.manifest().output.form {
-            Form::Logits => scores,
-            Form::Probabilities => probabilities,
-        };
+        let spec = &self.manifest().output;
+        let confidence = confidence::estimate(self.manifest(), outputs.len(), spec.gap(&scores));
+        let output = spec.in_range(scores);
         Rebuilt { output: output.into(), confidence }
     }
 }

@@ -8,15 +8,11 @@
 use std::sync::Arc;
 
 use super::Decoder;
-use crate::manifest::{Form, OutputSpec};
-use crate::scores::probabilities;
-
-/// The least probability that a class is given, so that it has a logarithm.
-const FLOOR: f32 = 1e-6;
+use crate::manifest::OutputSpec;
 
 #[derive(Debug)]
 pub struct Pairs {
-    form: Form,
+    output: OutputSpec,
     /// For each slot and class, the value of the parity output that it is added to.
     places: Vec<Vec<usize>>,
     shape: [usize; 1],
@@ -33,7 +29,7 @@ impl Pairs {
             owner * half + column
         };
         let places = (0..k).map(|slot| (0..output.classes).map(|c| place(slot, c)).collect());
-        Self { form: output.form, places: places.collect(), shape: [k * half] }
+        Self { output: output.clone(), places: places.collect(), shape: [k * half] }
     }
 }
 
@@ -50,16 +46,11 @@ impl Decoder for Pairs {
         let mut rest = parity.to_vec();
         for (places, output) in self.places.iter().zip(outputs) {
             let Some(output) = output else { continue };
-            for (&place, share) in places.iter().zip(probabilities(self.form, output)) {
+            for (&place, share) in places.iter().zip(self.output.probabilities(output)) {
                 rest[place] -= share;
             }
         }
 
-        let shares = self.places[slot].iter().map(|&place| rest[place].max(FLOOR));
-        let total: f32 = shares.clone().sum();
-        match self.form {
-            Form::Logits => shares.map(|share| share.ln() - total.ln()).collect(),
-            Form::Probabilities => shares.map(|share| share / total).collect(),
-        }
+        self.output.scores(self.places[slot].iter().map(|&place| rest[place]))
     }
 }

@@ -101,7 +101,7 @@ impl<'a> Worker<'a> {
             outputs[slot] = None;
             let rebuilt = self.bundle.decode(size, slot, &parity, &outputs);
             let label = top_class(&rebuilt.output);
-            let agreed = label == top_class(&lost.output);
+            let agreed = self.bundle.same_label(&rebuilt.output, &lost.output);
             counts.rebuilt += 1;
             counts.agreed += usize::from(agreed);
             counts.calibration.record(rebuilt.confidence, agreed);

@@ -15,7 +15,7 @@ use crate::Scratch;
 struct Case {
     code: Value,
     shape: [usize; 3],
-    form: String,
+    output: Value,
     /// The members' pixels are [`noise`].
     exact: Vec<Vec<f32>>,
     parity_query_hex: String,
@@ -33,9 +33,7 @@ fn every_code_and_group_size_matches_the_trainer() {
     let cases: Vec<Case> = serde_json::from_str(include_str!("../twins.json")).unwrap();
     for case in cases {
         let name = format!("{} for k={}", case.code["name"], case.code["k"]);
-        let output =
-            json!({"name": "x", "classes": case.exact[0].len(), "form": case.form, "labels": null});
-        let scratch = Scratch::new().set("/code", case.code).set("/output", output);
+        let scratch = Scratch::new().set("/code", case.code).set("/output", case.output);
         let bundle = scratch.set("/input/shape", json!(case.shape)).open().unwrap();
 
         let values: usize = case.shape.iter().product();

@@ -134,7 +134,7 @@ impl<'a> Classified<'a> {
     fn new(reply: &'a Reply, top: usize) -> Self {
         let manifest = reply.bundle.manifest();
         let outputs: Vec<f32> = reply.scores().collect();
-        let probabilities = reply.bundle.probabilities(&outputs);
+        let probabilities = manifest.output.probabilities(&outputs);
         let mut classes: Vec<usize> = (0..outputs.len()).collect();
         classes.sort_by(|&a, &b| outputs[b].total_cmp(&outputs[a]));
         classes.truncate(top);
