@@ -65,6 +65,8 @@ def main(peer):
     os.dup2(2, 1)
 
     fleet = json.loads(sys.stdin.readline())
+    if fleet["crowding"] or fleet["slow_share"] or fleet["batches"]:
+        sys.exit("error: a peer's servers cannot play `crowding`, `slow_share` or `batches`")
     claims = Path(fleet["dir"]) / "claims"
     shutil.rmtree(claims, ignore_errors=True)
     claims.mkdir()

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tailcut_workload::{Change, Node};
+use tailcut_workload::{Change, Node, Spent};
 
 use crate::cluster::{Setup, raise_open_file_limit};
 use crate::record::Usage;
@@ -63,6 +63,11 @@ impl External {
             "lanes": workload.service.lanes,
             "median_ms": workload.service.median_ms,
             "sigma": workload.service.sigma,
+            "fixed_share": workload.service.fixed_share,
+            "crowding": workload.service.crowding,
+            "slow_share": workload.service.slow_share,
+            "slow_factor": workload.service.slow_factor,
+            "batches": workload.service.batches,
             "deadline_ms": workload.deadline_ms,
             "seed": workload.seed,
             "bundle": std::path::absolute(setup.bundles[0].dir())?,
@@ -109,6 +114,8 @@ impl System for External {
             Change::Slow { factor } => json!({"do": "slow", "factor": factor}),
             Change::Cut => json!({"do": "cut"}),
             Change::Reconnect => json!({"do": "reconnect"}),
+            Change::StallModel => json!({"do": "stall_model"}),
+            Change::ResumeModel => json!({"do": "resume_model"}),
         };
         order["node"] = node.to_string().into();
         self.tell(order)
@@ -117,7 +124,8 @@ impl System for External {
     fn usage(&mut self) -> Result<Usage> {
         let used: Used = self.ask(json!({"do": "usage"}))?;
         Ok(Usage {
-            inferences: used.inferences,
+            // It has no parity, so each inference costs one query.
+            inference: Spent { query_runs: used.inferences, ..Spent::default() },
             frontend_cpu: Duration::from_millis(used.frontend_cpu_ms),
             server_cpu: Duration::from_millis(used.server_cpu_ms),
             frontend_rss_kib: used.frontend_rss_kib,

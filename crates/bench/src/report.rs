@@ -69,7 +69,7 @@ impl Report {
             rollouts_finished: rollout_s.len(),
             ..verdict
                 .tally
-                .summary(usage.inferences, records.iter().map(|record| record.servers).sum())
+                .summary(usage.inference, records.iter().map(|record| record.servers).sum())
         };
         let per_query_us = |cpu: Duration| summary.counts.per_query(cpu.as_secs_f64() * 1e6);
         Ok(Self {

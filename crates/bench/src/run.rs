@@ -221,7 +221,10 @@ impl Director<'_> {
                 Change::Resume | Change::Kill => paused.remove(&node),
                 Change::Cut => cut.insert(node, Change::Reconnect),
                 Change::Reconnect => cut.remove(&node),
-                Change::Restart { .. } | Change::Slow { .. } => None,
+                Change::Restart { .. }
+                | Change::Slow { .. }
+                | Change::StallModel
+                | Change::ResumeModel => None,
             };
         }
         // Another system never promised to answer while a server is frozen, so its servers wake too.

@@ -145,7 +145,7 @@ fn expect(violations: &[Violation], plant: impl FnOnce(&mut Run)) -> Verdict {
 #[test]
 fn a_sound_run_passes_and_lateness_is_only_counted() {
     let verdict = expect(&[], |run| run.replies[5].after = Duration::from_millis(61));
-    let counts = verdict.tally.summary(0, 5).counts;
+    let counts = verdict.tally.summary(Default::default(), 5).counts;
     assert_eq!(
         (counts.offered, counts.exact, counts.reconstructed, counts.refused, counts.late),
         (9, 6, 1, 1, 1)
@@ -175,7 +175,7 @@ fn a_wrong_exact_answer() {
 
 #[test]
 fn a_wrong_label_is_not_good() {
-    let good = |verdict: Verdict| (verdict.tally.summary(0, 5).good * 9.0).round();
+    let good = |verdict: Verdict| (verdict.tally.summary(Default::default(), 5).good * 9.0).round();
     let spoilt = expect(&[WrongExact], |run| {
         let scores = &mut run.replies[5].scores;
         let label = top_class(scores);

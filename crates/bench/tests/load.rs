@@ -64,7 +64,7 @@ fn violations_of_a_frontend_that_sends(reply: String) -> Vec<Violation> {
     let record =
         Record { workload, bundles: digests, images, logs: vec![log], ..Record::default() };
     let verdict = check(&[record], &bundles).unwrap();
-    assert!(verdict.tally.summary(0, 0).counts.offered > 10);
+    assert!(verdict.tally.summary(Default::default(), 0).counts.offered > 10);
     verdict.violations.kinds()
 }
 

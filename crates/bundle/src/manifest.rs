@@ -14,6 +14,8 @@ const MAX_SIDE: usize = 4096;
 const MAX_CLASSES: usize = 1 << 20;
 const MAX_GROUP_SIZE: usize = 16;
 const MAX_SIZES: usize = 64;
+/// For a manifest with no sizes: what the demo's parity model took, when training wrote none.
+const UNSTATED_TIME: f32 = 1.45;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -185,7 +187,7 @@ impl Manifest {
         manifest.check()?;
         if manifest.code.sizes.is_empty() {
             let agreement = manifest.measured.agreement as f32;
-            let size = |members| SizeSpec { members, time: 1.0, work: 1.0, agreement };
+            let size = |members| SizeSpec { members, time: UNSTATED_TIME, work: 1.0, agreement };
             manifest.code.sizes = (1..=manifest.code.k).rev().map(size).collect();
         }
         manifest.code.check_sizes()?;

@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::shelf::Shelf;
-use crate::{Handle, Settings};
+use crate::{DelayFault, Handle, Settings};
 
 /// How long after saying that it drains a server still takes jobs: many round trips.
 const DRAIN: Duration = Duration::from_millis(250);
@@ -56,7 +56,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
     Runtime::check_library()?;
     let (server, stopped) = crate::start(&args.settings)?;
-    if args.settings.inject_median_ms > 0.0 {
+    if args.settings.delay.inject_median_ms.is_some() {
         let server = server.clone();
         std::thread::spawn(move || obey_stdin(&server));
     }
@@ -111,12 +111,14 @@ impl Args {
     }
 }
 
-/// Lets a benchmark make this server slow without the frontends being told.
+/// Lets a benchmark slow or stall this server's model without the frontends being told.
 fn obey_stdin(server: &Handle) {
     for line in std::io::stdin().lines().map_while(Result::ok) {
-        match line.strip_prefix("slow ").and_then(|factor| factor.trim().parse::<f64>().ok()) {
-            Some(factor) if factor.is_finite() && factor >= 0.0 => server.slow(factor),
-            _ => tracing::warn!("ignored `{line}` on stdin; write `slow FACTOR`, as in `slow 3`"),
+        match DelayFault::parse(&line) {
+            Some(fault) => server.inject(fault),
+            None => {
+                tracing::warn!("ignored `{line}` on stdin; write `slow 3`, `stall` or `resume`")
+            }
         }
     }
 }

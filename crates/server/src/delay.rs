@@ -3,45 +3,172 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::ensure;
-use rand::{Rng, SeedableRng};
-use rand_distr::StandardNormal;
+use anyhow::Context;
+use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
-use tailcut_core::Time;
+use tailcut_core::{Role, Time};
+use tailcut_workload::{Job, ModelClock, Service, Spent};
 
-use crate::model::Outcome;
+use crate::model::{Inference, Outcome};
 
-/// Holds each outcome, and so its lane, for a lognormal time. With a median of 0 none waits.
+/// A workload's `[service]` keys, as flags. workloads/README.md has the formula.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "For benchmarks (see workloads/README.md)")]
+pub struct DelayArgs {
+    /// Hold each output back for a lognormal time with this median, as a stand-in for a bigger
+    /// model. The lines `slow FACTOR`, `stall` and `resume` on stdin then act on it.
+    #[arg(long, value_name = "MS")]
+    pub inject_median_ms: Option<f64>,
+    /// The spread of the injected delay: the standard deviation of its logarithm.
+    #[arg(long, value_name = "SIGMA", default_value_t = 0.0)]
+    pub inject_sigma: f64,
+    /// A full group's parity over one query [default: what the bundle measured].
+    #[arg(long, value_name = "RATIO")]
+    pub inject_parity_cost: Option<f64>,
+    /// The part of the delay that a smaller job does not save [default: 1].
+    #[arg(long, value_name = "SHARE")]
+    pub inject_fixed_share: Option<f64>,
+    /// How much a busy server slows each of its jobs, from 0 to 1.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub inject_crowding: f64,
+    /// The share of inferences that are slow.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub inject_slow_share: f64,
+    /// How many times as long those take [default: 1].
+    #[arg(long, value_name = "RATIO")]
+    pub inject_slow_factor: Option<f64>,
+    /// Seeds the injected delay.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// What a benchmark does to the delay, without the frontends being told.
+#[derive(Clone, Copy, Debug)]
+pub enum DelayFault {
+    /// Multiplies the delay from now on. 1 restores it.
+    Slow(f64),
+    /// Whether inference stands still.
+    Stalled(bool),
+}
+
+impl DelayFault {
+    pub fn parse(line: &str) -> Option<Self> {
+        match line.trim() {
+            "stall" => Some(Self::Stalled(true)),
+            "resume" => Some(Self::Stalled(false)),
+            other => {
+                let factor = other.strip_prefix("slow ")?.trim().parse::<f64>().ok()?;
+                (factor.is_finite() && factor >= 0.0).then_some(Self::Slow(factor))
+            }
+        }
+    }
+}
+
+/// Holds each outcome, and so its lane, for the time that the workload's formula gives. With a
+/// median of 0 an outcome waits only for the rest of its batch.
 pub struct Delay {
-    median_s: f64,
-    sigma: f64,
-    pub factor: f64,
+    service: Service,
+    slowdown: f64,
+    clock: ModelClock,
     rng: Pcg64Mcg,
-    /// By the time due, and then by lane.
-    held: BTreeMap<(Time, usize), Outcome>,
+    /// By lane, the jobs that the real model has not finished.
+    running: BTreeMap<usize, Started>,
+    /// Those that it has, while the rest of their batch runs.
+    jobs: Vec<Job>,
+    outcomes: Vec<Outcome>,
+    /// By the model's clock when they are due, and then by lane.
+    held: BTreeMap<(Duration, usize), Outcome>,
+    spent: Spent,
+}
+
+struct Started {
+    job: Job,
+    at: Time,
+    lanes_in_use: usize,
 }
 
 impl Delay {
-    pub fn new(median_ms: f64, sigma: f64, seed: u64) -> anyhow::Result<Self> {
-        for (flag, value) in [("--inject-median-ms", median_ms), ("--inject-sigma", sigma)] {
-            ensure!(value.is_finite() && value >= 0.0, "`{flag}` is {value}; pass 0 or more");
-        }
-        let rng = Pcg64Mcg::seed_from_u64(seed);
-        Ok(Self { median_s: median_ms / 1e3, sigma, factor: 1.0, rng, held: BTreeMap::new() })
+    pub fn new(args: &DelayArgs, lanes: u16, batches: bool) -> anyhow::Result<Self> {
+        let service = Service {
+            lanes,
+            median_ms: args.inject_median_ms.unwrap_or(0.0),
+            sigma: args.inject_sigma,
+            parity_cost: args.inject_parity_cost,
+            fixed_share: args.inject_fixed_share.unwrap_or(1.0),
+            crowding: args.inject_crowding,
+            slow_share: args.inject_slow_share,
+            slow_factor: args.inject_slow_factor.unwrap_or(1.0),
+            batches,
+        };
+        service.validate().context("the `--inject-` flag of this key is out of range")?;
+        Ok(Self {
+            service,
+            slowdown: 1.0,
+            clock: ModelClock::default(),
+            rng: Pcg64Mcg::seed_from_u64(args.seed),
+            running: BTreeMap::new(),
+            jobs: Vec::new(),
+            outcomes: Vec::new(),
+            held: BTreeMap::new(),
+            spent: Spent::default(),
+        })
     }
 
+    pub fn apply(&mut self, fault: DelayFault, now: Time) {
+        match fault {
+            DelayFault::Slow(factor) => self.slowdown = factor,
+            DelayFault::Stalled(stalled) => self.clock.set_stalled(stalled, now - Time::ZERO),
+        }
+    }
+
+    pub fn start(&mut self, inference: &Inference, now: Time) {
+        let bundle = inference.model.bundle();
+        let job = match inference.role {
+            Role::Model => Job::Query,
+            role => Job::Parity {
+                size: bundle.work(role).into(),
+                measured_cost: bundle.parity_cost().into(),
+            },
+        };
+        self.start_job(inference.lane, job, now);
+    }
+
+    fn start_job(&mut self, lane: usize, job: Job, at: Time) {
+        let lanes_in_use = self.running.len() + self.held.len() + 1;
+        self.running.insert(lane, Started { job, at, lanes_in_use });
+    }
+
+    /// The real model has finished a job that was started.
     pub fn hold(&mut self, outcome: Outcome, now: Time) {
-        let spread = (self.sigma * self.rng.sample::<f64, _>(StandardNormal)).exp();
-        let delay = Duration::try_from_secs_f64(self.median_s * self.factor * spread);
-        self.held.insert((now + delay.unwrap_or(Duration::MAX), outcome.lane), outcome);
+        let Some(Started { job, at, lanes_in_use }) = self.running.remove(&outcome.lane) else {
+            return;
+        };
+        self.jobs.push(job);
+        self.outcomes.push(outcome);
+        if self.service.batches && !self.running.is_empty() {
+            return;
+        }
+        let delay = self.service.time(&self.jobs, lanes_in_use, self.slowdown, &mut self.rng);
+        self.spent.add(&self.jobs, now - at + delay);
+        self.jobs.clear();
+        let due = self.clock.read(now - Time::ZERO) + delay;
+        self.held.extend(self.outcomes.drain(..).map(|outcome| ((due, outcome.lane), outcome)));
     }
 
     pub fn next_due(&self) -> Option<Time> {
-        self.held.keys().next().map(|&(due, _)| due)
+        let &(due, _) = self.held.keys().next()?;
+        Some(Time::ZERO + self.clock.when(due)?)
     }
 
     pub fn release(&mut self, now: Time) -> Option<Outcome> {
-        self.held.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+        self.next_due().filter(|&due| due <= now)?;
+        self.held.pop_first().map(|(_, outcome)| outcome)
+    }
+
+    /// The real and the injected time of all jobs so far.
+    pub fn spent(&self) -> Spent {
+        self.spent
     }
 }
 
@@ -49,19 +176,42 @@ impl Delay {
 mod tests {
     use super::*;
 
+    fn at(ms: f64) -> Time {
+        Time::ZERO + Duration::from_secs_f64(ms / 1e3)
+    }
+
+    fn args(inject_sigma: f64) -> DelayArgs {
+        DelayArgs { inject_median_ms: Some(32.0), inject_sigma, ..DelayArgs::default() }
+    }
+
+    fn run(delay: &mut Delay, lanes: usize) {
+        (0..lanes).for_each(|lane| delay.start_job(lane, Job::Query, Time::ZERO));
+        (0..lanes).for_each(|lane| delay.hold(Outcome { lane, result: None }, Time::ZERO));
+    }
+
+    fn released_by(delay: &mut Delay, ms: f64) -> usize {
+        std::iter::from_fn(|| delay.release(at(ms))).count()
+    }
+
     #[test]
     fn delays_follow_the_median_the_spread_and_the_factor() {
-        let mut delay = Delay::new(32.0, 0.1, 1).unwrap();
-        delay.factor = 3.0;
-        for lane in 0..10_000 {
-            delay.hold(Outcome { lane, result: None }, Time::ZERO);
-        }
-        let mut released_by = |ms: f64| {
-            let now = Time::ZERO + Duration::from_secs_f64(ms / 1e3);
-            std::iter::from_fn(|| delay.release(now)).count()
-        };
-        assert!((4_800..5_200).contains(&released_by(96.0)));
+        let delay = &mut Delay::new(&args(0.1), 10_000, false).unwrap();
+        delay.apply(DelayFault::Slow(3.0), Time::ZERO);
+        run(delay, 10_000);
+        assert!((4_800..5_200).contains(&released_by(delay, 96.0)));
         // Another 34% lie within one sigma above the median.
-        assert!((3_200..3_600).contains(&released_by(96.0 * 0.1f64.exp())));
+        assert!((3_200..3_600).contains(&released_by(delay, 96.0 * 0.1f64.exp())));
+    }
+
+    #[test]
+    fn a_batch_ends_together_and_a_stall_puts_it_off() {
+        let args = DelayArgs { inject_fixed_share: Some(0.5), ..args(0.0) };
+        let delay = &mut Delay::new(&args, 8, true).unwrap();
+        run(delay, 4);
+        assert_eq!((delay.spent().query_runs, delay.spent().query_ns), (4, 24_000_000));
+        delay.apply(DelayFault::Stalled(true), at(10.0));
+        assert_eq!(released_by(delay, 100.0), 0);
+        delay.apply(DelayFault::Stalled(false), at(110.0));
+        assert_eq!([123.9, 124.1].map(|ms| released_by(delay, ms)), [0, 4]);
     }
 }

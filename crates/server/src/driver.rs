@@ -1,8 +1,7 @@
 //! The serving loop: hands the core what happened, and does what it asks.
 
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
@@ -12,10 +11,11 @@ use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, LinkError, Links, Waker, now};
+use tailcut_workload::WorkLog;
 use tokio::sync::oneshot;
 
 use crate::batch;
-use crate::delay::Delay;
+use crate::delay::{Delay, DelayFault};
 use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::workers::Workers;
@@ -26,7 +26,7 @@ pub enum Command {
     Serve(Vec<Arc<Model>>),
     AvailabilityChanged,
     Ran(Outcome),
-    Slow(f64),
+    Inject(DelayFault),
     Snapshot(oneshot::Sender<ServerSnapshot>),
     Drain,
     Stop,
@@ -68,7 +68,7 @@ pub struct Driver {
     inline: VecDeque<Inference>,
     workers: Workers,
     delay: Delay,
-    work_log: Option<File>,
+    work_log: Option<WorkLog>,
     meter: Meter,
     peers_seen: u64,
     draining: bool,
@@ -78,14 +78,15 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         lanes: u16,
+        batches: bool,
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
         workers: Workers,
         delay: Delay,
-        work_log: Option<File>,
+        work_log: Option<WorkLog>,
     ) -> Self {
         Self {
-            core: Server::new(lanes),
+            core: if batches { Server::with_batches(lanes) } else { Server::new(lanes) },
             links,
             commands,
             models: Vec::new(),
@@ -157,7 +158,7 @@ impl Driver {
             Command::Serve(models) => self.serve(models),
             Command::AvailabilityChanged => self.serve(self.models.clone()),
             Command::Ran(outcome) => self.delay.hold(outcome, now()),
-            Command::Slow(factor) => self.delay.factor = factor,
+            Command::Inject(fault) => self.delay.apply(fault, now()),
             Command::Snapshot(reply) => {
                 _ = reply.send(self.meter.snapshot(&self.models, self.draining))
             }
@@ -204,10 +205,8 @@ impl Driver {
                     self.links.send(peer.0, &message);
                 }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
-                    if let Some(log) = &mut self.work_log {
-                        log.write_all(b".")?;
-                    }
                     let inference = Inference { lane, model, role, input };
+                    self.delay.start(&inference, now());
                     if inference.model.is_inline() {
                         self.inline.push_back(inference);
                     } else {
@@ -218,6 +217,9 @@ impl Driver {
                     self.core.handle(Event::Finished { lane, result: None }, now());
                 }
             }
+        }
+        if let Some(log) = &mut self.work_log {
+            log.write(self.delay.spent())?;
         }
         let wake_at = self.core.next_tick().into_iter().chain(self.delay.next_due()).min();
         self.links.end_turn(wake_at)

@@ -1,6 +1,5 @@
 //! Starting the serving loop, and steering it from other threads.
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -11,11 +10,12 @@ use tailcut_bundle::Bundle;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Doorman;
 use tailcut_wire::{Links, prepare_socket};
+use tailcut_workload::WorkLog;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
 use crate::backend::{Backend, BackendArgs};
-use crate::delay::Delay;
+use crate::delay::{Delay, DelayArgs, DelayFault};
 use crate::driver::{Command, Driver, Mailbox};
 use crate::model::Model;
 use crate::workers::Workers;
@@ -31,22 +31,18 @@ pub struct Settings {
     /// Such a model runs the queries in its lanes as one batch, if that takes no longer than this.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 500)]
     pub inline_below_us: u64,
-    /// For benchmarks: hold each output back for a lognormal time with this median, as a stand-in
-    /// for a bigger model. A line `slow FACTOR` on stdin multiplies it.
-    #[arg(long, value_name = "MS", default_value_t = 0.0)]
-    pub inject_median_ms: f64,
-    /// The spread of the injected delay: the standard deviation of its logarithm.
-    #[arg(long, value_name = "SIGMA", default_value_t = 0.0)]
-    pub inject_sigma: f64,
-    /// Seeds the injected delay.
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    pub seed: u64,
-    /// For benchmarks: add one byte to this file for each inference started, so that its length is
-    /// a count that survives SIGKILL. Servers that shared one would wait for each other.
+    /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model
+    /// together, and nothing else until all have ended. No job waits for a batch to fill.
+    #[arg(long)]
+    pub batches: bool,
+    /// For benchmarks: keep the number and the time of all inferences in this file, where they
+    /// survive SIGKILL. Each server needs its own.
     #[arg(long, value_name = "FILE")]
     pub work_log: Option<PathBuf>,
     #[command(flatten)]
     pub backend: BackendArgs,
+    #[command(flatten)]
+    pub delay: DelayArgs,
 }
 
 /// Starts a server with no bundles and no connections. The future ends once it has stopped.
@@ -58,9 +54,9 @@ pub fn start(
     let backend = Backend::new(&settings.backend, lanes)?;
     // A thread that waits for a backend needs no core.
     let threads = if backend.is_some() { lanes.into() } else { cores.min(lanes.into()) };
-    let delay = Delay::new(settings.inject_median_ms, settings.inject_sigma, settings.seed)?;
+    let delay = Delay::new(&settings.delay, lanes, settings.batches)?;
     let work_log = settings.work_log.as_ref().map(|path| {
-        File::options().create(true).append(true).open(path).with_context(|| {
+        WorkLog::open(path).with_context(|| {
             format!("cannot open `{}`; pass a writable file to `--work-log`", path.display())
         })
     });
@@ -69,7 +65,15 @@ pub fn start(
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox::new(sender, links.waker()?);
     let workers = Workers::new(threads, mailbox.clone());
-    let driver = Driver::new(lanes, links, commands, workers, delay, work_log.transpose()?);
+    let driver = Driver::new(
+        lanes,
+        settings.batches,
+        links,
+        commands,
+        workers,
+        delay,
+        work_log.transpose()?,
+    );
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
@@ -133,9 +137,8 @@ impl Handle {
         response.await.ok()
     }
 
-    /// Multiplies the injected delay by `factor` from now on. 1 restores it.
-    pub fn slow(&self, factor: f64) {
-        self.mailbox.post(Command::Slow(factor));
+    pub fn inject(&self, fault: DelayFault) {
+        self.mailbox.post(Command::Inject(fault));
     }
 
     /// Tells the frontends to send no more. Jobs that are already on their way still run.

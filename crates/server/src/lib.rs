@@ -19,5 +19,6 @@ mod workers;
 
 pub use backend::BackendArgs;
 pub use command::{Args, run};
+pub use delay::{DelayArgs, DelayFault};
 pub use handle::{Handle, Settings, start};
 pub use model::Model;

@@ -84,6 +84,10 @@ impl Model {
         self.digest() == job.bundle && self.bundle.roles().any(|role| role == job.role)
     }
 
+    pub fn bundle(&self) -> &Bundle {
+        &self.bundle
+    }
+
     pub fn manifest(&self) -> &Manifest {
         self.bundle.manifest()
     }

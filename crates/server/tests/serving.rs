@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
 use tailcut_core::{Digest, Role};
-use tailcut_server::{Handle, Settings};
+use tailcut_server::{DelayArgs, DelayFault, Handle, Settings};
 use tailcut_wire::{Link, now};
 
 type Scores = Arc<[f32]>;
@@ -27,9 +27,12 @@ fn one_lane(inject_median_ms: f64) -> Settings {
     Settings {
         lanes: Some(1),
         inline_below_us: 500,
-        inject_median_ms,
-        inject_sigma: 0.0,
-        seed: 1,
+        batches: false,
+        delay: DelayArgs {
+            inject_median_ms: Some(inject_median_ms),
+            seed: 1,
+            ..Default::default()
+        },
         work_log: None,
         backend: Default::default(),
     }
@@ -164,7 +167,7 @@ fn the_injected_delay_is_paid_and_can_be_slowed() {
     let (server, bundle) = (Server::start(&one_lane(3.0)), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
     for factor in [1, 10] {
-        server.handle.slow(factor.into());
+        server.handle.inject(DelayFault::Slow(factor.into()));
         let job = job(factor.into(), &bundle, Role::Model);
         frontend.run([job.clone()]);
         assert!(frontend.hear_done(&job, &mut direct) >= Duration::from_millis(3) * factor);

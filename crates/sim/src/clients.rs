@@ -86,7 +86,11 @@ impl World<'_> {
             {
                 self.violation(frontend, "rebuilt an answer that its group does not cover");
             }
-            Ending::Reconstructed { good: self.settings.agreement }
+            let (size, _) = self.settings.sizes[made.size.index()];
+            if size.members != made.members.len() {
+                self.violation(frontend, "used a size that is for another number of members");
+            }
+            Ending::Reconstructed { good: size.agreement.into() }
         });
         self.record(&request, if cut { Ending::Unanswered } else { ending });
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::{Workload, table};
+use tailcut_workload::{Job, Workload, WorkloadArgs, table};
 
 use crate::{Settings, simulate};
 
@@ -26,12 +26,16 @@ pub struct Args {
 /// The world to simulate, as `sim` and `plan` both take it.
 #[derive(clap::Args)]
 pub struct Scenario {
-    /// A workload file, such as workloads/slice.toml.
-    workload: PathBuf,
-    /// Replaces the workload's seed.
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The bundle whose group size and measured agreement to assume [default: the demo's].
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    #[command(flatten)]
+    assumptions: Assumptions,
+}
+
+/// What a workload leaves open.
+#[derive(clap::Args)]
+pub struct Assumptions {
+    /// The bundle whose sizes of parity query, with their times and agreement, to assume [default: the demo's].
     #[arg(long, value_name = "DIR")]
     bundle: Option<PathBuf>,
     /// The least round trip between a frontend and a server. The default suits one machine.
@@ -52,22 +56,36 @@ fn milliseconds(text: &str) -> anyhow::Result<Duration> {
 
 impl Scenario {
     pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
-        let mut workload = Workload::load(&self.workload)?;
-        workload.seed = self.seed.unwrap_or(workload.seed);
+        let (workload, _) = self.workload.load()?;
+        ensure!(
+            workload.service.median_ms > 0.0,
+            "`service.median_ms` is 0, which leaves the time to the real model, and a simulation runs none\n\
+             hint: give the model's time, as in `--set service.median_ms=11 --set service.sigma=0.1`, \
+             and `--set service.fixed_share=0.1` if it runs on a CPU"
+        );
+        Ok((workload, self.assumptions.settings(policy)?))
+    }
+}
+
+impl Assumptions {
+    pub fn settings(&self, policy: Policy) -> anyhow::Result<Settings> {
         let bundle = match &self.bundle {
             Some(dir) => Bundle::open(dir)?,
             None => Bundle::open(demo_dir()?.join("bundles/1"))?,
         };
-        let settings = Settings {
+        let measured_cost = bundle.parity_cost().into();
+        let parity = bundle.roles().filter(|role| role.is_parity());
+        let jobs = parity.map(|role| Job::Parity { size: bundle.work(role).into(), measured_cost });
+        Ok(Settings {
             policy,
             group_size: bundle.group_size(),
             losses_covered: bundle.losses_covered(),
             agreement: bundle.measured_agreement().into(),
+            sizes: bundle.sizes().iter().copied().zip(jobs).collect(),
             round_trip: self.round_trip_ms,
             jitter: self.jitter_ms,
             abortable: self.abortable,
-        };
-        Ok((workload, settings))
+        })
     }
 }
 

@@ -68,6 +68,9 @@ impl World<'_> {
             Change::Pause => (condition.paused, condition.held_up_at) = (true, now),
             Change::Cut => (condition.cut, condition.held_up_at) = (true, now),
             Change::Slow { factor } => condition.slowdown = Some(factor),
+            Change::StallModel | Change::ResumeModel => {
+                self.set_model_stalled(node, change == Change::StallModel)
+            }
             Change::Resume => {
                 condition.paused = false;
                 self.release_backlog(node);
@@ -78,6 +81,7 @@ impl World<'_> {
             }
             Change::Kill => {
                 (condition.dead, condition.paused, condition.slowdown) = (true, false, None);
+                self.set_model_stalled(node, false);
                 match node {
                     Node::Frontend(index) => self.kill_frontend(index),
                     Node::Server(index) => self.kill_server(index),

@@ -18,8 +18,9 @@ mod world;
 use std::time::Duration;
 
 use serde::Serialize;
+use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::{Summary, Workload};
+use tailcut_workload::{Job, Summary, Workload};
 
 /// Everything about a run that its workload leaves open.
 #[derive(Clone, Debug)]
@@ -29,6 +30,8 @@ pub struct Settings {
     pub losses_covered: usize,
     /// The share of reconstructions that have the model's own label.
     pub agreement: f64,
+    /// The ways to run the parity model: as the frontends see each, and as a server does.
+    pub sizes: Vec<(ParitySize, Job)>,
     /// The least time that a message and its reply take between two nodes.
     pub round_trip: Duration,
     /// The mean of an exponential extra delay on each message.

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use rand::Rng;
-use rand_distr::StandardNormal;
 use tailcut_core::protocol::ToServer;
 use tailcut_core::server::{self, Action, PeerId, Server};
-use tailcut_core::{Digest, Time};
-use tailcut_workload::Node;
+use tailcut_core::{Digest, Role, Time};
+use tailcut_workload::{Job, ModelClock, Node};
 
 use crate::faults::Condition;
 use crate::network::Packet;
@@ -20,16 +18,32 @@ pub struct ServerNode {
     pub core: Option<Server<Symbol, Symbol>>,
     pub condition: Condition,
     pub connections: Vec<usize>,
-    /// For each lane, the number of the inference on it, or 0.
-    running: Vec<u64>,
+    lanes: Vec<Option<Running>>,
     started: u64,
+    clock: ModelClock,
+    /// The ends of inferences that a stall of the model has put off.
+    stalled: Vec<Event>,
+}
+
+struct Running {
+    number: u64,
+    /// On the model's clock.
+    due: Duration,
+}
+
+/// A job that the core has given a lane, and what it will come to.
+struct Started {
+    lane: usize,
+    job: Job,
+    result: (Digest, Symbol),
 }
 
 impl World<'_> {
     pub fn boot_server(&mut self, index: usize) {
-        let (node, lanes) = (&mut self.servers[index], self.workload.service.lanes);
-        node.core = Some(Server::new(lanes));
-        node.running = vec![0; lanes.into()];
+        let (node, service) = (&mut self.servers[index], &self.workload.service);
+        let server = if service.batches { Server::with_batches } else { Server::new };
+        node.core = Some(server(service.lanes));
+        node.lanes = (0..service.lanes).map(|_| None).collect();
     }
 
     pub fn kill_server(&mut self, index: usize) {
@@ -51,29 +65,47 @@ impl World<'_> {
 
     pub fn drive_server(&mut self, index: usize) -> Option<Time> {
         self.tell_server(index, server::Event::Tick)?;
+        let mut batch = Vec::new();
         while let Some(action) = self.servers[index].core.as_mut()?.poll_action(self.now) {
             match action {
                 Action::Send { peer, message } => {
                     self.transmit(peer.0 as usize, Packet::ToFrontend(message));
                 }
-                Action::Start { lane, bundle, input, .. } => {
-                    self.start_inference(index, lane, (bundle, input.infer(bundle)));
+                Action::Start { lane, bundle, role, input } => {
+                    let job = match role {
+                        Role::Model => Job::Query,
+                        Role::Parity(size) => self.settings.sizes[size.index()].1,
+                    };
+                    batch.push(Started { lane, job, result: (bundle, input.infer(bundle)) });
+                    if !self.workload.service.batches {
+                        self.start_together(index, &mut batch);
+                    }
                 }
             }
+        }
+        if !batch.is_empty() {
+            self.start_together(index, &mut batch);
         }
         self.servers[index].core.as_ref()?.next_tick()
     }
 
-    /// Its time runs on through a pause of the process, as it would on an accelerator.
-    fn start_inference(&mut self, server: usize, lane: usize, result: (Digest, Symbol)) {
-        self.counters.inferences += u64::from(self.is_measuring());
-        let (node, service) = (&mut self.servers[server], &self.workload.service);
-        node.started += 1;
-        node.running[lane] = node.started;
-        let luck = (service.sigma * self.rng.sample::<f64, _>(StandardNormal)).exp();
-        let ms = service.median_ms * luck * node.condition.slowdown.unwrap_or(1.0);
-        let done = self.now + Duration::from_nanos((ms * 1e6) as u64);
-        self.agenda.add(done, Event::Finished { server, lane, job: node.started, result });
+    /// Their time runs on through a pause of the process, as it would on an accelerator.
+    fn start_together(&mut self, server: usize, batch: &mut Vec<Started>) {
+        let (is_measuring, node) = (self.is_measuring(), &mut self.servers[server]);
+        let jobs = Vec::from_iter(batch.iter().map(|started| started.job));
+        let lanes_in_use = node.lanes.iter().flatten().count() + jobs.len();
+        let slowdown = node.condition.slowdown.unwrap_or(1.0);
+        let time = self.workload.service.time(&jobs, lanes_in_use, slowdown, &mut self.rng);
+        if is_measuring {
+            self.counters.spent.add(&jobs, time);
+        }
+        let due = node.clock.read(self.now - Time::ZERO) + time;
+        for Started { lane, result, .. } in batch.drain(..) {
+            node.started += 1;
+            node.lanes[lane] = Some(Running { number: node.started, due });
+            self.agenda
+                .add(self.now + time, Event::Finished { server, lane, job: node.started, result });
+        }
     }
 
     pub fn finish_inference(
@@ -83,10 +115,27 @@ impl World<'_> {
         job: u64,
         result: (Digest, Symbol),
     ) -> Option<Node> {
-        if self.servers[server].running[lane] != job {
-            return None;
+        let node = &mut self.servers[server];
+        let running = node.lanes[lane].as_ref().filter(|running| running.number == job)?;
+        match node.clock.when(running.due).map(|due| Time::ZERO + due) {
+            None => node.stalled.push(Event::Finished { server, lane, job, result }),
+            Some(due) if due > self.now => {
+                self.agenda.add(due, Event::Finished { server, lane, job, result })
+            }
+            Some(_) => {
+                node.lanes[lane] = None;
+                return self
+                    .tell_server(server, server::Event::Finished { lane, result: Some(result) });
+            }
         }
-        self.tell_server(server, server::Event::Finished { lane, result: Some(result) })
+        None
+    }
+
+    pub fn set_model_stalled(&mut self, node: Node, stalled: bool) {
+        let Node::Server(index) = node else { return };
+        let node = &mut self.servers[index];
+        node.clock.set_stalled(stalled, self.now - Time::ZERO);
+        node.stalled.drain(..).for_each(|end| self.agenda.add(self.now, end));
     }
 
     pub fn abort_if_cancelled(&mut self, server: usize, peer: PeerId, message: &ToServer<Symbol>) {
@@ -94,7 +143,7 @@ impl World<'_> {
         if let (true, ToServer::Cancel(job)) = (self.settings.abortable, message)
             && let Some(lane) = node.core.as_ref().and_then(|core| core.lane_of(peer, *job))
         {
-            node.running[lane] = 0;
+            node.lanes[lane] = None;
             self.tell_server(server, server::Event::Finished { lane, result: None });
         }
     }

@@ -52,7 +52,7 @@ pub struct SymbolCode {
     group_size: usize,
     sizes: Vec<ParitySize>,
     losses_covered: usize,
-    confidence: f32,
+    agreement: f32,
 }
 
 impl SymbolCode {
@@ -61,11 +61,9 @@ impl SymbolCode {
         Self {
             digest: digest_of(version),
             group_size,
-            sizes: (1..=group_size)
-                .map(|members| ParitySize { members, time: 1.0, agreement: agreement as f32 })
-                .collect(),
+            sizes: settings.sizes.iter().map(|&(size, _)| size).collect(),
             losses_covered,
-            confidence: agreement as f32,
+            agreement: agreement as f32,
         }
     }
 }
@@ -91,7 +89,7 @@ impl Code for SymbolCode {
     }
 
     fn measured_agreement(&self) -> f32 {
-        self.confidence
+        self.agreement
     }
 
     fn same_label(&self, a: &Symbol, b: &Symbol) -> bool {
@@ -111,7 +109,7 @@ impl Code for SymbolCode {
 
     fn decode(
         &self,
-        _: SizeId,
+        size: SizeId,
         slot: usize,
         parity: &Symbol,
         outputs: &[Option<Symbol>],
@@ -120,6 +118,6 @@ impl Code for SymbolCode {
             Symbol::One(all) => Symbol::One(all.wrapping_sub(sum(outputs.iter().flatten()))),
             Symbol::Slots(slots) => slots[slot].clone(),
         };
-        Rebuilt { output, confidence: self.confidence }
+        Rebuilt { output, confidence: self.sizes[size.index()].agreement }
     }
 }

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tailcut_core::frontend::{Ring, ServerInfo};
 use tailcut_core::{Digest, Time};
-use tailcut_workload::{Change, Node, Workload};
+use tailcut_workload::{Change, Node, Spent, Workload};
 
 use crate::agenda::Agenda;
 use crate::clients::{Clients, Request};
@@ -46,7 +46,7 @@ pub enum Event {
 
 #[derive(Default)]
 pub struct Counters {
-    pub inferences: u64,
+    pub spent: Spent,
     pub pulses: u64,
     pub messages: u64,
     pub most_frontend_links: usize,
@@ -182,7 +182,7 @@ impl<'a> World<'a> {
 
     fn report(mut self) -> Report {
         self.close_the_books();
-        let mut summary = self.clients.tally.summary(self.counters.inferences, self.servers.len());
+        let mut summary = self.clients.tally.summary(self.counters.spent, self.servers.len());
         summary.violations = self.clients.violations;
         summary.rollouts_finished = self.rollouts_finished();
         Report {

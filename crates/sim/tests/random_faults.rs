@@ -9,8 +9,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
+use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
 use tailcut_sim::{Report, Settings, simulate};
+use tailcut_workload::Job;
 
 const SCHEDULES: u64 = 400;
 /// Faults and rollouts are over by 6 s, and by the last second the fleet must have recovered.
@@ -58,11 +60,14 @@ fn scenario(seed: u64) -> (String, Settings) {
     }
 
     let group_size = pick(rng, &[2, 3, 4, 9]);
+    let job = Job::Parity { size: 1.0, measured_cost: 1.0 };
+    let size = |members| (ParitySize { members, time: 1.0, agreement: 0.9 }, job);
     let settings = Settings {
         policy: if rng.random_bool(0.5) { Policy::Auto } else { pick(rng, &Policy::ALL) },
         group_size,
         losses_covered: pick(rng, &[1, 1, group_size]),
         agreement: 0.9,
+        sizes: (1..=group_size).map(size).collect(),
         round_trip: Duration::from_micros(pick(rng, &[0, 200, 2300])),
         jitter: Duration::from_micros(pick(rng, &[0, 50, 500])),
         abortable: rng.random_bool(0.2),

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
+use crate::Service;
+
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
     #[error("cannot read workload `{}`: {reason}", path.display())]
@@ -16,6 +18,12 @@ pub enum WorkloadError {
     Syntax(String),
     #[error("`{key}` {problem}")]
     Impossible { key: String, problem: String },
+}
+
+impl From<toml::de::Error> for WorkloadError {
+    fn from(error: toml::de::Error) -> Self {
+        Self::Syntax(error.to_string().trim_end().to_owned())
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -43,14 +51,6 @@ pub struct Fleet {
     pub spare: f64,
     pub frontends: usize,
     pub racks: usize,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Service {
-    pub lanes: u16,
-    pub median_ms: f64,
-    pub sigma: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -99,6 +99,8 @@ pub enum Target {
     Rack,
     Frontend,
     Control,
+    /// A server's inference, while its process keeps talking.
+    Model,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -135,7 +137,7 @@ fn default_warmup_s() -> f64 {
     5.0
 }
 
-fn one() -> f64 {
+pub(crate) fn one() -> f64 {
     1.0
 }
 
@@ -143,8 +145,7 @@ impl FromStr for Workload {
     type Err = WorkloadError;
 
     fn from_str(text: &str) -> Result<Self, WorkloadError> {
-        let workload: Self = toml::from_str(text)
-            .map_err(|error| WorkloadError::Syntax(error.to_string().trim_end().to_owned()))?;
+        let workload: Self = toml::from_str(text)?;
         workload.validate()?;
         Ok(workload)
     }
@@ -152,20 +153,22 @@ impl FromStr for Workload {
 
 impl Workload {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, WorkloadError> {
-        Self::load_with_text(path).map(|(workload, _)| workload)
+        Self::load_with(path, &[]).map(|(workload, _)| workload)
     }
 
-    /// Also returns the file as written, for whoever keeps it with a run's record.
-    pub fn load_with_text(path: impl AsRef<Path>) -> Result<(Self, String), WorkloadError> {
+    /// Applies each `KEY=VALUE` of `changes`, and also returns the text that results.
+    pub fn load_with(
+        path: impl AsRef<Path>,
+        changes: &[String],
+    ) -> Result<(Self, String), WorkloadError> {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path)
             .map_err(|reason| WorkloadError::Unreadable { path: path.into(), reason })?;
-        match text.parse() {
-            Ok(workload) => Ok((workload, text)),
-            Err(problem) => {
-                Err(WorkloadError::InFile { path: path.into(), problem: Box::new(problem) })
-            }
-        }
+        let loaded = crate::args::changed(text, changes).and_then(|text| Ok((text.parse()?, text)));
+        loaded.map_err(|problem| WorkloadError::InFile {
+            path: path.into(),
+            problem: Box::new(problem),
+        })
     }
 
     pub fn deadline(&self) -> Duration {

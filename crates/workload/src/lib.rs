@@ -1,27 +1,31 @@
 //! What the real benchmark and the simulator share: the world they play and how they count.
 //!
 //! A [`Workload`] is a file in the format of `workloads/README.md`. It expands, by its seed alone,
-//! into [`Arrivals`] for each frontend and a schedule of [`FaultEvent`]s. A [`Tally`] counts how
-//! the queries ended and gives the [`Summary`].
+//! into [`Arrivals`] for each frontend and a schedule of [`FaultEvent`]s. Its [`Service`] says
+//! how long each inference takes. A [`Tally`] counts how the queries ended and gives the [`Summary`].
 //!
 //! Every `Duration` that names a moment counts from the start of the run, warm-up included.
 
+mod args;
 mod arrivals;
 mod file;
 mod histogram;
 mod schedule;
+mod service;
 mod summary;
 mod tally;
 mod validate;
+mod work_log;
 
+pub use args::WorkloadArgs;
 pub use arrivals::{Arrival, Arrivals};
-pub use file::{
-    Count, Fault, FaultKind, Fleet, Rollout, Service, Target, Traffic, Workload, WorkloadError,
-};
+pub use file::{Count, Fault, FaultKind, Fleet, Rollout, Target, Traffic, Workload, WorkloadError};
 pub use histogram::Histogram;
 pub use schedule::{Change, FaultEvent, Node};
+pub use service::{Job, ModelClock, Service, Spent};
 pub use summary::{Row, Summary, table};
 pub use tally::{Counts, Ending, Tally};
+pub use work_log::WorkLog;
 
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;

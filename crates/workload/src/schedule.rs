@@ -45,6 +45,9 @@ pub enum Change {
     /// The network's doing, so it lasts through a death and a restart.
     Cut,
     Reconnect,
+    /// Inference stands still, but the process keeps talking. A death ends it, as it does a pause.
+    StallModel,
+    ResumeModel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,15 +80,16 @@ impl Workload {
             };
             let from_s = fault.at_s.unwrap_or(0.0);
             let until_s = fault.for_s.map(|for_s| from_s + for_s);
+            let units = self.units(fault.target.unwrap_or(Target::Server), servers, control);
             if fault.kind == FaultKind::Stalls {
-                for server in 0..servers {
-                    for (from_s, until_s) in self.stalls(index, server, from_s, until_s) {
-                        add(Node::Server(server), from_s, Some(until_s));
+                for (unit, nodes) in units.iter().enumerate() {
+                    for (from_s, until_s) in self.stalls(index, unit, from_s, until_s) {
+                        nodes.iter().for_each(|&node| add(node, from_s, Some(until_s)));
                     }
                 }
             } else {
-                for node in self.victims(index, servers, control) {
-                    add(node, from_s, until_s);
+                for unit in self.victims(index, units.len()) {
+                    units[unit].iter().for_each(|&node| add(node, from_s, until_s));
                 }
             }
         }
@@ -100,11 +104,26 @@ impl Workload {
         events
     }
 
-    /// One server's stalls: lognormal lengths, with exponential gaps that make up the share.
+    /// All that a fault on `target` can strike, each as the nodes that go down together.
+    fn units(&self, target: Target, servers: usize, control: usize) -> Vec<Vec<Node>> {
+        let singly = |count, node: fn(usize) -> Node| (0..count).map(|at| vec![node(at)]).collect();
+        let rack = |rack| {
+            let members = (0..servers).filter(|&server| self.fleet.rack_of(server) == rack);
+            members.map(Node::Server).collect()
+        };
+        match target {
+            Target::Server | Target::Model => singly(servers, Node::Server),
+            Target::Frontend => singly(self.fleet.frontends, Node::Frontend),
+            Target::Control => singly(control, Node::Control),
+            Target::Rack => (0..self.fleet.racks).map(rack).collect(),
+        }
+    }
+
+    /// One unit's stalls: lognormal lengths, with exponential gaps that make up the share.
     fn stalls(
         &self,
         index: usize,
-        server: usize,
+        unit: usize,
         from_s: f64,
         until_s: Option<f64>,
     ) -> Vec<(f64, f64)> {
@@ -118,7 +137,7 @@ impl Workload {
         let mean_gap_s = median_s * (sigma * sigma / 2.0).exp() * (1.0 - share) / share;
         let until_s = until_s.unwrap_or(self.duration_s + LONGEST_OVERRUN_S);
 
-        let mut rng = crate::stream(self.seed, [1, index, server]);
+        let mut rng = crate::stream(self.seed, [1, index, unit]);
         let mut stalls = Vec::new();
         let mut awake_s = from_s;
         loop {
@@ -131,27 +150,13 @@ impl Workload {
         }
     }
 
-    fn victims(&self, index: usize, servers: usize, control: usize) -> Vec<Node> {
-        let fault = &self.faults[index];
-        let draw = |among: usize| {
-            let count = match fault.count.unwrap_or(Count::Some(1)) {
-                Count::Some(count) => count.min(among),
-                Count::All => among,
-            };
-            rand::seq::index::sample(&mut crate::stream(self.seed, [2, index, 0]), among, count)
-                .into_iter()
+    fn victims(&self, index: usize, among: usize) -> impl Iterator<Item = usize> {
+        let count = match self.faults[index].count.unwrap_or(Count::Some(1)) {
+            Count::Some(count) => count.min(among),
+            Count::All => among,
         };
-        match fault.target.expect("checked at load") {
-            Target::Server => draw(servers).map(Node::Server).collect(),
-            Target::Frontend => draw(self.fleet.frontends).map(Node::Frontend).collect(),
-            Target::Control => draw(control).map(Node::Control).collect(),
-            Target::Rack => draw(self.fleet.racks)
-                .flat_map(|rack| {
-                    (0..servers).filter(move |&server| self.fleet.rack_of(server) == rack)
-                })
-                .map(Node::Server)
-                .collect(),
-        }
+        rand::seq::index::sample(&mut crate::stream(self.seed, [2, index, 0]), among, count)
+            .into_iter()
     }
 }
 
@@ -160,6 +165,7 @@ impl Workload {
 struct State {
     dead: bool,
     paused: bool,
+    model_stalled: bool,
     cut: bool,
     factor: f64,
 }
@@ -167,10 +173,17 @@ struct State {
 impl State {
     fn under(faults: &[&Fault]) -> Self {
         let any = |kind| faults.iter().any(|fault| fault.kind == kind);
+        let stalls = |of_model| {
+            let is_of_model = |fault: &Fault| fault.target == Some(Target::Model);
+            faults
+                .iter()
+                .any(|fault| fault.kind == FaultKind::Stalls && is_of_model(fault) == of_model)
+        };
         let dead = any(FaultKind::Kill);
         Self {
             dead,
-            paused: !dead && (any(FaultKind::Pause) || any(FaultKind::Stalls)),
+            paused: !dead && (any(FaultKind::Pause) || stalls(false)),
+            model_stalled: !dead && stalls(true),
             cut: any(FaultKind::Cut),
             factor: if dead {
                 1.0
@@ -212,6 +225,9 @@ fn merge(mut edges: Vec<Edge>, mut emit: impl FnMut(f64, Change)) {
         }
         if !now.dead && now.factor != before.factor {
             emit(Change::Slow { factor: now.factor });
+        }
+        if !now.dead && now.model_stalled != before.model_stalled {
+            emit(if now.model_stalled { Change::StallModel } else { Change::ResumeModel });
         }
         if !now.dead && now.paused != before.paused {
             emit(if now.paused { Change::Pause } else { Change::Resume });

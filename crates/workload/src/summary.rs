@@ -23,6 +23,7 @@ pub struct Summary {
     pub refusal_p50_ms: Option<f64>,
     pub refusal_p99_ms: Option<f64>,
     pub work: f64,
+    pub cost: f64,
     pub servers: usize,
     pub rollouts_finished: usize,
     /// Queries by the measured second in which they were due.
@@ -55,6 +56,7 @@ impl Summary {
             ("missed, worst frontend", percent(self.worst_frontend_missed)),
             ("time to refuse, p50", ms(self.refusal_p50_ms, "-")),
             ("inferences per query", format!("{:.3}", self.work)),
+            ("cost per query", format!("{:.3}", self.cost)),
             ("servers", self.servers.to_string()),
             ("rollouts finished", self.rollouts_finished.to_string()),
         ]

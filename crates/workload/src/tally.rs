@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::{Histogram, Summary, Workload};
+use crate::{Histogram, Spent, Summary, Workload};
 
 /// What a client saw. Whether it came in time is the tally's business.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,9 +133,9 @@ impl Tally {
         &self.answers
     }
 
-    /// `inferences` are those started in the measured time, on all of the `servers` that ran.
+    /// `spent` is for the inferences started in the measured time, on all of the `servers` that ran.
     /// The caller fills in `violations` and `rollouts_finished`.
-    pub fn summary(&self, inferences: u64, servers: usize) -> Summary {
+    pub fn summary(&self, spent: Spent, servers: usize) -> Summary {
         let mut counts = Counts::default();
         self.seconds.iter().for_each(|second| counts.add(second));
         let worst = |parts: &[Counts]| parts.iter().map(Counts::missed).fold(0.0, f64::max);
@@ -152,7 +152,8 @@ impl Tally {
             p999_ms: percentile(0.999),
             refusal_p50_ms: self.refusals.quantile_ms(0.5),
             refusal_p99_ms: self.refusals.quantile_ms(0.99),
-            work: counts.per_query(inferences as f64),
+            work: counts.per_query(spent.inferences() as f64),
+            cost: counts.per_query(spent.in_query_runs()),
             servers,
             rollouts_finished: 0,
             seconds: self.seconds.clone(),

@@ -2,13 +2,15 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Count, Fault, FaultKind, Target, Workload, WorkloadError};
+use crate::{Count, Fault, FaultKind, Service, Target, Workload, WorkloadError};
 
 type Checked = Result<(), WorkloadError>;
 
 const SECONDS: RangeInclusive<f64> = 0.0..=1e6;
 const LENGTH_S: RangeInclusive<f64> = 0.001..=1e6;
 const SIGMA: RangeInclusive<f64> = 0.0..=5.0;
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const FACTOR: RangeInclusive<f64> = 0.001..=1e4;
 const ZIPF: RangeInclusive<f64> = 0.0..=20.0;
 const NODES: RangeInclusive<f64> = 1.0..=1e6;
 
@@ -23,6 +25,19 @@ fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked {
     impossible(key, format!("must be from {} to {}, but is {value}", range.start(), range.end()))
 }
 
+impl Service {
+    pub fn validate(&self) -> Checked {
+        within("service.lanes", self.lanes.into(), 1.0..=u16::MAX.into())?;
+        within("service.median_ms", self.median_ms, 0.0..=600_000.0)?;
+        within("service.sigma", self.sigma, SIGMA)?;
+        within("service.parity_cost", self.parity_cost.unwrap_or(1.0), FACTOR)?;
+        within("service.fixed_share", self.fixed_share, SHARE)?;
+        within("service.crowding", self.crowding, SHARE)?;
+        within("service.slow_share", self.slow_share, SHARE)?;
+        within("service.slow_factor", self.slow_factor, FACTOR)
+    }
+}
+
 impl Workload {
     pub(crate) fn validate(&self) -> Checked {
         within("duration_s", self.duration_s, LENGTH_S)?;
@@ -34,10 +49,7 @@ impl Workload {
         within("fleet.frontends", self.fleet.frontends as f64, NODES)?;
         within("fleet.racks", self.fleet.racks as f64, 1.0..=self.fleet.with_spares() as f64)?;
 
-        within("service.lanes", self.service.lanes.into(), 1.0..=u16::MAX.into())?;
-        within("service.median_ms", self.service.median_ms, 0.0..=600_000.0)?;
-        within("service.sigma", self.service.sigma, SIGMA)?;
-
+        self.service.validate()?;
         self.validate_traffic()?;
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault, |key| format!("faults[{index}].{key}"))?;
@@ -81,7 +93,7 @@ impl Workload {
 
     fn validate_fault(&self, fault: &Fault, key: impl Fn(&str) -> String) -> Checked {
         let (required, optional): (&[&str], &[&str]) = match fault.kind {
-            FaultKind::Stalls => (&["share", "median_ms", "sigma"], &["at_s"]),
+            FaultKind::Stalls => (&["share", "median_ms", "sigma"], &["at_s", "target"]),
             FaultKind::Kill => (&["target", "at_s"], &["count", "wipe"]),
             FaultKind::Slow => (&["target", "at_s", "factor"], &["count"]),
             FaultKind::Pause | FaultKind::Cut => (&["target", "at_s"], &["count"]),
@@ -108,7 +120,7 @@ impl Workload {
         self.validate_start(&key("at_s"), fault.at_s.unwrap_or(0.0))?;
         for (name, value, range) in [
             ("for_s", fault.for_s, LENGTH_S),
-            ("factor", fault.factor, 0.001..=1e4),
+            ("factor", fault.factor, FACTOR),
             ("share", fault.share, 0.0..=0.999),
             ("median_ms", fault.median_ms, 0.01..=1e6),
             ("sigma", fault.sigma, SIGMA),
@@ -117,8 +129,18 @@ impl Workload {
         }
 
         let available = match (fault.kind, fault.target) {
-            (FaultKind::Slow, Some(Target::Frontend | Target::Control)) => {
+            (FaultKind::Slow, Some(Target::Frontend | Target::Control | Target::Model)) => {
                 return impossible(&key("target"), "must be `server` or `rack` for a `slow` fault");
+            }
+            (FaultKind::Stalls, Some(Target::Control)) => {
+                return impossible(
+                    &key("target"),
+                    "must be `server`, `rack`, `frontend` or `model` for `stalls`",
+                );
+            }
+            (FaultKind::Stalls, _) => return Ok(()),
+            (_, Some(Target::Model)) => {
+                return impossible(&key("target"), "can be `model` only for `stalls`");
             }
             (_, Some(Target::Server)) => self.fleet.with_spares(),
             (_, Some(Target::Rack)) => self.fleet.racks,

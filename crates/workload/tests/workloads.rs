@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tailcut_workload::{Change, Ending, Node, Tally, Workload};
+use tailcut_workload::{Change, Ending, Job, ModelClock, Node, Spent, Tally, Workload};
 
 const BASE: &str = "duration_s = 100\nwarmup_s = 10\ndeadline_ms = 60
 [fleet]\nservers = 8\nspare = 0.25\nfrontends = 2\nracks = 5
@@ -43,7 +43,9 @@ fn errors_name_the_key() {
         (BASE.replace("servers = 8", "servers = -8"), "servers"),
         (BASE.replace("sigma = 0.1", "sigma = nan"), "service.sigma"),
         (BASE.replace("[[0, 2000]]", "[[5, 1], [2, 1]]"), "traffic.qps"),
+        (BASE.replace("sigma = 0.1", "sigma = 0.1\ncrowding = 2"), "service.crowding"),
         (with("kind = 'melt'"), "kind"),
+        (with("kind = 'pause', target = 'model', at_s = 1"), "faults[0].target"),
         (with("kind = 'kill', at_s = 1"), "faults[0].target"),
         (with("kind = 'kill', target = 'rack', at_s = 1, count = 6"), "faults[0].count"),
         (with("kind = 'kill', target = 'rack', at_s = 1, count = 'most'"), "count"),
@@ -103,6 +105,78 @@ fn stalls_take_their_share_of_the_time() {
 }
 
 #[test]
+fn stalls_strike_what_they_target() {
+    let stalled = |target: &str| {
+        let keys = format!(
+            "kind = 'stalls', target = '{target}', share = 0.05, median_ms = 100, sigma = 0.8"
+        );
+        workload(&fault(&keys)).fault_schedule(10, 3)
+    };
+    let times = |target, node| -> Vec<_> {
+        stalled(target).iter().filter(|event| event.node == node).map(|event| event.at).collect()
+    };
+    assert_eq!(times("rack", Node::Server(1)), times("rack", Node::Server(6)));
+    assert_ne!(times("rack", Node::Server(1)), times("rack", Node::Server(2)));
+    assert_ne!(times("frontend", Node::Frontend(0)), times("frontend", Node::Frontend(1)));
+    assert_eq!(times("frontend", Node::Server(0)), []);
+    let changes = Vec::from_iter(stalled("model").iter().map(|event| event.change));
+    assert!(changes.contains(&Change::StallModel) && !changes.contains(&Change::Pause));
+}
+
+#[test]
+fn an_inference_takes_what_the_formula_says() {
+    let ms = |keys: &str, jobs: &[Job], lanes_in_use| {
+        let text = BASE.replace("sigma = 0.1", &format!("sigma = 0\n{}", keys.replace(", ", "\n")));
+        let service = text.parse::<Workload>().unwrap().service;
+        service.time(jobs, lanes_in_use, 1.0, &mut rand::rng()).as_secs_f64() * 1e3
+    };
+    let (query, quarter) = (Job::Query, Job::Parity { size: 0.25, measured_cost: 1.5 });
+    for (time, expected) in [
+        (ms("", &[query], 10), 32.0),
+        (ms("", &[quarter], 1), 48.0),
+        (ms("parity_cost = 1, fixed_share = 0.2", &[quarter], 1), 12.8),
+        (ms("crowding = 0.5", &[query], 5), 32.0),
+        (ms("crowding = 0.5", &[query], 10), 48.0),
+        (ms("slow_share = 1, slow_factor = 2", &[query], 1), 64.0),
+        (ms("batches = true, fixed_share = 0.5, crowding = 1", &[query; 10], 10), 32.0),
+        (ms("batches = true, fixed_share = 0.5", &[quarter; 4], 4), 26.4),
+    ] {
+        assert_near(time, expected, 1e-6);
+    }
+}
+
+#[test]
+fn a_stall_of_the_model_puts_off_what_is_running() {
+    let (ms, mut clock) = (Duration::from_millis, ModelClock::default());
+    let early = clock.read(ms(0)) + ms(30);
+    clock.set_stalled(true, ms(10));
+    let during = clock.read(ms(50)) + ms(30);
+    assert_eq!(clock.when(early), None);
+    clock.set_stalled(false, ms(110));
+    assert_eq!([clock.when(early), clock.when(during)], [Some(ms(130)), Some(ms(140))]);
+}
+
+#[test]
+fn any_key_can_be_set() {
+    let load = |changes: &[&str]| {
+        let changes = Vec::from_iter(changes.iter().map(|change| change.to_string()));
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/kestrel.toml");
+        Workload::load_with(path, &changes)
+    };
+    let changes = ["service.crowding=0.5", "faults[0].target=rack", "duration_s=20"];
+    let workload: Workload = load(&changes).unwrap().1.parse().unwrap();
+    assert_eq!((workload.service.crowding, workload.duration_s), (0.5, 20.0));
+    assert_eq!(workload.faults[0].target, Some(tailcut_workload::Target::Rack));
+    assert_eq!(workload.faults.len(), 2);
+    for (change, named) in
+        [("service.crowds=1", "crowds"), ("faults[9].at_s=1", "faults[9]"), ("seed", "KEY=VALUE")]
+    {
+        let error = load(&[change]).unwrap_err().to_string();
+        assert!(error.contains(named), "`{named}` is not in: {error}");
+    }
+}
+
+#[test]
 fn overlapping_faults_nest() {
     let faults = [
         "kind = 'pause', at_s = 1, for_s = 3",
@@ -147,13 +221,15 @@ fn a_missed_query_is_infinitely_slow() {
     other.record(1, second(12), ms(1), Ending::Broken);
     tally.merge(&other);
 
-    let mut summary = serde_json::to_value(tally.summary(1250, 10)).unwrap();
+    let spent = Spent { query_runs: 1000, query_ns: 32_000, parity_runs: 250, parity_ns: 2_000 };
+    let mut summary = serde_json::to_value(tally.summary(spent, 10)).unwrap();
     assert_eq!(summary.as_object_mut().unwrap().remove("seconds").unwrap()[1]["offered"], 4);
     let expected = serde_json::json!({
         "offered": 1000, "exact": 995, "reconstructed": 1, "refused": 1, "late": 2, "broken": 1,
         "violations": 0, "missed": 0.004, "good": 0.995, "worst_second_missed": 1.0,
         "worst_frontend_missed": 0.8, "p50_ms": 2.0, "p99_ms": 2.0, "p999_ms": null,
-        "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "servers": 10, "rollouts_finished": 0,
+        "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "cost": 1.0625,
+        "servers": 10, "rollouts_finished": 0,
     });
     assert_eq!(summary, expected);
 }

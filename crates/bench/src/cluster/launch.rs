@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::store::Address;
-use tailcut_workload::{Node, Workload};
+use tailcut_workload::{Node, Spent, WorkLog, Workload};
 
 use super::control::ControlPlane;
 use super::port::{Doors, LOOPBACK, Port};
@@ -82,7 +82,7 @@ pub struct Launcher {
     policy: Policy,
     dir: PathBuf,
     audited: bool,
-    /// A server adds a byte for each inference it starts, so the count survives SIGKILL. These are
+    /// Each server keeps its totals in a file, so that they survive SIGKILL. These are
     /// in memory, where no write waits for a disk. Each server has its own, as writers share a
     /// file's lock: one that lost its core while holding it would stall all the others.
     work_logs: BTreeMap<Node, File>,
@@ -147,16 +147,18 @@ impl Launcher {
         }
         // `--host` is only taken together with the same flag.
         command.args(home.host.as_ref().map(|_| "--insecure"));
-        if service.median_ms > 0.0 {
-            command.args([
-                format!("--inject-median-ms={}", service.median_ms),
-                format!("--inject-sigma={}", service.sigma),
-                format!(
-                    "--seed={}",
-                    self.workload.seed.rotate_left(40) ^ (self.launches << 20) ^ index as u64
-                ),
-            ]);
-        }
+        command.args(service.batches.then_some("--batches"));
+        command.args(service.parity_cost.map(|cost| format!("--inject-parity-cost={cost}")));
+        let seed = self.workload.seed.rotate_left(40) ^ (self.launches << 20) ^ index as u64;
+        command.args([
+            format!("--inject-median-ms={}", service.median_ms),
+            format!("--inject-sigma={}", service.sigma),
+            format!("--inject-fixed-share={}", service.fixed_share),
+            format!("--inject-crowding={}", service.crowding),
+            format!("--inject-slow-share={}", service.slow_share),
+            format!("--inject-slow-factor={}", service.slow_factor),
+            format!("--seed={seed}"),
+        ]);
     }
 
     fn frontend(&self, command: &mut Command, node: Node, home: &Home, grpc: &Port) {
@@ -173,8 +175,9 @@ impl Launcher {
         }
     }
 
-    pub fn inferences_started(&self) -> Result<u64> {
-        self.work_logs.values().map(|log| Ok(log.metadata()?.len())).sum()
+    pub fn spent(&self) -> Result<Spent> {
+        let add = |sum: Spent, log| Ok(sum.plus(WorkLog::read(log)?));
+        self.work_logs.values().try_fold(Spent::default(), add)
     }
 
     pub fn audit_log(&self, node: Node) -> PathBuf {

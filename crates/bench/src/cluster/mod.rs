@@ -210,6 +210,8 @@ impl Cluster {
             }
             (Change::Resume, Some(process)) => process.signal(Signal::CONT)?,
             (Change::Slow { factor }, Some(process)) => process.tell(&format!("slow {factor}")),
+            (Change::StallModel, Some(process)) => process.tell("stall"),
+            (Change::ResumeModel, Some(process)) => process.tell("resume"),
             (Change::Kill, Some(process)) => {
                 let spent = self.spent.entry(node).or_default();
                 *spent = spent.plus(process.footprint());
@@ -259,7 +261,7 @@ impl Cluster {
 
     /// What all nodes have used since the start, killed ones included.
     pub fn usage(&self) -> Result<Usage> {
-        let inferences = self.launcher.inferences_started()?;
+        let inference = self.launcher.spent()?;
         let (mut servers, mut frontends) = (Footprint::default(), Footprint::default());
         let running = self.running.iter().map(|(&node, process)| (node, process.footprint()));
         for (node, footprint) in running.chain(self.spent.clone()) {
@@ -270,7 +272,7 @@ impl Cluster {
             }
         }
         Ok(Usage {
-            inferences,
+            inference,
             frontend_cpu: frontends.cpu,
             server_cpu: servers.cpu,
             frontend_rss_kib: frontends.peak_rss_kib,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::Workload;
+use tailcut_workload::WorkloadArgs;
 
 use crate::assets::{self, BundleArgs};
 use crate::cluster::Setup;
@@ -13,14 +13,11 @@ use crate::{interrupt, split};
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// A workload file, as described in workloads/README.md.
-    workload: PathBuf,
+    #[command(flatten)]
+    workload: WorkloadArgs,
     /// How the frontends spend the spare servers.
     #[arg(long, default_value_t)]
     policy: Policy,
-    /// Replaces the workload's seed.
-    #[arg(long)]
-    seed: Option<u64>,
     #[command(flatten)]
     bundles: BundleArgs,
     /// Images to send: a folder of photos or of IDX files [default: the demo's, or synthetic ones
@@ -46,8 +43,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     interrupt::catch()?;
-    let (mut workload, text) = Workload::load_with_text(&args.workload)?;
-    workload.seed = args.seed.unwrap_or(workload.seed);
+    let (workload, text) = args.workload.load()?;
     let split = args.split.resolve(&workload)?;
     let bundles = args.bundles.open(&workload)?;
     let images = assets::images(&bundles[0], args.data.as_deref(), workload.seed)?;

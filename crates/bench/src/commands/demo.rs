@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
         return crate::live::run(args.port);
     }
     let (workload, text) = match &args.workload {
-        Some(path) => Workload::load_with_text(path)?,
+        Some(path) => Workload::load_with(path, &[])?,
         None => (WORKLOAD.parse()?, WORKLOAD.into()),
     };
     let bundles = BundleArgs::default().open(&workload)?;

@@ -15,13 +15,13 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tailcut_workload::{FaultEvent, Workload};
+use tailcut_workload::{FaultEvent, Spent, Workload};
 
 use crate::machine::Ticks;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, gzipped.
-const MAGIC: &[u8] = b"tailcut record 3\n";
+const MAGIC: &[u8] = b"tailcut record 4\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub struct Record {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
-    pub inferences: u64,
+    pub inference: Spent,
     pub frontend_cpu: Duration,
     pub server_cpu: Duration,
     /// The most that any one process has held.
@@ -69,7 +69,7 @@ pub struct Usage {
 impl Usage {
     pub fn since(self, earlier: Self) -> Self {
         Self {
-            inferences: self.inferences - earlier.inferences,
+            inference: self.inference.since(earlier.inference),
             frontend_cpu: self.frontend_cpu.saturating_sub(earlier.frontend_cpu),
             server_cpu: self.server_cpu.saturating_sub(earlier.server_cpu),
             ..self
@@ -78,7 +78,7 @@ impl Usage {
 
     pub fn plus(self, other: Self) -> Self {
         Self {
-            inferences: self.inferences + other.inferences,
+            inference: self.inference.plus(other.inference),
             frontend_cpu: self.frontend_cpu + other.frontend_cpu,
             server_cpu: self.server_cpu + other.server_cpu,
             frontend_rss_kib: self.frontend_rss_kib.max(other.frontend_rss_kib),

@@ -114,8 +114,18 @@ impl Bundle {
     pub fn work(&self, role: Role) -> f32 {
         match role {
             Role::Model => 1.0,
-            Role::Parity(size) => self.manifest().code.sizes[size.index()].work,
+            Role::Parity(size) => {
+                let code = &self.manifest().code;
+                let size = &code.sizes[size.index()];
+                // Fewer pixels for each member would be a saving that a full group could have too.
+                size.work.max(size.members as f32 / code.k as f32)
+            }
         }
+    }
+
+    /// The measured time of a full group's best size, over one query's.
+    pub fn parity_cost(&self) -> f32 {
+        self.best_size(self.group_size()).map_or(1.0, |size| self.sizes()[size.index()].time)
     }
 
     /// Bytes in one input to the model in `role`.

@@ -9,6 +9,8 @@ const USAGE_WINDOW: Duration = Duration::from_millis(100);
 /// The inferences that are running, and what they say about when a lane will come free.
 pub struct Lanes {
     slots: Vec<Option<Running>>,
+    /// Whether they are the rows of one batch, so that none starts while another runs.
+    batches: bool,
     /// A moving average of how long one inference takes here.
     usual_run: Duration,
     busy: Usage,
@@ -21,9 +23,10 @@ pub struct Running {
 }
 
 impl Lanes {
-    pub fn new(count: u16) -> Self {
+    pub fn new(count: u16, batches: bool) -> Self {
         Self {
             slots: (0..count).map(|_| None).collect(),
+            batches,
             usual_run: Duration::ZERO,
             busy: Usage::default(),
             extra: Usage::default(),
@@ -44,6 +47,15 @@ impl Lanes {
 
     pub fn find(&self, wanted: impl Fn(&Held) -> bool) -> Option<usize> {
         self.slots.iter().position(|slot| slot.as_ref().is_some_and(|running| wanted(&running.job)))
+    }
+
+    /// How many jobs may start together now.
+    pub fn room(&self) -> usize {
+        match (self.batches, self.in_use()) {
+            (true, 0) => self.count(),
+            (true, _) => 0,
+            (false, in_use) => usize::from(in_use < self.count()),
+        }
     }
 
     pub fn free_lane(&self) -> Option<usize> {
@@ -74,14 +86,16 @@ impl Lanes {
 
     /// When a job with `ahead` others queued before it can expect a lane.
     pub fn expected_start(&self, ahead: usize, now: Time) -> Time {
-        if self.in_use() + ahead < self.count() {
+        if self.room() > 0 && self.in_use() + ahead < self.count() {
             return now;
         }
         let free_at = |slot: &Option<Running>| {
             slot.as_ref().map_or(now, |running| (running.started + self.usual_run).max(now))
         };
         let mut times: Vec<Time> = self.slots.iter().map(free_at).collect();
-        let (_, &mut turn, _) = times.select_nth_unstable(ahead % self.count());
+        // A batch waits for every lane.
+        let nth = if self.batches { self.count() - 1 } else { ahead % self.count() };
+        let (_, &mut turn, _) = times.select_nth_unstable(nth);
         turn + self.usual_run * (ahead / self.count()) as u32
     }
 

@@ -72,13 +72,31 @@ struct Queued<I> {
     start_by: Time,
 }
 
+impl<I> Queued<I> {
+    /// A parity model is another model, but the same one at all of its sizes.
+    fn model(&self) -> (Digest, bool) {
+        (self.bundle, self.role.is_parity())
+    }
+}
+
 impl<I, O> Server<I, O> {
+    /// Each lane takes a job as soon as it is free.
     pub fn new(lanes: u16) -> Self {
+        Self::on(Lanes::new(lanes.max(1), false))
+    }
+
+    /// For a device that runs one batch at a time. It starts up to `lanes` waiting jobs of one
+    /// model, as [`Action::Start`]s in a row, and nothing else until all of them have ended.
+    pub fn with_batches(lanes: u16) -> Self {
+        Self::on(Lanes::new(lanes.max(1), true))
+    }
+
+    fn on(lanes: Lanes) -> Self {
         Self {
             bundles: Vec::new(),
             peers: Vec::new(),
             queue: VecDeque::new(),
-            lanes: Lanes::new(lanes.max(1)),
+            lanes,
             outbox: VecDeque::new(),
         }
     }
@@ -113,14 +131,9 @@ impl<I, O> Server<I, O> {
 
     /// Work starts only here, so a job whose cancellation was already waiting never runs.
     pub fn poll_action(&mut self, now: Time) -> Option<Action<I, O>> {
-        if !self.queue.is_empty()
-            && let Some(lane) = self.lanes.free_lane()
-        {
+        if !self.queue.is_empty() && self.lanes.room() > 0 {
             self.drop_expired(now);
-            if let Some(Queued { job, bundle, role, input, .. }) = self.queue.pop_front() {
-                self.lanes.start(lane, job, now);
-                return Some(Action::Start { lane, bundle, role, input });
-            }
+            self.start_oldest(now);
         }
         self.outbox.pop_front()
     }
@@ -163,6 +176,22 @@ impl<I, O> Server<I, O> {
         let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse };
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
+    }
+
+    /// Starts the oldest job, and in a batch those behind it that are for the same model.
+    fn start_oldest(&mut self, now: Time) {
+        let Some(model) = self.queue.front().map(Queued::model) else { return };
+        for place in 0..self.lanes.room() {
+            let next = self.queue.iter().position(|queued| queued.model() == model);
+            let Some(Queued { job, bundle, role, input, .. }) =
+                next.and_then(|at| self.queue.remove(at))
+            else {
+                return;
+            };
+            let lane = self.lanes.free_lane().expect("there is room");
+            self.lanes.start(lane, job, now);
+            self.outbox.insert(place, Action::Start { lane, bundle, role, input });
+        }
     }
 
     fn finish(&mut self, lane: usize, result: Option<(Digest, O)>, now: Time) {

@@ -1,6 +1,7 @@
 use super::*;
 
 const BUNDLE: Digest = Digest([1; 32]);
+const OTHER: Digest = Digest([2; 32]);
 const PEER: PeerId = PeerId(0);
 /// The frontend's clock is an hour ahead of the server's.
 const SKEW_MS: u64 = 3_600_000;
@@ -10,8 +11,11 @@ fn at(ms: u64) -> Time {
 }
 
 fn server(lanes: u16) -> Server<u64, ()> {
-    let mut server = Server::new(lanes);
-    server.handle(Event::Serving(vec![BUNDLE]), at(0));
+    connected(Server::new(lanes))
+}
+
+fn connected(mut server: Server<u64, ()>) -> Server<u64, ()> {
+    server.handle(Event::Serving(vec![BUNDLE, OTHER]), at(0));
     server.handle(Event::Connected(PEER), at(0));
     assert_eq!(drain(&mut server, 0), ["serving"]);
     server
@@ -76,6 +80,32 @@ fn a_job_that_cannot_start_in_time_is_turned_away_at_once() {
     assert_eq!(drain(&mut server, 40), ["Busy 3"]);
     server.handle(finished(), at(60));
     assert_eq!(drain(&mut server, 60), ["start 4", "done 2"]);
+}
+
+#[test]
+fn a_batch_is_of_one_model_and_nothing_starts_until_it_has_ended() {
+    let mut server = connected(Server::with_batches(2));
+    server.handle(run(1, 0, 100), at(0));
+    assert_eq!(drain(&mut server, 0), ["start 1"]);
+    for id in 2..=5 {
+        let mut event = run(id, 1, 100);
+        if let (3, Event::Message { message: ToServer::Run(job), .. }) = (id, &mut event) {
+            job.bundle = OTHER;
+        }
+        server.handle(event, at(1));
+    }
+    assert_eq!(drain(&mut server, 1), [""; 0]);
+
+    server.handle(finished(), at(20));
+    assert_eq!(drain(&mut server, 20), ["start 2", "start 4", "done 1"]);
+    server.handle(finished(), at(40));
+    assert_eq!(drain(&mut server, 40), ["done 2"]);
+    server.handle(Event::Finished { lane: 1, result: Some((BUNDLE, ())) }, at(40));
+    assert_eq!(drain(&mut server, 40), ["start 3", "done 4"]);
+
+    // A lane is free, but not the device.
+    server.handle(run(6, 41, 50), at(41));
+    assert_eq!(drain(&mut server, 41), ["Busy 6"]);
 }
 
 #[test]
