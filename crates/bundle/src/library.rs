@@ -2,10 +2,11 @@
 //! tailcut's own wheel brings everything.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::{env, fs};
 
 use ort::environment::Environment;
+use ort::logging::LogLevel;
 
 use crate::RuntimeError;
 
@@ -35,7 +36,13 @@ fn load() -> Result<Environment, String> {
             .ok_or("the `onnxruntime` package is not installed beside this executable")?,
     };
     let builder = ort::init_from(path).map_err(|error| error.to_string())?;
-    builder.with_name("tailcut").with_telemetry(false).build().map_err(|error| error.to_string())
+    // Left to itself it writes to stderr, and so could block the thread that serves queries.
+    let log =
+        |_: LogLevel, _: &str, _: &str, _: &str, text: &str| tracing::warn!("ONNX Runtime: {text}");
+    let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
+    let environment = builder.build().map_err(|error| error.to_string())?;
+    environment.set_log_level(LogLevel::Error);
+    Ok(environment)
 }
 
 fn library_in(prefix: &Path) -> Option<PathBuf> {

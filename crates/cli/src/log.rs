@@ -5,11 +5,20 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::{Result, bail};
+use tailcut_observe::log::{BackgroundStderr, flush};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-pub fn start() -> Result<()> {
+/// A process that `serves_queries` drops lines rather than wait for stderr. Any other command keeps
+/// its lines in order with the rest of its output.
+pub fn start(serves_queries: bool) -> Result<()> {
     let filter = EnvFilter::try_from_env("TAILCUT_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let writer = if serves_queries {
+        BoxMakeWriter::new(|| BackgroundStderr)
+    } else {
+        BoxMakeWriter::new(io::stderr)
+    };
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format().as_str() {
         "" | "text" => log.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
         "json" => log.json().flatten_event(true).init(),
@@ -23,6 +32,7 @@ pub fn last_words(error: &anyhow::Error) {
     if format() == "json" {
         return tracing::error!("{error:#}");
     }
+    flush();
     eprintln!("error: {error}");
     for cause in error.chain().skip(1) {
         eprintln!("  caused by: {cause}");

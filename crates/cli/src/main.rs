@@ -84,7 +84,10 @@ fn parse() -> anyhow::Result<Command> {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = log::start().and_then(|()| run(parse()?)) else { return ExitCode::SUCCESS };
-    log::last_words(&error);
-    ExitCode::FAILURE
+    let command = parse();
+    let serves_queries = matches!(command, Ok(Command::Server(_) | Command::Frontend(_)));
+    let result = log::start(serves_queries).and_then(|()| run(command?));
+    let result = result.inspect_err(log::last_words);
+    tailcut_observe::log::flush();
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -153,7 +153,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let announce = async {
         node.joined().await;
         view.wait_for_servers().await;
-        println!("{ready}");
+        tailcut_observe::log::announce(ready);
         std::future::pending().await
     };
     let deadline_ms = args.edge.deadline().as_micros() as f64 / 1e3;

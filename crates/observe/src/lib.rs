@@ -5,6 +5,7 @@
 //! and sending happens away from the query's path.
 
 pub mod live;
+pub mod log;
 pub mod metrics;
 pub mod trace;
 pub mod web;

@@ -77,7 +77,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let work = async {
         let announce = async {
             node.joined().await;
-            println!("{ready}");
+            tailcut_observe::log::announce(ready);
         };
         tokio::join!(server.accept(listener, doorman), shelf.tidy(), announce)
     };

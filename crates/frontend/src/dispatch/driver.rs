@@ -20,7 +20,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::audit::Audit;
+use super::audit::{Audit, Written};
 use super::report::Reporter;
 use super::tracer::{Ticket, Tracer};
 use super::{Prediction, Reconstructed};
@@ -40,7 +40,8 @@ pub enum Command {
 
 /// The right to answer one query.
 pub struct Client {
-    pub reply: oneshot::Sender<Result<Prediction, Refusal>>,
+    /// The response, and the line of the audit log that it must wait for.
+    pub reply: oneshot::Sender<(Result<Prediction, Refusal>, Option<Written>)>,
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
 }
@@ -211,28 +212,25 @@ impl Driver {
                     self.links.send(link.0, &message);
                 }
                 Action::Respond { client, outcome } => {
-                    let response = outcome.and_then(|answer| self.release(answer, &client.bundle));
+                    let made = outcome.as_ref().ok().and_then(|it| it.reconstruction.as_ref());
+                    let written = made.and_then(|made| self.audit.record(&client.bundle, made));
+                    let response = outcome.map(|answer| self.prediction(answer));
                     if let Some(tracer) = &mut self.tracer {
                         tracer.answered(&client, &response, &self.audit, now);
                     }
                     // The client may have hung up.
-                    let _ = client.reply.send(response);
+                    let _ = client.reply.send((response, written));
                 }
             }
         }
     }
 
-    fn release(&mut self, answer: Answer<Bundle>, bundle: &Bundle) -> Result<Prediction, Refusal> {
-        let mut prediction = Prediction { scores: answer.output, reconstructed: None };
-        if let Some(made) = answer.reconstruction {
-            // Whoever asks for an audit log relies on every reconstruction being in it.
-            let group = self.audit.record(bundle, &made).map_err(|error| {
-                tracing::error!("withheld a reconstruction: cannot write the audit log: {error}");
-                Refusal::Deadline
-            })?;
-            prediction.reconstructed = Some(Reconstructed { group, confidence: made.confidence });
-        }
-        Ok(prediction)
+    fn prediction(&self, answer: Answer<Bundle>) -> Prediction {
+        let reconstructed = answer.reconstruction.map(|made| Reconstructed {
+            group: self.audit.group_name(made.group),
+            confidence: made.confidence,
+        });
+        Prediction { scores: answer.output, reconstructed }
     }
 }
 

@@ -1,6 +1,6 @@
 //! From a validated query to its answer: the driver around the core's `Frontend`.
 //!
-//! One task owns the core, the links to the servers and the audit log. Everyone else reaches it
+//! One task owns the core, the links to the servers and the way to the audit log. Everyone else reaches it
 //! through a [`Dispatcher`].
 
 mod audit;
@@ -23,6 +23,7 @@ use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::timeout_at;
 
 use self::audit::Audit;
 use self::driver::{Client, Command, Driver};
@@ -98,7 +99,17 @@ impl Dispatcher {
             min_confidence,
         }));
         async move {
-            let prediction = response.await.unwrap_or(Err(Refusal::Unavailable))?;
+            let (outcome, written) = response.await.map_err(|_| Refusal::Unavailable)?;
+            let prediction = outcome?;
+            // Whoever asks for an audit log relies on every reconstruction being in it.
+            if let Some(written) = written
+                && !matches!(Box::pin(timeout_at(deadline.into(), written)).await, Ok(Ok(())))
+            {
+                tracing::warn!(
+                    "withheld a reconstruction: the audit log did not take its line in time"
+                );
+                return Err(Refusal::Deadline);
+            }
             // The core released it in time, but we may have been paused since.
             if Instant::now() < deadline { Ok(prediction) } else { Err(Refusal::Deadline) }
         }

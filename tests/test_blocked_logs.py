@@ -1,0 +1,90 @@
+"""A disk or a pipe that has stopped taking a log must cost no query its answer."""
+
+import json
+import os
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from clients import INFER, Triton, connect, json_request, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Fleet, frozen, wait_until
+from nodes import ANY_PORT
+
+
+@pytest.fixture
+def full_pipe(tmp_path):
+    """A named pipe that takes no more, and a function that empties it."""
+    path = tmp_path / "pipe"
+    os.mkfifo(path)
+    with open(os.open(path, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
+        while pipe.write(b"\n"):
+            pass
+        yield path, lambda: (pipe.read() or b"").decode()
+
+
+def test_a_blocked_audit_log_withholds_only_reconstructions(nodes, full_pipe, images):
+    path, read = full_pipe
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = [nodes.server(f"--rack={rack}") for rack in range(5)]
+    assert all(server.ready() for server in servers)
+    ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
+    frontend = nodes.start("frontend", "--policy=parm", f"--audit-log={path}", *ports)
+    fleet = Fleet(nodes.folder, {"frontends": [frontend.ready()]})
+
+    def ask() -> dict:
+        body = json_request(images[:4], {"timeout": 1_000_000, "allow_partial": True})
+        return request(fleet, INFER, body)[1].get("parameters", {})
+
+    def is_withheld() -> bool:
+        marks = ask()
+        assert "group" not in marks
+        return "exact" in marks.get("row_kinds", "") and "withheld" in frontend.log.read_text()
+
+    with frozen(servers[0].process.pid):
+        wait_until(is_withheld, "a reconstruction to be withheld beside exact answers")
+        read()
+        group = wait_until(lambda: ask().get("group"), "a reconstruction")
+    assert group in [json.loads(line)["group"] for line in read().split()]
+
+
+def test_nodes_answer_and_stop_while_nothing_reads_their_output(nodes, full_pipe, images, oracle):
+    path, read = full_pipe
+    nodes.run("deploy", DEMO_BUNDLE)
+    with ExitStack() as stack:
+        held = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
+        listen, http = (f"127.0.0.1:{port.getsockname()[1]}" for port in held)
+
+    def start(*arguments) -> subprocess.Popen:
+        with path.open("w") as pipe:
+            node = subprocess.Popen(
+                [TAILCUT, *arguments], env=nodes.environment, stdout=pipe, stderr=pipe
+            )
+        nodes.enter_context(node)
+        nodes.callback(node.kill)
+        return node
+
+    server = start("server", f"--listen={listen}")
+    frontend = start("frontend", f"--http={http}", f"--grpc={ANY_PORT}", "--deadline-ms=20000")
+    fleet = Fleet(nodes.folder, {"frontends": [{"http": http}]})
+
+    def is_ready():
+        with suppress(ConnectionError):
+            return request(fleet, "/v2/health/ready", method="GET")[0] == 200
+
+    wait_until(is_ready, "the frontend")
+    # The thread that serves queries logs each of these.
+    for _ in range(3):
+        with connect(listen) as stranger:
+            stranger.sendall(b"not our protocol")
+            with suppress(ConnectionError):
+                while stranger.recv(4096):
+                    pass
+    with Triton(fleet, "http") as triton:
+        oracle.check_exact(images[:1], triton.infer(images[:1]).scores)
+
+    frontend.terminate()
+    assert frontend.wait(PATIENCE_S) == 0
+    wait_until(lambda: "dropped a frontend's connection" in read(), "the server's log to catch up")
+    assert server.poll() is None
