@@ -12,7 +12,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{self, Frontend, Query, Ring, ServerInfo};
 use tailcut_core::protocol::{News, ToFrontend, ToServer};
 use tailcut_core::server::{self, PeerId, Server};
-use tailcut_core::{Role, Time};
+use tailcut_core::{Output, Role, Time};
 use tailcut_wire::{Decode, Link, PROTOCOL_VERSION};
 
 static BUNDLE: LazyLock<Arc<Bundle>> = LazyLock::new(tailcut_fuzz::demo_bundle);
@@ -70,7 +70,7 @@ fn feed_server(messages: Vec<ToServer<Bytes>>) {
 }
 
 /// Every query must get exactly one response, whatever the servers say.
-fn feed_frontend(messages: Vec<ToFrontend<Arc<[f32]>>>) {
+fn feed_frontend(messages: Vec<ToFrontend<Output>>) {
     let server = |index: usize| {
         let name: Arc<str> = index.to_string().into();
         ServerInfo { address: name.clone(), rack: name.clone(), name }

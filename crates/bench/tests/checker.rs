@@ -1,6 +1,6 @@
 //! Shows that the checker can fail: each test plants one fault in an otherwise sound record.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use tailcut_bench::assets::{self, BundleArgs};
 use tailcut_bench::check::{Verdict, Violation, Violation::*, check};
 use tailcut_bench::record::{Entry, LogWriter, QueryId, Record, Response};
 use tailcut_bundle::{Bundle, Input, Runtime, top_class};
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Output, Role};
 use tailcut_workload::{Change, FaultEvent, Node};
 
 const WORKLOAD: &str = "
@@ -33,16 +33,16 @@ fn id(number: usize) -> QueryId {
     QueryId { home: 0, number: number as u32 }
 }
 
-fn run(version: usize, role: Role, input: &[u8]) -> Arc<[f32]> {
-    Runtime::load(&BUNDLES[version - 1]).unwrap().run(role, input).unwrap().into()
+fn run(version: usize, role: Role, input: &[u8]) -> Output {
+    Runtime::load(&BUNDLES[version - 1]).unwrap().run(role, input).unwrap()
 }
 
-fn direct(version: usize, query: usize) -> Arc<[f32]> {
+fn direct(version: usize, query: usize) -> Output {
     run(version, Role::Model, &IMAGES[query])
 }
 
 /// Rebuilds query 0 from the parity query of queries 0 to 3, and the given outputs for 1 to 3.
-fn decode(parity_version: usize, others: [Arc<[f32]>; 3]) -> Arc<[f32]> {
+fn decode(parity_version: usize, others: [Output; 3]) -> Output {
     let members: Vec<Input> = IMAGES[..4].iter().map(|image| image.clone().into()).collect();
     let size = BUNDLES[0].best_size(members.len()).unwrap();
     let parity = run(parity_version, Role::Parity(size), &BUNDLES[0].encode(size, &members).data);

@@ -6,22 +6,20 @@
 //! from the second. For a model with float input, two more arguments widen the attacker's range
 //! of pixel values beyond 0-255.
 
-use std::sync::Arc;
-
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_bundle::{Bundle, Dataset, Datatype, Input, Runtime, Split, top_class};
-use tailcut_core::{Code, Rebuilt, Role};
+use tailcut_core::{Code, Output, Rebuilt, Role};
 
 const SEARCH_STEPS: usize = 4000;
 const SEARCH_GROUPS: usize = 8;
 const TRIALS: usize = 2000;
 
 /// An input, and the model's output for it.
-type Member = (Input, Arc<[f32]>);
+type Member = (Input, Output);
 
 struct Lab {
     bundle: Bundle,
@@ -72,7 +70,7 @@ fn main() -> Result<()> {
 impl Lab {
     fn run(&mut self, data: Bytes) -> Member {
         let output = self.runtime.run(Role::Model, &data).expect("the model runs");
-        (data.into(), output.into())
+        (data.into(), output)
     }
 
     /// Runs an image that is given on the 0-255 scale. Every channel is normalised as the first.
@@ -90,11 +88,11 @@ impl Lab {
     }
 
     /// Each member's reconstruction, had it been the one lost.
-    fn rebuild(&mut self, group: &[Member]) -> Vec<Rebuilt<Arc<[f32]>>> {
+    fn rebuild(&mut self, group: &[Member]) -> Vec<Rebuilt<Output>> {
         let inputs: Vec<_> = group.iter().map(|(input, _)| input.clone()).collect();
         let size = self.bundle.best_size(group.len()).expect("the bundle has a parity model");
         let parity = self.runtime.run(Role::Parity(size), &self.bundle.encode(size, &inputs).data);
-        let parity = parity.expect("the parity model runs").into();
+        let parity = parity.expect("the parity model runs");
         let rebuild = |lost: usize| {
             let mut outputs: Vec<_> = group.iter().map(|(_, it)| Some(it.clone())).collect();
             outputs[lost] = None;

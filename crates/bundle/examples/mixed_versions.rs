@@ -2,11 +2,9 @@
 //!
 //! `cargo run --release --example mixed_versions -- demo/bundles/1 demo/bundles/2 demo/images`
 
-use std::sync::Arc;
-
 use anyhow::{Result, bail};
 use tailcut_bundle::{Bundle, Dataset, Input, Runtime, Split, top_class};
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Output, Role};
 
 /// One case: how many of the surviving members ran the new version, and whether the parity did.
 struct Mix {
@@ -24,8 +22,8 @@ fn main() -> Result<()> {
     let (old, new) = (Bundle::open(old)?, Bundle::open(new)?);
     let data = Dataset::open(data, &old, Split::Test)?;
     let mut runtimes = [Runtime::load(&old)?, Runtime::load(&new)?];
-    let mut run_both = |role, input: &Input| -> Result<Vec<Arc<[f32]>>> {
-        runtimes.iter_mut().map(|runtime| Ok(runtime.run(role, &input.data)?.into())).collect()
+    let mut run_both = |role, input: &Input| -> Result<Vec<Output>> {
+        runtimes.iter_mut().map(|runtime| Ok(runtime.run(role, &input.data)?)).collect()
     };
 
     let k = old.group_size();

@@ -25,7 +25,8 @@ pub struct Bundle {
     digest: Digest,
     digest_hex: String,
     manifest: Manifest,
-    pub(crate) scheme: Scheme,
+    /// None if it gives exact answers only.
+    pub(crate) scheme: Option<Scheme>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,7 +58,8 @@ impl Bundle {
         let json = read(&path)?;
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
         let manifest = Manifest::parse(&json).map_err(invalid)?;
-        let scheme = Scheme::new(&manifest).map_err(invalid)?;
+        let scheme = (!manifest.code.is_absent()).then(|| Scheme::new(&manifest));
+        let scheme = scheme.transpose().map_err(invalid)?;
 
         let digest = sha256(&json);
         let bundle = Self { dir, digest, digest_hex: digest.to_string(), manifest, scheme };

@@ -1,14 +1,16 @@
 //! `manifest.json`: what a bundle holds and how to use it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::others::{ANY_SIZE, Element, TensorSpec};
 use crate::{Form, MODEL_FILE, PARITY_FILE};
 
-/// The manifest format that this build reads.
-pub const FORMAT: u32 = 1;
+/// The newest manifest format that this build reads. Format 2 may hold what a reader of format 1
+/// would overlook, and so serve wrongly.
+pub const FORMAT: u32 = 2;
 
 const MAX_SIDE: usize = 4096;
 const MAX_CLASSES: usize = 1 << 20;
@@ -24,10 +26,16 @@ pub struct Manifest {
     pub model: String,
     pub version: String,
     pub input: InputSpec,
+    #[serde(default, skip_serializing_if = "OutputSpec::is_absent")]
     pub output: OutputSpec,
+    /// The rest of what the model gives, which only exact answers hold.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_outputs: Vec<TensorSpec>,
+    #[serde(default, skip_serializing_if = "CodeSpec::is_absent")]
     pub code: CodeSpec,
     /// Each file's SHA-256 in hex, so that the manifest's own digest covers the whole bundle.
     pub files: BTreeMap<String, String>,
+    #[serde(default)]
     pub measured: Measured,
 }
 
@@ -71,8 +79,9 @@ pub enum Layout {
     Hwc,
 }
 
-/// The model's output: one FP32 score for each class.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The output that can be rebuilt: one FP32 score for each class. A model that has none, such as one
+/// that gives only an embedding, has no classes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OutputSpec {
     pub name: String,
     pub classes: usize,
@@ -83,6 +92,7 @@ pub struct OutputSpec {
     pub labels: Option<Vec<String>>,
 }
 
+/// A bundle without a parity model has the default, and gives exact answers only.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CodeSpec {
     pub name: CodeName,
@@ -128,10 +138,13 @@ pub enum CodeName {
     Slots,
     Tile,
     Sum,
+    /// What a manifest without a `code` has.
+    #[serde(skip_deserializing)]
+    None,
 }
 
 /// What training measured on held-out data, as shares from 0 to 1.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Measured {
     pub base_top1: Option<f64>,
     /// How often a reconstruction has the model's own answer: its label, or its set of tags.
@@ -181,10 +194,16 @@ impl Manifest {
             format: u32,
         }
         let Header { format } = serde_json::from_slice(json).map_err(|error| error.to_string())?;
-        require!(format == FORMAT, "it has format {format}, and this tailcut reads {FORMAT}");
+        require!(
+            (1..=FORMAT).contains(&format),
+            "it has format {format}, and this tailcut reads 1 to {FORMAT}"
+        );
 
         let mut manifest: Self = serde_json::from_slice(json).map_err(|error| error.to_string())?;
         manifest.check()?;
+        if manifest.code.is_absent() {
+            return Ok(manifest);
+        }
         if manifest.code.sizes.is_empty() {
             let agreement = manifest.measured.agreement as f32;
             let size = |members| SizeSpec { members, time: UNSTATED_TIME, work: 1.0, agreement };
@@ -194,19 +213,40 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Every output that a client can ask for: the scores, then the others.
+    pub fn outputs(&self) -> impl Iterator<Item = TensorSpec> {
+        let scores = (!self.output.is_absent()).then(|| TensorSpec {
+            name: self.output.name.clone(),
+            datatype: Element::Fp32,
+            shape: vec![ANY_SIZE, self.output.classes as i64],
+        });
+        scores.into_iter().chain(self.other_outputs.iter().cloned())
+    }
+
+    fn check_outputs(&self) -> Result<(), String> {
+        let names: BTreeSet<_> = self.outputs().map(|output| output.name).collect();
+        require!(names.len() == self.outputs().count(), "two outputs have the same name");
+        if self.output.is_absent() {
+            require!(!names.is_empty() && self.code.is_absent(), "it has no `output`");
+            return Ok(());
+        }
+        self.output.validate()
+    }
+
     fn check(&self) -> Result<(), String> {
         check_name("`model`", &self.model)?;
         check_name("`version`", &self.version)?;
         self.input.validate()?;
-        self.output.validate()?;
+        self.check_outputs()?;
 
         let k = self.code.k;
         require!(
-            (2..=MAX_GROUP_SIZE).contains(&k),
+            (2..=MAX_GROUP_SIZE).contains(&k) || self.code.is_absent(),
             "`code.k` is {k}, and must be from 2 to {MAX_GROUP_SIZE}"
         );
 
-        for file in [MODEL_FILE, PARITY_FILE] {
+        for file in [MODEL_FILE].into_iter().chain((!self.code.is_absent()).then_some(PARITY_FILE))
+        {
             require!(self.files.contains_key(file), "`files` does not list `{file}`");
         }
         self.files.keys().try_for_each(|file| check_name("a name in `files`", file))?;
@@ -220,7 +260,24 @@ impl Manifest {
     }
 }
 
+impl Default for CodeSpec {
+    fn default() -> Self {
+        Self {
+            name: CodeName::None,
+            k: 1,
+            losses_covered: 0,
+            filter: None,
+            confidence: Vec::new(),
+            sizes: Vec::new(),
+        }
+    }
+}
+
 impl CodeSpec {
+    pub fn is_absent(&self) -> bool {
+        self.name == CodeName::None
+    }
+
     fn check_sizes(&self) -> Result<(), String> {
         let Self { k, sizes, .. } = self;
         require!(
@@ -275,6 +332,10 @@ impl InputSpec {
 }
 
 impl OutputSpec {
+    pub fn is_absent(&self) -> bool {
+        self.classes == 0 && self.name.is_empty()
+    }
+
     fn validate(&self) -> Result<(), String> {
         let classes = self.classes;
         require!(

@@ -1,16 +1,20 @@
 //! Running a bundle's two models on the calling thread.
 
+mod outputs;
+
 use std::path::PathBuf;
 
 use ort::environment::Environment;
+use ort::session::Session;
 use ort::session::builder::GraphOptimizationLevel;
-use ort::session::{Session, SessionOutputs};
 use ort::value::{Outlet, Tensor, TensorElementType, TensorRef};
 use tailcut_core::Role;
 
+use self::outputs::Outputs;
 use crate::manifest::{Datatype, InputSpec, require};
+use crate::others::TensorSpec;
 use crate::tensor::{Size, floats};
-use crate::{Bundle, BundleError, InputError, MODEL_FILE, Manifest, PARITY_FILE, library};
+use crate::{Bundle, BundleError, InputError, MODEL_FILE, Manifest, Output, PARITY_FILE, library};
 
 pub const PARITY_INPUT: &str = "parity";
 pub const PRESENT_INPUT: &str = "present";
@@ -20,7 +24,7 @@ pub struct Runtime {
     input: InputSpec,
     k: usize,
     model: Model,
-    parity: Model,
+    parity: Option<Model>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,25 +51,31 @@ impl Runtime {
     /// Loads both models, checks them against the manifest, and runs each, so that the first query
     /// does not pay for their first allocations.
     pub fn load(bundle: &Bundle) -> Result<Self, RuntimeError> {
-        let Manifest { input, output, code, .. } = bundle.manifest();
+        let Manifest { input, output, other_outputs, code, .. } = bundle.manifest();
         let Size { channels, height, width } = input.size();
-        let (parity_output, parity_shape) = bundle.scheme.decoder.parity_output();
 
         let model = Model::load(
             bundle,
             MODEL_FILE,
             &[Port::new(&input.name, input.datatype, &input.shape)],
-            Port::new(&output.name, Datatype::Fp32, &[output.classes]),
+            (!output.is_absent())
+                .then(|| Port::new(&output.name, Datatype::Fp32, &[output.classes])),
+            other_outputs,
         )?;
-        let parity = Model::load(
-            bundle,
-            PARITY_FILE,
-            &[
-                Port::new(PARITY_INPUT, Datatype::Uint8, &[channels, height, width]),
-                Port::new(PRESENT_INPUT, Datatype::Uint8, &[code.k]),
-            ],
-            Port::new(parity_output, Datatype::Fp32, parity_shape),
-        )?;
+        let parity = bundle.scheme.as_ref().map(|scheme| {
+            let (parity_output, parity_shape) = scheme.decoder.parity_output();
+            Model::load(
+                bundle,
+                PARITY_FILE,
+                &[
+                    Port::new(PARITY_INPUT, Datatype::Uint8, &[channels, height, width]),
+                    Port::new(PRESENT_INPUT, Datatype::Uint8, &[code.k]),
+                ],
+                Some(Port::new(parity_output, Datatype::Fp32, parity_shape)),
+                &[],
+            )
+        });
+        let parity = parity.transpose()?;
 
         let mut runtime = Self { input: input.clone(), k: code.k, model, parity };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
@@ -76,12 +86,16 @@ impl Runtime {
     }
 
     /// Runs one query, or one parity query.
-    pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Vec<f32>, RuntimeError> {
-        self.run_batch(role, &[input])
+    pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output, RuntimeError> {
+        Ok(self.run_batch(role, &[input])?.remove(0))
     }
 
-    /// Runs several as one batch, if the model takes that, and gives their outputs end to end.
-    pub fn run_batch(&mut self, role: Role, inputs: &[&[u8]]) -> Result<Vec<f32>, RuntimeError> {
+    /// Runs several as one batch, if the model takes that.
+    pub fn run_batch(&mut self, role: Role, inputs: &[&[u8]]) -> Result<Vec<Output>, RuntimeError> {
+        // Nothing says how an output of any shape divides among the rows of a batch.
+        if inputs.len() > 1 && role == Role::Model && !self.model.outputs.others.is_empty() {
+            return inputs.iter().map(|input| self.run(role, input)).collect();
+        }
         let (result, model) = match role {
             Role::Model => {
                 inputs.iter().try_for_each(|input| self.input.check(input))?;
@@ -92,7 +106,7 @@ impl Runtime {
                 if let Some(input) = inputs.iter().find(|input| input.len() != expected) {
                     return Err(InputError::Length { found: input.len(), expected }.into());
                 }
-                (self.run_parity(inputs), &self.parity)
+                (self.run_parity(inputs), &*self.parity())
             }
         };
         result.map_err(|error| RuntimeError::Failed {
@@ -101,10 +115,14 @@ impl Runtime {
         })
     }
 
-    fn run_model(&mut self, rows: &[&[u8]]) -> ort::Result<Vec<f32>> {
+    fn parity(&mut self) -> &mut Model {
+        self.parity.as_mut().expect("only a bundle with a parity model has sizes to ask for")
+    }
+
+    fn run_model(&mut self, rows: &[&[u8]]) -> ort::Result<Vec<Output>> {
         let [a, b, c] = self.input.shape;
         let (shape, data) = ([rows.len(), a, b, c], rows.concat());
-        let Model { session, output, .. } = &mut self.model;
+        let Model { session, outputs: wanted, .. } = &mut self.model;
         let outputs = match self.input.datatype {
             Datatype::Uint8 => {
                 session.run(ort::inputs![TensorRef::from_array_view((shape, &data[..]))?])?
@@ -114,28 +132,29 @@ impl Runtime {
                 session.run(ort::inputs![Tensor::from_array((shape, values))?])?
             }
         };
-        output.read(&outputs, rows.len())
+        wanted.read(&outputs, rows.len())
     }
 
-    fn run_parity(&mut self, queries: &[&[u8]]) -> ort::Result<Vec<f32>> {
+    fn run_parity(&mut self, queries: &[&[u8]]) -> ort::Result<Vec<Output>> {
         let (size, rows) = (self.input.size(), queries.len());
         let shape = [rows, size.channels, size.height, size.width];
         let (pixels, present): (Vec<_>, Vec<_>) =
             queries.iter().map(|query| query.split_at(size.values())).unzip();
         let (pixels, present) = (pixels.concat(), present.concat());
-        let Model { session, output, .. } = &mut self.parity;
+        let k = self.k;
+        let Model { session, outputs: wanted, .. } = self.parity();
         let outputs = session.run(ort::inputs![
             PARITY_INPUT => TensorRef::from_array_view((shape, &pixels[..]))?,
-            PRESENT_INPUT => TensorRef::from_array_view(([rows, self.k], &present[..]))?,
+            PRESENT_INPUT => TensorRef::from_array_view(([rows, k], &present[..]))?,
         ])?;
-        output.read(&outputs, rows)
+        wanted.read(&outputs, rows)
     }
 }
 
 struct Model {
     path: PathBuf,
     session: Session,
-    output: Port,
+    outputs: Outputs,
 }
 
 impl Model {
@@ -143,7 +162,8 @@ impl Model {
         bundle: &Bundle,
         file: &str,
         inputs: &[Port],
-        output: Port,
+        scores: Option<Port>,
+        others: &[TensorSpec],
     ) -> Result<Self, RuntimeError> {
         let path = bundle.dir().join(file);
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
@@ -158,8 +178,9 @@ impl Model {
         for input in inputs {
             input.check("input", session.inputs()).map_err(invalid)?;
         }
-        output.check("output", session.outputs()).map_err(invalid)?;
-        Ok(Self { path, session, output })
+        let outputs = Outputs { scores, others: others.to_vec() };
+        outputs.check(session.outputs()).map_err(invalid)?;
+        Ok(Self { path, session, outputs })
     }
 }
 
@@ -207,14 +228,5 @@ impl Port {
             "its {side} `{name}` is {found}, and the manifest calls for {datatype} {shape:?}"
         );
         Ok(())
-    }
-
-    fn read(&self, outputs: &SessionOutputs<'_>, rows: usize) -> ort::Result<Vec<f32>> {
-        let (_, values) = outputs[self.name.as_str()].try_extract_tensor::<f32>()?;
-        let (found, expected) = (values.len(), rows * self.shape.iter().product::<usize>());
-        if found != expected {
-            return Err(ort::Error::new(format!("it gave {found} scores, not {expected}")));
-        }
-        Ok(values.to_vec())
     }
 }

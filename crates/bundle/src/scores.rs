@@ -11,10 +11,11 @@ use crate::manifest::OutputSpec;
 const FLOOR: f32 = 1e-6;
 const DEFAULT_THRESHOLD: f32 = 0.5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Form {
     /// One class for each photo, before softmax.
+    #[default]
     Logits,
     /// One class for each photo, after softmax.
     Probabilities,

@@ -3,7 +3,6 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,8 +10,8 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tailcut_bundle::Bundle;
-use tailcut_core::Role;
 use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use tailcut_core::{Output, Role};
 use tailcut_wire::{Link, now};
 use tempfile::TempDir;
 
@@ -139,7 +138,7 @@ fn send(link: &mut Link<TcpStream>, message: ToServer<Bytes>) {
 }
 
 /// The server's next word about a job.
-fn hear(link: &mut Link<TcpStream>) -> News<Arc<[f32]>> {
+fn hear(link: &mut Link<TcpStream>) -> News<Output> {
     loop {
         let mut heard: Option<ToFrontend<_>> = None;
         let read = link.receive(&mut [0], |message| heard = Some(message)).unwrap();
@@ -240,7 +239,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let fleet = Fleet::new();
     let _registered = fleet.server(&[&format!("--advertise={}", listener.local_addr().unwrap())]);
-    let say = |link: &mut Link<TcpStream>, news: News<Vec<f32>>| {
+    let say = |link: &mut Link<TcpStream>, news: News<Output>| {
         link.send(&ToFrontend { load: Default::default(), news }).unwrap();
         link.flush().unwrap();
     };
@@ -268,7 +267,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     frontend.signal(Signal::TERM);
     until(|| TcpStream::connect(frontend.ready["http"].as_str().unwrap()).is_err());
     let (queued, ran) = (Duration::ZERO, Duration::ZERO);
-    say(&mut link, News::Done { job: id, bundle, output: vec![0.5; 10], queued, ran });
+    say(&mut link, News::Done { job: id, bundle, output: vec![0.5; 10].into(), queued, ran });
     let response = read_response(client);
     assert!(response.contains("exact"), "{response}");
     frontend.wait_for_clean_exit();

@@ -11,5 +11,5 @@ pub mod server;
 mod time;
 
 pub use code::{Code, ParitySize, Rebuilt};
-pub use protocol::{Digest, Role, SizeId};
+pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;

@@ -4,6 +4,8 @@
 //! exactly one [`News::Done`] or [`News::Dropped`].
 
 use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Time;
@@ -44,6 +46,30 @@ pub struct SizeId(pub u8);
 impl SizeId {
     pub fn index(self) -> usize {
         self.0.into()
+    }
+}
+
+/// What a real model gave for one job. The wire carries it and a bundle reads it, while the state
+/// machines here take any type in its place.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Output {
+    /// One for each class, or a parity model's values. They are all that a code deals in.
+    pub scores: Arc<[f32]>,
+    /// The model's other outputs, if it has any.
+    pub others: Option<Arc<[u8]>>,
+}
+
+impl Deref for Output {
+    type Target = [f32];
+
+    fn deref(&self) -> &[f32] {
+        &self.scores
+    }
+}
+
+impl<S: Into<Arc<[f32]>>> From<S> for Output {
+    fn from(scores: S) -> Self {
+        Self { scores: scores.into(), others: None }
     }
 }
 

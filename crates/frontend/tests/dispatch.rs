@@ -69,7 +69,7 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
     let bundle = bundle();
     socket.set_nodelay(true)?;
     let mut link = Link::new(socket);
-    let say = |link: &mut Link<_>, news: News<Vec<f32>>| {
+    let say = |link: &mut Link<_>, news: News<tailcut_core::Output>| {
         link.send(&ToFrontend { load: Load::default(), news })?;
         link.flush()
     };
@@ -94,7 +94,10 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
                 Conduct::WrongJob => (id, output[0]) = (JobId(u64::MAX), -1.0),
             }
             let (queued, ran) = (Duration::ZERO, Duration::ZERO);
-            say(&mut link, News::Done { job: id, bundle: digest, output, queued, ran })?;
+            say(
+                &mut link,
+                News::Done { job: id, bundle: digest, output: output.into(), queued, ran },
+            )?;
         }
     }
 }

@@ -34,7 +34,7 @@ pub fn most_rows(runtime: &mut Runtime, bundle: &Bundle, role: Role, limit: Dura
     let Ok(alone) = alone.collect::<Result<Vec<_>, _>>() else { return 1 };
     // The first two runs of each size also plan and allocate its memory.
     let is_fit = |&rows: &usize| {
-        let expected = alone[..rows].concat();
+        let expected = &alone[..rows];
         let mut fastest = Duration::MAX;
         let agrees = (0..3).all(|_| {
             let start = Instant::now();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
+use tailcut_core::Output;
 use tailcut_core::protocol::{News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_observe::metrics::ServerSnapshot;
@@ -60,7 +61,7 @@ struct Work {
 }
 
 pub struct Driver {
-    core: Server<Work, Arc<[f32]>>,
+    core: Server<Work, Output>,
     links: Links<ToServer<Bytes>, Stream>,
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,

@@ -10,7 +10,7 @@ use anyhow::{anyhow, ensure};
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest, Runtime};
 use tailcut_core::protocol::Job;
-use tailcut_core::{Code, Digest, Role};
+use tailcut_core::{Code, Digest, Output, Role};
 
 use crate::backend::Remote;
 use crate::batch;
@@ -106,16 +106,15 @@ impl Model {
         self.used.swap(false, Relaxed)
     }
 
-    fn run(&self, thread: usize, role: Role, inputs: &[&[u8]]) -> anyhow::Result<Vec<Arc<[f32]>>> {
+    fn run(&self, thread: usize, role: Role, inputs: &[&[u8]]) -> anyhow::Result<Vec<Output>> {
         self.used.store(true, Relaxed);
-        let outputs: Vec<Arc<[f32]>> = match &self.engine {
+        let outputs: Vec<Output> = match &self.engine {
             Engine::Embedded(runtimes) => {
                 let mut runtime = runtimes[thread].lock().map_err(|_| anyhow!("it has crashed"))?;
-                let values = runtime.run_batch(role, inputs)?;
-                values.chunks(values.len() / inputs.len()).map(Arc::from).collect()
+                runtime.run_batch(role, inputs)?
             }
             Engine::Remote(remote) => {
-                let outputs = inputs.iter().map(|input| remote.run(role, input).map(Arc::from));
+                let outputs = inputs.iter().map(|input| remote.run(role, input).map(Output::from));
                 outputs.collect::<anyhow::Result<_>>()?
             }
         };
@@ -149,7 +148,7 @@ pub struct Inference {
 pub struct Outcome {
     pub lane: usize,
     /// The bundle that ran and its output, unless it failed.
-    pub result: Option<(Digest, Arc<[f32]>)>,
+    pub result: Option<(Digest, Output)>,
 }
 
 impl Inference {

@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
-use tailcut_core::{Digest, Role};
+use tailcut_core::{Digest, Output, Role};
 use tailcut_server::{DelayArgs, DelayFault, Handle, Settings};
 use tailcut_wire::{Link, now};
 
-type Scores = Arc<[f32]>;
+type Scores = Output;
 
 const HOUR: Duration = Duration::from_secs(3600);
 /// An injected delay that outlasts any test.

@@ -1,7 +1,7 @@
 //! The core's messages as bytes: a tag, then the fields in order, little-endian.
 //!
-//! A message's one field of variable length comes last and takes the rest of the frame. So there
-//! is no count to lie about, and decoding allocates no more than it was sent.
+//! A message's last field may take the rest of the frame, and a length is believed only if that
+//! many bytes follow. So decoding allocates no more than it was sent.
 //!
 //! Any change here needs a new [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION).
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
-use tailcut_core::{Digest, Role, SizeId, Time};
+use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
 use crate::LinkError;
 
@@ -31,6 +31,8 @@ const SERVING: u8 = 3;
 const DONE: u8 = 4;
 const DROPPED: u8 = 5;
 const PULSE: u8 = 6;
+/// Only bundles of format 2 have other outputs, so a peer that predates this is never sent one.
+const DONE_WITH_OTHERS: u8 = 15;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -90,7 +92,7 @@ impl Decode for ToServer<Bytes> {
     }
 }
 
-impl<O: AsRef<[f32]>> Encode for ToFrontend<O> {
+impl Encode for ToFrontend<Output> {
     fn encode(&self, out: &mut Vec<u8>) {
         out.put_u16_le(self.load.others);
         out.put_u8(self.load.busy_percent);
@@ -102,12 +104,16 @@ impl<O: AsRef<[f32]>> Encode for ToFrontend<O> {
                 out.extend(bundles.iter().flat_map(|bundle| bundle.0));
             }
             News::Done { job, bundle, output, queued, ran } => {
-                out.put_u8(DONE);
+                out.put_u8(if output.others.is_some() { DONE_WITH_OTHERS } else { DONE });
                 out.put_u64_le(job.0);
                 out.put_slice(&bundle.0);
                 put_duration(out, *queued);
                 put_duration(out, *ran);
-                out.extend(output.as_ref().iter().flat_map(|score| score.to_le_bytes()));
+                if let Some(others) = &output.others {
+                    out.put_u32_le(others.len() as u32);
+                    out.put_slice(others);
+                }
+                out.extend(output.iter().flat_map(|score| score.to_le_bytes()));
             }
             News::Dropped { job, why } => {
                 out.put_u8(DROPPED);
@@ -124,7 +130,7 @@ impl<O: AsRef<[f32]>> Encode for ToFrontend<O> {
     }
 }
 
-impl Decode for ToFrontend<Arc<[f32]>> {
+impl Decode for ToFrontend<Output> {
     /// Room for a million scores.
     const MAX_BYTES: usize = 4 << 20;
 
@@ -140,12 +146,15 @@ impl Decode for ToFrontend<Arc<[f32]>> {
                 lanes: rest.try_get_u16_le()?,
                 bundles: get_chunks(rest).map(Digest).collect(),
             },
-            DONE => News::Done {
+            tag @ (DONE | DONE_WITH_OTHERS) => News::Done {
                 job: JobId(rest.try_get_u64_le()?),
                 bundle: get_digest(rest)?,
                 queued: get_duration(rest)?,
                 ran: get_duration(rest)?,
-                output: get_chunks(rest).map(f32::from_le_bytes).collect(),
+                output: Output {
+                    others: (tag == DONE_WITH_OTHERS).then(|| get_counted(rest)).transpose()?,
+                    scores: get_chunks(rest).map(f32::from_le_bytes).collect(),
+                },
             },
             DROPPED => News::Dropped {
                 job: JobId(rest.try_get_u64_le()?),
@@ -184,6 +193,12 @@ fn get_digest(rest: &mut &[u8]) -> Result<Digest, LinkError> {
     let mut digest = [0; 32];
     rest.try_copy_to_slice(&mut digest)?;
     Ok(Digest(digest))
+}
+
+/// Takes a length, and then that many bytes if they are there.
+fn get_counted(rest: &mut &[u8]) -> Result<Arc<[u8]>, LinkError> {
+    let length = rest.try_get_u32_le()? as usize;
+    rest.split_off(..length).map(Arc::from).ok_or(LinkError::Malformed)
 }
 
 /// Takes as many whole `N`-byte values as there are.

@@ -1,18 +1,17 @@
 //! Whatever is sent arrives as it was, and whatever else arrives ends the link.
 
 use std::io::{self, Cursor, Read, Write};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
-use tailcut_core::{Digest, Role, Time};
+use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError, PROTOCOL_VERSION};
 
 type Request = ToServer<Bytes>;
-type Reply = ToFrontend<Arc<[f32]>>;
+type Reply = ToFrontend<Output>;
 
 /// A peer that says `script` and hangs up.
 #[derive(Default)]
@@ -59,6 +58,13 @@ fn greeting() -> Vec<u8> {
     to_bytes(&[] as &[Request])
 }
 
+fn output() -> impl Strategy<Value = Output> {
+    any::<(Vec<f32>, Option<Vec<u8>>)>().prop_map(|(scores, others)| Output {
+        scores: scores.into(),
+        others: others.map(Into::into),
+    })
+}
+
 fn duration() -> impl Strategy<Value = Duration> {
     any::<u64>().prop_map(Duration::from_nanos)
 }
@@ -88,7 +94,7 @@ fn reply() -> impl Strategy<Value = Reply> {
     let news = prop_oneof![
         (any::<u16>(), vec(digest(), 0..4))
             .prop_map(|(lanes, bundles)| News::Serving { lanes, bundles }),
-        (job(), digest(), any::<Vec<f32>>().prop_map(Arc::from), duration(), duration()).prop_map(
+        (job(), digest(), output(), duration(), duration()).prop_map(
             |(job, bundle, output, queued, ran)| News::Done { job, bundle, output, queued, ran }
         ),
         (job(), prop::sample::select(vec![Busy, Cancelled, NotServing, Failed]))

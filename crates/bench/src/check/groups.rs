@@ -150,7 +150,7 @@ impl<'a> Checker<'a> {
                     .iter()
                     .map(|&(image, arrived)| arrived.then(|| version.direct[image].clone()))
                     .collect();
-                Ok(version.bundle.decode(*size, *slot, &parity.into(), &outputs).output)
+                Ok(version.bundle.decode(*size, *slot, &parity, &outputs).output)
             },
         )?;
         for (Recipe { answer, .. }, expected) in recipes.iter().zip(expected) {

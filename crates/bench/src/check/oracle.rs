@@ -1,12 +1,11 @@
 //! What the right answers are: each version's bundle, run directly.
 
-use std::sync::Arc;
 use std::thread;
 
 use anyhow::Result;
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime, top_class};
-use tailcut_core::Role;
+use tailcut_core::{Output, Role};
 
 const TOLERANCE: f32 = 1e-4;
 /// Fewer inferences than this are not worth loading the models on another thread.
@@ -16,14 +15,13 @@ pub struct Version<'a> {
     pub bundle: &'a Bundle,
     pub digest: String,
     /// The model's output for each image. Images repeat, so this is far less than a run's work.
-    pub direct: Vec<Arc<[f32]>>,
+    pub direct: Vec<Output>,
 }
 
 impl<'a> Version<'a> {
     pub fn new(bundle: &'a Bundle, images: &[Bytes]) -> Result<Self> {
-        let direct = on_all_cores(bundle, images, |runtime, image| {
-            Ok(runtime.run(Role::Model, image)?.into())
-        })?;
+        let direct =
+            on_all_cores(bundle, images, |runtime, image| Ok(runtime.run(Role::Model, image)?))?;
         Ok(Self { bundle, digest: bundle.digest().to_string(), direct })
     }
 

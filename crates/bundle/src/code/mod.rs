@@ -21,7 +21,8 @@ use bytes::Bytes;
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
 use crate::manifest::{SizeSpec, require};
-use crate::{Bundle, CodeName, Manifest};
+use crate::others::{self, Tensor};
+use crate::{Bundle, CodeName, Manifest, Output};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
@@ -63,7 +64,7 @@ pub(crate) trait Decoder: Debug + Send + Sync {
     fn losses_covered(&self) -> usize;
 
     /// The scores of the member in `slot`. The arguments are those of [`Code::decode`].
-    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Arc<[f32]>>]) -> Vec<f32>;
+    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Output>]) -> Vec<f32>;
 }
 
 #[derive(Debug)]
@@ -79,6 +80,7 @@ impl Scheme {
         let Manifest { input, output, code, .. } = manifest;
         let grid = || grid::Grid::new(input.size(), code.k);
         let encoder: Box<dyn Encoder> = match code.name {
+            CodeName::None => return Err("it has no `code`".into()),
             CodeName::Sum => Box::new(sum::Sum),
             CodeName::Tile => Box::new(tile::Tile::new(grid()?)),
             CodeName::Parity | CodeName::Slots => {
@@ -86,9 +88,9 @@ impl Scheme {
             }
         };
         let decoder: Box<dyn Decoder> = match code.name {
-            CodeName::Sum | CodeName::Tile => Box::new(subtract::Subtract::new(output.classes)),
             CodeName::Parity => Box::new(pairs::Pairs::new(output, code.k)),
             CodeName::Slots => Box::new(slots::Slots::new(output.classes, code.k)),
+            _ => Box::new(subtract::Subtract::new(output.classes)),
         };
         confidence::check(&code.confidence, code.k)?;
 
@@ -104,9 +106,18 @@ impl Scheme {
 }
 
 impl Bundle {
+    pub(crate) fn scheme(&self) -> &Scheme {
+        self.scheme.as_ref().expect("only a bundle with a parity model has sizes to ask for")
+    }
+
+    /// The other outputs in `output`, in the manifest's order. None if it does not hold just those.
+    pub fn others<'a>(&self, output: &'a Output) -> Option<Vec<Tensor<&'a [u8]>>> {
+        others::unpack(&self.manifest().other_outputs, output.others.as_deref().unwrap_or_default())
+    }
+
     /// Every kind of job that this bundle has.
     pub fn roles(&self) -> impl Iterator<Item = Role> + use<> {
-        let sizes = (0..=u8::MAX).map(SizeId).take(self.scheme.sizes.len());
+        let sizes = (0..=u8::MAX).map(SizeId).take(self.sizes().len());
         [Role::Model].into_iter().chain(sizes.map(Role::Parity))
     }
 
@@ -141,7 +152,7 @@ impl Bundle {
     pub fn output_name(&self, role: Role) -> &str {
         match role {
             Role::Model => &self.manifest().output.name,
-            Role::Parity(_) => self.scheme.decoder.parity_output().0,
+            Role::Parity(_) => self.scheme().decoder.parity_output().0,
         }
     }
 
@@ -149,14 +160,14 @@ impl Bundle {
     pub fn output_values(&self, role: Role) -> usize {
         match role {
             Role::Model => self.manifest().output.classes,
-            Role::Parity(_) => self.scheme.decoder.parity_output().1.iter().product(),
+            Role::Parity(_) => self.scheme().decoder.parity_output().1.iter().product(),
         }
     }
 }
 
 impl Code for Bundle {
     type Input = Input;
-    type Output = Arc<[f32]>;
+    type Output = Output;
 
     fn digest(&self) -> Digest {
         Bundle::digest(self)
@@ -167,7 +178,7 @@ impl Code for Bundle {
     }
 
     fn sizes(&self) -> &[ParitySize] {
-        &self.scheme.sizes
+        self.scheme.as_ref().map_or(&[], |scheme| &scheme.sizes)
     }
 
     fn losses_covered(&self) -> usize {
@@ -178,13 +189,14 @@ impl Code for Bundle {
         self.manifest().measured.agreement as f32
     }
 
-    fn same_label(&self, a: &Arc<[f32]>, b: &Arc<[f32]>) -> bool {
+    fn same_label(&self, a: &Output, b: &Output) -> bool {
         self.manifest().output.same_answer(a, b)
     }
 
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool {
         output.len() == self.output_values(role)
             && output.iter().all(|score| score.abs() <= MAX_SCORE)
+            && (role.is_parity() || self.others(output).is_some())
     }
 
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
@@ -195,7 +207,7 @@ impl Code for Bundle {
 
         let mut query = vec![0; self.input_bytes(Role::Parity(size))];
         let (pixels, present) = query.split_at_mut(spec.size().values());
-        self.scheme.encoder.encode(&images, pixels);
+        self.scheme().encoder.encode(&images, pixels);
         present[..members.len()].fill(1);
         Bytes::from(query).into()
     }
@@ -214,7 +226,7 @@ impl Code for Bundle {
             "the group is not decodable"
         );
 
-        let scores = self.scheme.decoder.decode(slot, parity, outputs);
+        let scores = self.scheme().decoder.decode(slot, parity, outputs);
         let spec = &self.manifest().output;
         let confidence = confidence::estimate(self.manifest(), outputs.len(), spec.gap(&scores));
         let output = spec.in_range(scores);

@@ -5,9 +5,8 @@
 //! With one sum over the whole group, every sibling's error lands on the lost member, and in an
 //! album they all land on the same few classes. Here a score meets one sibling, and another class.
 
-use std::sync::Arc;
-
 use super::Decoder;
+use crate::Output;
 use crate::manifest::OutputSpec;
 
 #[derive(Debug)]
@@ -42,7 +41,7 @@ impl Decoder for Pairs {
         1
     }
 
-    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Arc<[f32]>>]) -> Vec<f32> {
+    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Output>]) -> Vec<f32> {
         let mut rest = parity.to_vec();
         for (places, output) in self.places.iter().zip(outputs) {
             let Some(output) = output else { continue };

@@ -1,9 +1,8 @@
 //! The decoder of `slots`, whose parity model gives a whole output for each member. It reads no
 //! sibling, so it covers any number of losses: it is a cheap backup model, not an erasure code.
 
-use std::sync::Arc;
-
 use super::Decoder;
+use crate::Output;
 
 #[derive(Debug)]
 pub struct Slots {
@@ -25,7 +24,7 @@ impl Decoder for Slots {
         self.shape[0]
     }
 
-    fn decode(&self, slot: usize, parity: &[f32], _outputs: &[Option<Arc<[f32]>>]) -> Vec<f32> {
+    fn decode(&self, slot: usize, parity: &[f32], _outputs: &[Option<Output>]) -> Vec<f32> {
         let [_, classes] = self.shape;
         parity[slot * classes..][..classes].to_vec()
     }

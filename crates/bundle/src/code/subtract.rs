@@ -1,9 +1,8 @@
 //! The subtraction decoder: the parity model gives the sum of its members' outputs, so the lost one
 //! is what remains when the others are taken away.
 
-use std::sync::Arc;
-
 use super::Decoder;
+use crate::Output;
 
 #[derive(Debug)]
 pub struct Subtract {
@@ -25,7 +24,7 @@ impl Decoder for Subtract {
         1
     }
 
-    fn decode(&self, _slot: usize, parity: &[f32], outputs: &[Option<Arc<[f32]>>]) -> Vec<f32> {
+    fn decode(&self, _slot: usize, parity: &[f32], outputs: &[Option<Output>]) -> Vec<f32> {
         let mut rest = parity.to_vec();
         for output in outputs.iter().flatten() {
             rest.iter_mut().zip(output.iter()).for_each(|(rest, score)| *rest -= score);

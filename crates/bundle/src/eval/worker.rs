@@ -1,14 +1,13 @@
 //! One thread's part of an evaluation: run a group, lose each member in turn, and count.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use anyhow::Context;
 use anyhow::ensure;
 use tailcut_core::{Code, Role};
 
 use super::calibration::Calibration;
-use crate::{Bundle, Dataset, Input, Runtime, RuntimeError, top_class};
+use crate::{Bundle, Dataset, Input, Output, Runtime, RuntimeError, top_class};
 
 #[derive(Default)]
 pub struct Tally {
@@ -44,7 +43,7 @@ impl Tally {
 struct Member {
     image: usize,
     input: Input,
-    output: Arc<[f32]>,
+    output: Output,
 }
 
 pub struct Worker<'a> {
@@ -110,8 +109,8 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn run(&mut self, role: Role, input: &[u8]) -> anyhow::Result<Arc<[f32]>> {
-        let output = self.runtime.run(role, input)?.into();
+    fn run(&mut self, role: Role, input: &[u8]) -> anyhow::Result<Output> {
+        let output = self.runtime.run(role, input)?;
         ensure!(
             self.bundle.is_plausible(role, &output),
             "a model in `{}` gave NaN or infinity, which a frontend would take for a broken \

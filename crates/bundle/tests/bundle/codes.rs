@@ -1,12 +1,10 @@
 //! Encoders and decoders, on numbers small enough to check by hand.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tailcut_bundle::{Bundle, Input, InputError};
-use tailcut_core::Code;
+use tailcut_core::{Code, Output};
 
 use crate::{Scratch, assert_refused, bytes_of};
 
@@ -28,7 +26,7 @@ fn three_classes(form: &str) -> Bundle {
     Scratch::coded("sum", 3, [1, 2, 2]).set("/output", output).open().unwrap()
 }
 
-fn scores(values: [f32; 3]) -> Option<Arc<[f32]>> {
+fn scores(values: [f32; 3]) -> Option<Output> {
     Some(values.into())
 }
 
@@ -158,7 +156,7 @@ fn pairs_recover_each_member_from_a_perfect_parity_output_and_need_every_sibling
     let parity =
         [a[0] + c[2], a[1] + b[3], b[0] + a[2], b[1] + c[3], c[0] + b[2], c[1] + a[3]].into();
     for slot in 0..3 {
-        let mut outputs = members.map(|member| Some(Arc::from(member)));
+        let mut outputs = members.map(|member| Some(Output::from(member)));
         outputs[slot] = None;
         let is_right = |outputs: &[_]| {
             let rebuilt = bundle.decode(FULL, slot, &parity, outputs).output;

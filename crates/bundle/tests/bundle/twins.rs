@@ -1,13 +1,11 @@
 //! The encoders and decoders against their twins in the trainer, which wrote `twins.json`.
 //! `tests/test_train_twins.py` checks that the trainer still gives the same.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tailcut_bundle::Input;
-use tailcut_core::Code;
+use tailcut_core::{Code, Output};
 
 use crate::Scratch;
 
@@ -47,7 +45,8 @@ fn every_code_and_group_size_matches_the_trainer() {
 
         let parity = case.parity_output.into();
         for (slot, expected) in case.rebuilt.iter().enumerate() {
-            let mut outputs: Vec<_> = case.exact.iter().map(|o| Some(Arc::from(&o[..]))).collect();
+            let mut outputs: Vec<_> =
+                case.exact.iter().map(|o| Some(Output::from(&o[..]))).collect();
             outputs[slot] = None;
             let rebuilt = bundle.decode(size, slot, &parity, &outputs);
             let found = rebuilt.output.iter().chain([&rebuilt.confidence]);

@@ -10,7 +10,7 @@ use tailcut_core::frontend::{
     Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring,
 };
 use tailcut_core::protocol::{ToFrontend, ToServer};
-use tailcut_core::{Digest, Time};
+use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
 use tailcut_secure::{Dialer, Stream};
@@ -54,7 +54,7 @@ struct Peer {
 
 pub struct Driver {
     core: Frontend<Bundle, Client>,
-    links: Links<ToFrontend<Arc<[f32]>>, Stream>,
+    links: Links<ToFrontend<Output>, Stream>,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,

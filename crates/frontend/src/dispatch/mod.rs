@@ -15,9 +15,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::Digest;
 pub use tailcut_core::frontend::Refusal;
 use tailcut_core::frontend::{Config, Query, Ring, Tenant};
+use tailcut_core::{Digest, Output};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
@@ -44,7 +44,7 @@ pub struct Request {
 
 #[derive(Clone, Debug)]
 pub struct Prediction {
-    pub scores: Arc<[f32]>,
+    pub scores: Output,
     /// `None` for an exact answer.
     pub reconstructed: Option<Reconstructed>,
 }

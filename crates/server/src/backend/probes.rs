@@ -19,7 +19,7 @@ pub fn rounds(bundle: &Bundle) -> Result<Vec<[Probe; 2]>> {
     let mut runtime = Runtime::load(bundle)?;
     let mut probe = |role, round| {
         let input = input(bundle, role, round);
-        anyhow::Ok(Probe { role, expected: runtime.run(role, &input)?, input })
+        anyhow::Ok(Probe { role, expected: runtime.run(role, &input)?.to_vec(), input })
     };
     (0..ROUNDS)
         .map(|round| {
