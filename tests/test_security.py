@@ -5,8 +5,10 @@ import json
 import shutil
 import socket
 import ssl
+import struct
 import subprocess
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
@@ -23,6 +25,9 @@ from tailcut.client import BadRequest, Client
 
 EXACT = {"exact_only": True}
 SECOND = DEMO_BUNDLE.with_name("2")
+# A frontend says nothing until it has heard this: a greeting, then a frame that offers version 3.
+OFFER = bytes([3, 0, 0, 0, 6])
+SERVERS_OPENING = b"tailcut\x02" + struct.pack("<II", len(OFFER), zlib.crc32(OFFER)) + OFFER
 
 
 @pytest.fixture(scope="module")
@@ -145,9 +150,10 @@ def test_a_stranger_at_a_servers_address_is_sent_nothing(secured, who):
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(*(secured.folder / who / f"tls.{it}" for it in ["crt", "key"]))
             with context.wrap_socket(peer, server_side=True) as encrypted:
+                encrypted.sendall(SERVERS_OPENING)
                 heard = encrypted.recv(7)
         else:
-            peer.sendall(b"tailcut\x01")
+            peer.sendall(SERVERS_OPENING)
             heard = b"".join(iter(lambda: peer.recv(4096), b""))
     register(leaving=True)
     assert heard.startswith(b"tailcut") == (who == "server")

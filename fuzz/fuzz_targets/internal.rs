@@ -10,10 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{self, Frontend, Query, Ring, ServerInfo};
-use tailcut_core::protocol::{News, ToFrontend, ToServer};
+use tailcut_core::protocol::{News, ToFrontend, ToServer, Version};
 use tailcut_core::server::{self, PeerId, Server};
 use tailcut_core::{Output, Role, Time};
-use tailcut_wire::{Decode, Link, PROTOCOL_VERSION};
+use tailcut_wire::{Decode, Link};
 
 static BUNDLE: LazyLock<Arc<Bundle>> = LazyLock::new(tailcut_fuzz::demo_bundle);
 const STEP: Duration = Duration::from_millis(3);
@@ -27,7 +27,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
 
 /// Reads `data` as messages, each after a byte of length, and gives them true checksums.
 fn framed(mut data: &[u8]) -> Vec<u8> {
-    let mut stream = [&b"tailcut"[..], &[PROTOCOL_VERSION]].concat();
+    let version = if data.len().is_multiple_of(2) { Version::OLDEST } else { Version::NEWEST };
+    let mut stream = [&b"tailcut"[..], &[version.0]].concat();
     while let Some((&length, rest)) = data.split_first() {
         let message;
         (message, data) = rest.split_at(rest.len().min(length.into()));
@@ -39,7 +40,7 @@ fn framed(mut data: &[u8]) -> Vec<u8> {
 }
 
 fn parse<M: Decode>(stream: &[u8]) -> Vec<M> {
-    let (mut link, mut messages) = (Link::new(Peer(stream)), Vec::new());
+    let (mut link, mut messages) = (Link::dialled(Peer(stream)), Vec::new());
     while link.receive(&mut [0; 61], |message| messages.push(message)).is_ok() {}
     messages
 }

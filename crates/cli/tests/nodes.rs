@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer, Version};
 use tailcut_core::{Output, Role};
 use tailcut_wire::{Link, now};
 use tempfile::TempDir;
@@ -246,7 +246,14 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     let server = std::thread::spawn(move || {
         loop {
             let mut link = Link::new(listener.accept().unwrap().0);
-            say(&mut link, News::Serving { lanes: 1, bundles: vec![job(0, PATIENCE).bundle] });
+            say(
+                &mut link,
+                News::Serving {
+                    version: Version::NEWEST,
+                    lanes: 1,
+                    bundles: vec![job(0, PATIENCE).bundle],
+                },
+            );
             let mut heard: Option<ToServer<Bytes>> = None;
             while link.receive(&mut [0], |message| heard = Some(message)).is_ok() {
                 if let Some(ToServer::Run(job)) = heard {

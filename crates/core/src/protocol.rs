@@ -10,6 +10,22 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// A version of this protocol. A link speaks the newest that both of its ends know.
+///
+/// Each release also speaks its predecessor's, so that a fleet can be upgraded a node at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version(pub u8);
+
+impl Version {
+    /// Release 0.1's.
+    pub const V2: Self = Self(2);
+    /// Release 0.2's.
+    pub const V3: Self = Self(3);
+
+    pub const OLDEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
+}
+
 /// The SHA-256 that names a bundle by its content.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest(pub [u8; 32]);
@@ -130,6 +146,8 @@ pub struct Load {
 pub enum News<O> {
     /// What the server can run, sent again whenever that changes. A draining server lists no bundles.
     Serving {
+        /// What the server understands on this link.
+        version: Version,
         lanes: u16,
         bundles: Vec<Digest>,
     },

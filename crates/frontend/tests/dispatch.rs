@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Config, Policy, Ring, ServerInfo};
-use tailcut_core::protocol::{Job, JobId, Load, News, ToFrontend, ToServer};
+use tailcut_core::protocol::{Job, JobId, Load, News, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Role};
 use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request};
 use tailcut_wire::{Link, LinkError};
@@ -73,7 +73,10 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
         link.send(&ToFrontend { load: Load::default(), news })?;
         link.flush()
     };
-    say(&mut link, News::Serving { lanes: 100, bundles: vec![bundle.digest()] })?;
+    say(
+        &mut link,
+        News::Serving { version: Version::NEWEST, lanes: 100, bundles: vec![bundle.digest()] },
+    )?;
     loop {
         let mut messages: Vec<ToServer<Bytes>> = Vec::new();
         link.receive(&mut [0; 4096], |message| messages.push(message))?;

@@ -3,14 +3,15 @@
 use std::process::Command;
 use std::time::Duration;
 
+use tailcut_core::protocol::Version;
 use tailcut_secure::{Dialer, Doorman, Stream};
-use tailcut_wire::{Decode, Encode, Heard, LinkError, Links, now, prepare_socket};
+use tailcut_wire::{Decode, Encode, Heard, Link, LinkError, Links, now, prepare_socket};
 use tokio::net::TcpListener;
 
 struct Blob(Vec<u8>);
 
 impl Encode for Blob {
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
         out.extend(&self.0);
     }
 }
@@ -18,7 +19,7 @@ impl Encode for Blob {
 impl Decode for Blob {
     const MAX_BYTES: usize = 16 << 20;
 
-    fn decode(frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(_: Version, frame: &[u8]) -> Result<Self, LinkError> {
         Ok(Self(frame.to_vec()))
     }
 }
@@ -40,7 +41,7 @@ async fn connected() -> [Links<Blob, Stream>; 2] {
     [near, far].map(|stream| {
         prepare_socket(stream.socket()).unwrap();
         let mut links = Links::new().unwrap();
-        links.insert(1, stream);
+        links.insert(1, Link::new(stream));
         links
     })
 }

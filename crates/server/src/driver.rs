@@ -11,7 +11,7 @@ use tailcut_core::protocol::{News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
-use tailcut_wire::{Heard, LinkError, Links, Waker, now};
+use tailcut_wire::{Heard, Link, LinkError, Links, Waker, now};
 use tailcut_workload::WorkLog;
 use tokio::sync::oneshot;
 
@@ -134,6 +134,7 @@ impl Driver {
         }
         while let Some(heard) = self.links.next_heard() {
             let event = match heard {
+                Heard::Greeted(peer) => Event::Connected(PeerId(peer)),
                 Heard::Message(peer, message) => {
                     Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
                 }
@@ -152,8 +153,7 @@ impl Driver {
         match command {
             Command::Connected(socket) => {
                 self.peers_seen += 1;
-                self.links.insert(self.peers_seen, socket);
-                self.core.handle(Event::Connected(PeerId(self.peers_seen)), now());
+                self.links.insert(self.peers_seen, Link::accepted(socket));
             }
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),

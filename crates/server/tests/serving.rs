@@ -66,6 +66,7 @@ impl Server {
         let socket = TcpStream::connect(self.address).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         let mut frontend = Frontend(Link::new(socket));
+        frontend.0.flush().unwrap();
         assert_eq!(frontend.hear_bundles(), [bundle(1).digest()]);
         frontend
     }

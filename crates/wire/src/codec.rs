@@ -3,26 +3,33 @@
 //! A message's last field may take the rest of the frame, and a length is believed only if that
 //! many bytes follow. So decoding allocates no more than it was sent.
 //!
-//! Any change here needs a new [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION).
+//! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
+//! written and read only `if version >= Version::V3`, and decodes to what the older release did
+//! without it. A new message names its first version in [`Encode::since`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
 use crate::LinkError;
 
 pub trait Encode {
-    fn encode(&self, out: &mut Vec<u8>);
+    /// A link of an older version than this leaves the message out.
+    fn since(&self) -> Version {
+        Version::OLDEST
+    }
+
+    fn encode(&self, version: Version, out: &mut Vec<u8>);
 }
 
 pub trait Decode: Sized {
     /// A frame that claims to be longer ends the link before any of it is kept.
     const MAX_BYTES: usize;
 
-    fn decode(frame: &[u8]) -> Result<Self, LinkError>;
+    fn decode(version: Version, frame: &[u8]) -> Result<Self, LinkError>;
 }
 
 const RUN: u8 = 1;
@@ -35,7 +42,7 @@ const PULSE: u8 = 6;
 const DONE_WITH_OTHERS: u8 = 15;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -43,6 +50,8 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_slice(&job.bundle.0);
                 out.put_u8(match job.role {
                     Role::Model => 0,
+                    // Version 2 knows only bundles whose sizes are all the same computation.
+                    Role::Parity(_) if version < Version::V3 => 1,
                     Role::Parity(size) => size.0.saturating_add(1),
                 });
                 out.put_u64_le(job.sent_at.as_nanos());
@@ -67,17 +76,17 @@ impl Decode for ToServer<Bytes> {
     /// Room for a 1,024 x 1,024 colour image in floats.
     const MAX_BYTES: usize = 16 << 20;
 
-    fn decode(mut frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
         let message = match rest.try_get_u8()? {
             RUN => Self::Run(Job {
                 id: JobId(rest.try_get_u64_le()?),
                 bundle: get_digest(rest)?,
-                role: rest
-                    .try_get_u8()?
-                    .checked_sub(1)
-                    .map(SizeId)
-                    .map_or(Role::Model, Role::Parity),
+                role: match rest.try_get_u8()? {
+                    0 => Role::Model,
+                    2.. if version < Version::V3 => return Err(LinkError::Malformed),
+                    size => Role::Parity(SizeId(size - 1)),
+                },
                 sent_at: Time::from_nanos(rest.try_get_u64_le()?),
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
                 patience: get_duration(rest)?,
@@ -93,12 +102,12 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, _version: Version, out: &mut Vec<u8>) {
         out.put_u16_le(self.load.others);
         out.put_u8(self.load.busy_percent);
         out.put_u8(self.load.extra_percent);
         match &self.news {
-            News::Serving { lanes, bundles } => {
+            News::Serving { lanes, bundles, version: _ } => {
                 out.put_u8(SERVING);
                 out.put_u16_le(*lanes);
                 out.extend(bundles.iter().flat_map(|bundle| bundle.0));
@@ -134,7 +143,7 @@ impl Decode for ToFrontend<Output> {
     /// Room for a million scores.
     const MAX_BYTES: usize = 4 << 20;
 
-    fn decode(mut frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
         let load = Load {
             others: rest.try_get_u16_le()?,
@@ -143,6 +152,7 @@ impl Decode for ToFrontend<Output> {
         };
         let news = match rest.try_get_u8()? {
             SERVING => News::Serving {
+                version,
                 lanes: rest.try_get_u16_le()?,
                 bundles: get_chunks(rest).map(Digest).collect(),
             },

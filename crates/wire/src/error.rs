@@ -1,6 +1,9 @@
 use std::io;
+use std::ops::RangeInclusive;
 
-use crate::{MAX_BACKLOG_BYTES, PROTOCOL_VERSION};
+use tailcut_core::protocol::Version;
+
+use crate::MAX_BACKLOG_BYTES;
 
 /// Why a link ended. None can be recovered from: the frontend connects again.
 #[derive(Debug, thiserror::Error)]
@@ -12,10 +15,13 @@ pub enum LinkError {
     #[error("the peer does not speak tailcut's internal protocol; check the address")]
     NotTailcut,
     #[error(
-        "the peer speaks protocol version {0}, and this node version {PROTOCOL_VERSION}; \
-         run the same tailcut release on both"
+        "the peer speaks wire versions {} to {}, and this node {} to {}; \
+         upgrade tailcut one release at a time",
+        .0.start().0, .0.end().0, Version::OLDEST.0, Version::NEWEST.0
     )]
-    Version(u8),
+    Version(RangeInclusive<Version>),
+    #[error("a message was sent before the peer had greeted")]
+    NotGreeted,
     #[error("a message of {bytes} bytes is over the limit of {limit}")]
     TooLarge { bytes: usize, limit: usize },
     #[error("a message failed its checksum")]

@@ -6,6 +6,7 @@
 mod clock;
 mod codec;
 mod error;
+mod greeting;
 mod link;
 mod links;
 mod os;
@@ -13,6 +14,6 @@ mod os;
 pub use clock::{now, time_of};
 pub use codec::{Decode, Encode};
 pub use error::LinkError;
-pub use link::{Link, MAX_BACKLOG_BYTES, PROTOCOL_VERSION};
+pub use link::{Link, MAX_BACKLOG_BYTES};
 pub use links::{Heard, Links, Waker};
 pub use os::{prepare_socket, raise_open_file_limit};

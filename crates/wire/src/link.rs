@@ -1,54 +1,93 @@
 //! Frames on one byte stream.
 //!
-//! Each side opens with `tailcut` and a version byte. A frame is its message's length and CRC-32,
+//! Each side opens with a [greeting](crate::greeting). A frame is its message's length and CRC-32,
 //! four little-endian bytes each, then the message. TCP's own checksum misses about one damaged
 //! packet in 65,000, and a damaged tensor would be a wrong answer marked exact.
 
 use std::io::{ErrorKind, Read, Write};
 
 use bytes::Buf;
+use tailcut_core::protocol::Version;
 
+use crate::greeting::{GREETING_BYTES, choose, greeting, offer, read_greeting, read_offer};
 use crate::{Decode, Encode, LinkError};
-
-pub const PROTOCOL_VERSION: u8 = 2;
 
 /// What we keep for a peer that has stopped reading. It would only wake to expired work.
 pub const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
-const MAGIC: &[u8] = b"tailcut";
 const HEADER_BYTES: usize = 8;
 
 /// One connection. After any error it must be dropped.
 pub struct Link<S> {
     stream: S,
-    greeted: bool,
+    stage: Stage,
     /// Received, but not yet a whole frame.
     inbox: Vec<u8>,
     outbox: Vec<u8>,
 }
 
+#[derive(Clone, Copy)]
+enum Stage {
+    Accepted,
+    Dialled,
+    /// We have greeted with this version, and not yet heard whether the peer speaks it.
+    Proposed(Version),
+    Agreed(Version),
+}
+
 impl<S: Read + Write> Link<S> {
+    /// A server's end.
+    pub fn accepted(stream: S) -> Self {
+        let mut link = Self::opening(stream, Stage::Accepted, greeting(Version::OLDEST));
+        link.frame(|out| out.extend(offer(Version::NEWEST)));
+        link
+    }
+
+    /// A frontend's end.
+    pub fn dialled(stream: S) -> Self {
+        Self::opening(stream, Stage::Dialled, Vec::new())
+    }
+
+    /// Either end, for a tool that speaks only the newest version and so can send at once.
     pub fn new(stream: S) -> Self {
-        let greeting = [MAGIC, &[PROTOCOL_VERSION]].concat();
-        Self { stream, greeted: false, inbox: Vec::new(), outbox: greeting }
+        Self::opening(stream, Stage::Proposed(Version::NEWEST), greeting(Version::NEWEST))
+    }
+
+    fn opening(stream: S, stage: Stage, outbox: Vec<u8>) -> Self {
+        Self { stream, stage, inbox: Vec::new(), outbox }
     }
 
     pub fn stream(&self) -> &S {
         &self.stream
     }
 
-    /// Queues a message for the next [`flush`](Self::flush).
+    /// Nothing can be sent until there is one.
+    pub fn version(&self) -> Option<Version> {
+        match self.stage {
+            Stage::Accepted | Stage::Dialled => None,
+            Stage::Proposed(version) | Stage::Agreed(version) => Some(version),
+        }
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush), unless the peer is too old to know it.
     pub fn send(&mut self, message: &impl Encode) -> Result<(), LinkError> {
-        let start = self.outbox.len();
-        if start > MAX_BACKLOG_BYTES {
+        let version = self.version().ok_or(LinkError::NotGreeted)?;
+        if self.outbox.len() > MAX_BACKLOG_BYTES {
             return Err(LinkError::Backlog);
         }
+        if message.since() <= version {
+            self.frame(|out| message.encode(version, out));
+        }
+        Ok(())
+    }
+
+    fn frame(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.outbox.len();
         self.outbox.extend([0; HEADER_BYTES]);
-        message.encode(&mut self.outbox);
+        write(&mut self.outbox);
         let (header, body) = self.outbox[start..].split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&u32::try_from(body.len()).unwrap_or(u32::MAX).to_le_bytes());
         header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-        Ok(())
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -86,43 +125,65 @@ impl<S: Read + Write> Link<S> {
             }
         };
         self.inbox.extend_from_slice(&scratch[..read]);
-        if self.greeted || self.take_greeting()? {
-            self.take_frames(deliver)?;
+        if let Some(version) = self.agree::<M>()? {
+            self.take_frames(version, deliver)?;
         }
         Ok(read)
     }
 
-    fn take_greeting(&mut self) -> Result<bool, LinkError> {
-        if self.inbox.iter().zip(MAGIC).any(|(got, expected)| got != expected) {
-            return Err(LinkError::NotTailcut);
-        }
-        match self.inbox.get(MAGIC.len()) {
-            None => {}
-            Some(&PROTOCOL_VERSION) => {
-                self.inbox.drain(..=MAGIC.len());
-                self.greeted = true;
+    /// The link's version, once the peer has said enough to settle it.
+    fn agree<M: Decode>(&mut self) -> Result<Option<Version>, LinkError> {
+        let ours = match self.stage {
+            Stage::Agreed(version) => return Ok(Some(version)),
+            Stage::Proposed(version) => version..=version,
+            Stage::Accepted | Stage::Dialled => Version::OLDEST..=Version::NEWEST,
+        };
+        let Some(greeted) = read_greeting(&self.inbox)? else { return Ok(None) };
+        let (mut newest, mut rest) = (greeted, &self.inbox[GREETING_BYTES..]);
+        // A frontend makes no offer, and may have nothing to say for hours.
+        if !matches!(self.stage, Stage::Accepted) {
+            let Some((frame, after)) = split_frame(rest, M::MAX_BYTES)? else { return Ok(None) };
+            if let Some(offered) = read_offer(frame) {
+                (newest, rest) = (offered, after);
             }
-            Some(&version) => return Err(LinkError::Version(version)),
         }
-        Ok(self.greeted)
+        let version = choose(ours, greeted..=newest)?;
+        self.inbox.drain(..self.inbox.len() - rest.len());
+        if let Stage::Dialled = self.stage {
+            self.outbox.extend(greeting(version));
+        }
+        self.stage = Stage::Agreed(version);
+        Ok(Some(version))
     }
 
-    fn take_frames<M: Decode>(&mut self, mut deliver: impl FnMut(M)) -> Result<(), LinkError> {
+    fn take_frames<M: Decode>(
+        &mut self,
+        version: Version,
+        mut deliver: impl FnMut(M),
+    ) -> Result<(), LinkError> {
         let mut rest = &self.inbox[..];
-        while let Some((mut header, after)) = rest.split_at_checked(HEADER_BYTES) {
-            let bytes = header.get_u32_le() as usize;
-            if bytes > M::MAX_BYTES {
-                return Err(LinkError::TooLarge { bytes, limit: M::MAX_BYTES });
-            }
-            let Some((body, after)) = after.split_at_checked(bytes) else { break };
-            if header.get_u32_le() != crc32fast::hash(body) {
-                return Err(LinkError::Checksum);
-            }
-            deliver(M::decode(body)?);
+        while let Some((frame, after)) = split_frame(rest, M::MAX_BYTES)? {
+            deliver(M::decode(version, frame)?);
             rest = after;
         }
-        let taken = self.inbox.len() - rest.len();
-        self.inbox.drain(..taken);
+        self.inbox.drain(..self.inbox.len() - rest.len());
         Ok(())
+    }
+}
+
+/// A frame's message, and the bytes after it.
+type Split<'a> = (&'a [u8], &'a [u8]);
+
+fn split_frame(received: &[u8], limit: usize) -> Result<Option<Split<'_>>, LinkError> {
+    let Some((mut header, after)) = received.split_at_checked(HEADER_BYTES) else {
+        return Ok(None);
+    };
+    let bytes = header.get_u32_le() as usize;
+    if bytes > limit {
+        return Err(LinkError::TooLarge { bytes, limit });
+    }
+    match after.split_at_checked(bytes) {
+        Some((body, _)) if header.get_u32_le() != crc32fast::hash(body) => Err(LinkError::Checksum),
+        split => Ok(split),
     }
 }

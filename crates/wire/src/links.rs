@@ -29,6 +29,8 @@ const READS_PER_TURN: usize = 128;
 const STALE_AFTER: Duration = Duration::from_micros(500);
 
 pub enum Heard<M> {
+    /// The link has its version, and can be sent to. This comes before its first message.
+    Greeted(u64),
     Message(u64, M),
     /// The link has been removed. This comes after its last message.
     Closed(u64, LinkError),
@@ -74,11 +76,11 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         Waker::new(self.poll.registry(), WAKER)
     }
 
-    pub fn insert(&mut self, id: u64, stream: S) {
-        let source = &mut SourceFd(&stream.as_raw_fd());
+    pub fn insert(&mut self, id: u64, link: Link<S>) {
+        let source = &mut SourceFd(&link.stream().as_raw_fd());
         match self.poll.registry().register(source, Token(id as usize), BOTH_WAYS) {
             Ok(()) => {
-                self.links.insert(id, Link::new(stream));
+                self.links.insert(id, link);
                 self.unflushed.push(id);
             }
             Err(error) => self.close(id, error.into()),
@@ -180,8 +182,14 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         // events are rare: one follows each registration, and one a socket that was full.
         let ending = event.is_read_closed() || event.is_error();
         for _ in 0..READS_PER_TURN {
+            let (had_version, first) = (link.version().is_some(), self.heard.len());
             let deliver = |message| self.heard.push_back(Heard::Message(id, message));
-            let read = link.receive(&mut self.scratch, deliver)?;
+            let read = link.receive(&mut self.scratch, deliver);
+            if !had_version && link.version().is_some() {
+                self.heard.insert(first, Heard::Greeted(id));
+                self.unflushed.push(id);
+            }
+            let read = read?;
             // A short read saves us the one that would find nothing, unless the end comes next.
             if read == 0 || (read < READ_BYTES && !ending) {
                 return Ok(());

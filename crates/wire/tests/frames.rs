@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Output, Role, Time};
-use tailcut_wire::{Decode, Encode, Link, LinkError, PROTOCOL_VERSION};
+use tailcut_wire::{Decode, Encode, Link, LinkError};
 
 type Request = ToServer<Bytes>;
 type Reply = ToFrontend<Output>;
@@ -92,8 +92,11 @@ fn reply() -> impl Strategy<Value = Reply> {
     let digest = || any::<[u8; 32]>().prop_map(Digest);
     let job = || any::<u64>().prop_map(JobId);
     let news = prop_oneof![
-        (any::<u16>(), vec(digest(), 0..4))
-            .prop_map(|(lanes, bundles)| News::Serving { lanes, bundles }),
+        (any::<u16>(), vec(digest(), 0..4)).prop_map(|(lanes, bundles)| News::Serving {
+            version: Version::NEWEST,
+            lanes,
+            bundles
+        }),
         (job(), digest(), output(), duration(), duration()).prop_map(
             |(job, bundle, output, queued, ran)| News::Done { job, bundle, output, queued, ran }
         ),
@@ -143,16 +146,18 @@ proptest! {
     /// Past the checksum. Small bytes make valid tags and flags likely.
     #[test]
     fn only_what_could_have_been_sent_decodes(frame in vec(prop_oneof![0..2u8, 0..8u8], 0..100)) {
-        fn check<M: Decode + Encode>(frame: &[u8]) {
-            if let Ok(message) = M::decode(frame) {
+        fn check<M: Decode + Encode>(version: Version, frame: &[u8]) {
+            if let Ok(message) = M::decode(version, frame) {
                 let mut again = Vec::new();
-                message.encode(&mut again);
+                message.encode(version, &mut again);
                 assert_eq!(again, frame);
             }
         }
         for length in 0..=frame.len() {
-            check::<Request>(&frame[..length]);
-            check::<Reply>(&frame[..length]);
+            for version in [Version::OLDEST, Version::NEWEST] {
+                check::<Request>(version, &frame[..length]);
+                check::<Reply>(version, &frame[..length]);
+            }
         }
     }
 }
@@ -164,12 +169,7 @@ fn a_huge_frame_is_refused_on_its_header() {
 }
 
 #[test]
-fn other_protocols_and_versions_are_told_apart() {
+fn another_protocol_is_told_apart() {
     let (_, end) = from_bytes::<Request>(b"GET / HTTP/1.1\r\n".to_vec(), 64);
     assert!(matches!(end, LinkError::NotTailcut), "{end}");
-
-    let mut newer = greeting();
-    *newer.last_mut().unwrap() = PROTOCOL_VERSION + 1;
-    let (_, end) = from_bytes::<Request>(newer, 64);
-    assert!(end.to_string().contains("run the same tailcut release"), "{end}");
 }

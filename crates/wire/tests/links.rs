@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_core::protocol::{Job, JobId, ToServer};
 use tailcut_core::{Digest, Role, Time};
-use tailcut_wire::{Heard, LinkError, Links, MAX_BACKLOG_BYTES, now, prepare_socket};
+use tailcut_wire::{Heard, Link, LinkError, Links, MAX_BACKLOG_BYTES, now, prepare_socket};
 
 type Request = ToServer<Bytes>;
 
@@ -17,7 +17,7 @@ fn pair() -> [Links<Request>; 2] {
     [near, listener.accept().unwrap().0].map(|socket| {
         prepare_socket(&socket).unwrap();
         let mut links = Links::new().unwrap();
-        links.insert(0, socket);
+        links.insert(0, Link::new(socket));
         links
     })
 }
@@ -52,7 +52,7 @@ fn a_peer_that_wakes_in_time_gets_everything_in_order() {
         match receiver.next_heard() {
             Some(Heard::Message(_, message)) => received.push(message),
             Some(Heard::Closed(_, why)) => panic!("{why}"),
-            None => {}
+            Some(Heard::Greeted(_)) | None => {}
         }
     }
     assert!(received == sent);

@@ -15,7 +15,7 @@ impl<C: Code, T> Frontend<C, T> {
         let link = &mut self.subset.links[index];
         (link.last_heard, link.load, link.silent) = (now, message.load, false);
         match message.news {
-            News::Serving { lanes, bundles } => {
+            News::Serving { lanes, bundles, .. } => {
                 (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles);
                 if link.is_out() {
                     self.upkeep(now);

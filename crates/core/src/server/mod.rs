@@ -13,7 +13,7 @@ pub use api::{Action, Event, PeerId};
 use clock::PeerClock;
 use lanes::Lanes;
 
-use crate::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer};
+use crate::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
 use crate::{Digest, Role, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
@@ -233,7 +233,11 @@ impl<I, O> Server<I, O> {
 
     fn announce(&mut self, peer: PeerId, now: Time) {
         let lanes = self.lanes.count() as u16;
-        self.tell(peer, News::Serving { lanes, bundles: self.bundles.clone() }, now);
+        self.tell(
+            peer,
+            News::Serving { version: Version::NEWEST, lanes, bundles: self.bundles.clone() },
+            now,
+        );
     }
 
     /// Any message shows that we are alive, so each one puts off the peer's next pulse.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::*;
-use tailcut_core::protocol::{DropReason, Job, Load, News, ToFrontend, ToServer};
+use tailcut_core::protocol::{DropReason, Job, Load, News, ToFrontend, ToServer, Version};
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
@@ -212,7 +212,10 @@ impl Harness {
                 Action::Connect { link, address } => {
                     self.servers.insert(link, address.parse().unwrap());
                     let bundles = self.versions.iter().map(|code| code.digest()).collect();
-                    self.tell(link, News::Serving { lanes: LANES, bundles });
+                    self.tell(
+                        link,
+                        News::Serving { version: Version::NEWEST, lanes: LANES, bundles },
+                    );
                 }
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {

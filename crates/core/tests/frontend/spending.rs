@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Policy, Refusal};
-use tailcut_core::protocol::{Load, News};
+use tailcut_core::protocol::{Load, News, Version};
 
 use crate::harness::{DEADLINE_MS, Harness, Outcome};
 
@@ -54,7 +54,10 @@ fn an_idle_fleet_uses_a_server_with_fewer_lanes_too() {
     h.query(0);
     let small = h.jobs(0)[0].link;
     h.answer(0);
-    h.tell(small, News::Serving { lanes: 2, bundles: vec![h.versions[0].digest()] });
+    h.tell(
+        small,
+        News::Serving { version: Version::NEWEST, lanes: 2, bundles: vec![h.versions[0].digest()] },
+    );
     for input in 1..50 {
         h.query(input);
         h.answer(input);

@@ -14,7 +14,7 @@ use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
 use tailcut_secure::{Dialer, Stream};
-use tailcut_wire::{Heard, LinkError, Links, now, prepare_socket};
+use tailcut_wire::{Heard, Link, LinkError, Links, now, prepare_socket};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
@@ -154,6 +154,8 @@ impl Driver {
     fn hear(&mut self) {
         while let Some(heard) = self.links.next_heard() {
             match heard {
+                // The core learns the version with the server's first message.
+                Heard::Greeted(_) => {}
                 Heard::Message(link, message) => {
                     self.handle(Event::Message { link: LinkId(link), message }, now());
                 }
@@ -164,7 +166,9 @@ impl Driver {
 
     fn connected(&mut self, link: LinkId, socket: io::Result<Stream>) {
         match socket {
-            Ok(socket) if self.peers.contains_key(&link) => self.links.insert(link.0, socket),
+            Ok(socket) if self.peers.contains_key(&link) => {
+                self.links.insert(link.0, Link::dialled(socket))
+            }
             Ok(_no_longer_wanted) => {}
             Err(error) => self.lost(link, &error.into()),
         }

@@ -1,0 +1,178 @@
+//! Release 0.1's bytes, written out by hand. If a change breaks these tests, it breaks upgrades:
+//! mend the codec, and leave the bytes alone.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer, Version};
+use tailcut_core::{Digest, Output, Role, SizeId};
+use tailcut_wire::{Decode, Encode, Link, LinkError};
+
+type Request = ToServer<Bytes>;
+type Reply = ToFrontend<Output>;
+
+const DIGEST: &str = "abababababababababababababababababababababababababababababababab";
+const SERVING: &str = "0100 02 03  03 0400 DIGEST";
+const CANCEL: &str = "02 0700000000000000";
+const PULSE: &str = "0100 02 03  06";
+
+fn hex(text: &str) -> Vec<u8> {
+    let digits = text.replace("DIGEST", DIGEST).replace(' ', "");
+    let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
+    (0..digits.len()).step_by(2).map(byte).collect()
+}
+
+/// Decodes version 2's bytes, and checks that they encode as they were.
+fn old<M: Decode + Encode>(text: &str) -> M {
+    let (message, mut again) = (M::decode(Version::V2, &hex(text)).unwrap(), Vec::new());
+    message.encode(Version::V2, &mut again);
+    assert_eq!(again, hex(text));
+    message
+}
+
+#[test]
+fn requests_keep_their_version_2_bytes() {
+    let times = "0100000000000000 0200000000000000 0300000000000000";
+    let run = |role, tail| match old(&format!("01 0700000000000000 DIGEST {role} {times} {tail}")) {
+        Request::Run(job) => job,
+        other => panic!("{other:?}"),
+    };
+    let job = run("00", "00 00 0809");
+    assert_eq!((job.id, job.bundle, job.role), (JobId(7), Digest([0xab; 32]), Role::Model));
+    assert_eq!(
+        (job.sent_at.as_nanos(), job.start_by.as_nanos(), job.patience.as_nanos()),
+        (1, 2, 3)
+    );
+    assert_eq!((job.extra, job.pulse, &job.input[..]), (false, None, &[8, 9][..]));
+
+    let job = run("01", "01 01 0400000000000000 0809");
+    assert!(job.role != Role::Model && job.extra);
+    assert_eq!((job.pulse.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
+    assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
+
+    let mut bytes = Vec::new();
+    Request::Run(Job { role: Role::Parity(SizeId(3)), ..job.clone() })
+        .encode(Version::V2, &mut bytes);
+    assert_eq!(Request::decode(Version::V2, &bytes).unwrap(), Request::Run(job));
+}
+
+#[test]
+fn replies_keep_their_version_2_bytes() {
+    let Reply { load, news, .. } = old(SERVING);
+    assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));
+    assert!(matches!(news, News::Serving { version: Version::V2, lanes: 4, bundles, .. }
+        if bundles == [Digest([0xab; 32])]));
+
+    let done = "0100 02 03  04 0700000000000000 DIGEST 0500000000000000 0600000000000000 0000803f";
+    assert!(
+        matches!(old::<Reply>(done).news, News::Done { job: JobId(7), output, queued, ran, .. }
+        if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
+    );
+
+    use DropReason::{Busy, Cancelled, Failed, NotServing};
+    for (byte, reason) in [Busy, Cancelled, NotServing, Failed].into_iter().enumerate() {
+        let dropped: Reply = old(&format!("0100 02 03  05 0700000000000000 0{byte}"));
+        assert!(matches!(dropped.news, News::Dropped { job: JobId(7), why, .. } if why == reason));
+    }
+    old::<Reply>(PULSE);
+}
+
+/// A peer that says its script a byte at a time, and then waits.
+#[derive(Default)]
+struct Peer {
+    script: Vec<u8>,
+    received: Vec<u8>,
+}
+
+impl Read for Peer {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.script.is_empty() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        buffer[0] = self.script.remove(0);
+        Ok(1)
+    }
+}
+
+impl Write for Peer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.received.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A greeting with `version`, then `frames`.
+fn said(version: u8, frames: &[&str]) -> Vec<u8> {
+    let frames = frames.iter().map(|text| hex(text)).flat_map(|body| {
+        let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+        [header.concat(), body].concat()
+    });
+    b"tailcut".iter().copied().chain([version]).chain(frames).collect()
+}
+
+/// Hears all of `script`, sends `reply`, and returns what it heard and all that it wrote.
+fn converse<M: Decode>(
+    open: fn(Peer) -> Link<Peer>,
+    script: Vec<u8>,
+    reply: impl Encode,
+) -> Result<(Vec<M>, Vec<u8>), LinkError> {
+    let (mut link, mut heard) = (open(Peer { script, ..Peer::default() }), Vec::new());
+    while link.receive(&mut [0], |message| heard.push(message))? > 0 {}
+    link.send(&reply)?;
+    link.flush()?;
+    Ok((heard, link.stream().received.clone()))
+}
+
+#[test]
+fn a_frontend_speaks_version_2_to_a_server_that_makes_no_offer() {
+    let (heard, wrote) =
+        converse::<Reply>(Link::dialled, said(2, &[SERVING]), old::<Request>(CANCEL)).unwrap();
+    assert_eq!((heard, wrote), (vec![old(SERVING)], said(2, &[CANCEL])));
+}
+
+#[test]
+fn a_server_says_nothing_to_an_old_frontend_that_it_cannot_read() {
+    let offer = format!("0{}00 00 00  06", Version::NEWEST.0);
+    old::<Reply>(&offer);
+    let (_, wrote) =
+        converse::<Request>(Link::accepted, said(2, &[]), old::<Reply>(SERVING)).unwrap();
+    assert_eq!(wrote, said(2, &[&offer, SERVING]));
+}
+
+#[test]
+fn a_frontend_picks_its_newest_from_a_later_releases_offer() {
+    let script = said(Version::NEWEST.0, &["6300 00 00  06"]);
+    let (heard, wrote) = converse::<Reply>(Link::dialled, script, old::<Request>(CANCEL)).unwrap();
+    assert!(heard.is_empty() && wrote.starts_with(&said(Version::NEWEST.0, &[])));
+}
+
+#[test]
+fn a_peer_with_no_version_in_common_is_told_apart() {
+    let ends = [
+        converse::<Reply>(Link::dialled, said(98, &["6300 00 00  06"]), old::<Request>(CANCEL))
+            .err(),
+        converse::<Reply>(Link::dialled, said(1, &[SERVING]), old::<Request>(CANCEL)).err(),
+        converse::<Request>(Link::accepted, said(1, &[]), old::<Reply>(PULSE)).err(),
+    ];
+    for end in ends {
+        assert!(end.unwrap().to_string().contains("one release at a time"));
+    }
+}
+
+#[test]
+fn a_message_that_the_peer_is_too_old_for_is_left_out() {
+    struct Novelty;
+    impl Encode for Novelty {
+        fn since(&self) -> Version {
+            Version::V3
+        }
+        fn encode(&self, _: Version, out: &mut Vec<u8>) {
+            out.push(99);
+        }
+    }
+    let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[SERVING]), Novelty).unwrap();
+    assert_eq!(wrote, said(2, &[]));
+}
