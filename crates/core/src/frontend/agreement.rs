@@ -3,7 +3,7 @@
 //! Nearly every group ends with all of its outputs. Rebuilding one of them and comparing costs no
 //! inference, and shows when the inputs have drifted from what the parity model was trained on.
 
-use super::group::{Group, Parity};
+use super::groups::Group;
 use crate::Code;
 
 /// One complete group in this many is checked.
@@ -43,19 +43,16 @@ impl Agreement {
     }
 
     /// Takes a group that has ended, and spends one of its outputs on a check.
-    pub fn sample<C: Code>(&mut self, group: &mut Group<C>, floor: Option<f32>) {
-        let (Parity::Arrived(parity), 0) = (&group.parity, group.lost()) else { return };
+    pub fn sample<C: Code>(&mut self, group: Group<C>, floor: f32) {
+        if !group.is_complete() {
+            return;
+        }
         self.complete_groups += 1;
         if !self.complete_groups.is_multiple_of(SAMPLE_EVERY) {
             return;
         }
-        let slot = self.checks() as usize % group.outputs.len();
-        let Some(exact) = group.outputs[slot].take() else { return };
-        let rebuilt = group.code.decode(group.size, slot, parity, &group.outputs);
-        let agrees = group.code.same_label(&exact, &rebuilt.output);
+        let Some(agrees) = group.would_agree(self.checks() as usize) else { return };
         self.average += (f32::from(u8::from(agrees)) - self.average) / WINDOW;
-
-        let floor = Self::floor(&*group.code, floor);
         self.too_low = self.average < floor + if self.too_low { RESUME_ABOVE } else { 0.0 };
     }
 }

@@ -1,10 +1,7 @@
 //! What redundancy may cost. It is shed before any query is refused.
 
-use std::time::Duration;
-
 use super::Policy;
-use super::link::Link;
-use crate::Time;
+use super::servers::Usage;
 
 /// Re-sends earned by each query. However much goes wrong, they add no more than this share.
 const RESENDS_PER_QUERY: f32 = 0.1;
@@ -16,8 +13,6 @@ const SHEDDING: (f32, f32) = (0.9, 0.97);
 const HEDGE_SHEDDING: (f32, f32) = (0.8, 0.9);
 /// Servers that are busier than this have more queries than they can answer.
 const SATURATED: f32 = 0.95;
-/// A server's report that is older than this means that it has been too quiet to matter.
-const REPORT_LIFE: Duration = Duration::from_secs(1);
 
 pub struct Budget {
     /// The share of all lanes that belongs to spare servers.
@@ -52,22 +47,12 @@ impl Budget {
 
     /// Follows what the servers report. The budget is a share of their lanes, not of our queries,
     /// so when traffic is light a group of one can afford a whole copy.
-    pub fn review(&mut self, links: &[Link], now: Time) {
-        let (mut count, mut busy, mut extra) = (0.0, 0.0, 0.0);
-        for link in links.iter().filter(|link| link.is_healthy()) {
-            count += 1.0;
-            if now - link.last_heard < REPORT_LIFE {
-                busy += f32::from(link.load.busy_percent) / 100.0;
-                extra += f32::from(link.load.extra_percent) / 100.0;
-            }
-        }
-        self.busy = busy / f32::max(count, 1.0);
-        if count == 0.0 || self.spare_lanes == 0.0 {
-            return;
-        }
+    pub fn review(&mut self, usage: Option<Usage>) {
+        self.busy = usage.map_or(0.0, |usage| usage.busy);
+        let Some(Usage { extra, .. }) = usage.filter(|_| self.spare_lanes > 0.0) else { return };
         let (from, to) = self.shedding;
         let room = (to - self.busy) / (to - from);
-        let within_budget = self.cover.max(0.05) * self.spare_lanes / (extra / count).max(1e-3);
+        let within_budget = self.cover.max(0.05) * self.spare_lanes / extra.max(1e-3);
         // Halfway steps, because the reports lag behind what we do.
         self.cover = self.cover.midpoint(room.min(within_budget).clamp(-0.1, 1.5)).clamp(0.0, 1.0);
     }

@@ -1,54 +1,52 @@
-//! A frontend's decisions. A query passes through these modules in order:
+//! A frontend's decisions. [`Frontend`] takes an event, asks its parts, and queues actions:
 //!
-//! 1. `admit` takes or refuses it, and `routing` picks a server from the `subset`.
-//! 2. It becomes a `task` and, `budget` allowing, takes a seat in a `group`. The group sends its
-//!    parity query when it is full, or at the last call that `timing` has worked out.
-//! 3. `collect` checks what the servers send back, and answers it exactly.
-//! 4. If its server stalls, `rescue` sends it to another while there is time.
-//! 5. If it is overdue all the same, `rebuild` answers it from its group. At the deadline it is refused.
+//! 1. A query is admitted, and [`servers`] picks a server for it. It becomes one of the [`tasks`].
+//! 2. The [`policy`] plans its redundancy, from the [`latency`] measured and what the [`budget`] allows.
+//! 3. It may take a seat in one of the [`groups`], whose parity query is a task too.
+//! 4. An output is checked, and answers its query exactly.
+//! 5. If its server stalls, it is sent to another while there is time. If it is overdue all the
+//!    same, its group rebuilds it. At the deadline it is refused.
 
-mod admit;
 mod agreement;
 mod api;
 mod budget;
-mod collect;
-mod group;
-mod link;
+mod groups;
+mod latency;
 mod policy;
-mod rebuild;
-mod rescue;
-mod ring;
-mod routing;
+mod servers;
 mod status;
-mod subset;
-mod task;
+mod tasks;
 mod tenants;
 mod timers;
-mod timing;
 mod versions;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::SeedableRng;
-use rand_pcg::Pcg32;
-use rustc_hash::FxHashMap;
-
 pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
 use budget::Budget;
-use group::{Group, GroupId};
+use groups::{Group, GroupId, Groups};
+use latency::Schedule;
 pub use policy::{Policy, UnknownPolicy};
-pub use ring::{Ring, ServerInfo};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg32;
+use servers::{Chore, Flight, Needs, Place, Route, Servers, Watch};
+pub use servers::{Ring, ServerInfo};
+use smallvec::SmallVec;
 pub use status::{Health, JobStatus, Stats, Status, VersionStatus};
-use subset::Subset;
-use task::Task;
+use tasks::{Task, Tasks, Waiting};
 pub use tenants::Tenant;
 use timers::{Timer, Timers};
 use versions::Versions;
 
-use crate::protocol::JobId;
-use crate::{Code, Digest, Time};
+use crate::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use crate::{Code, Digest, Role, Time};
+
+/// A task goes to no more servers than this, however many turn it away or fail.
+const MOST_TRIES: usize = 5;
+/// From this try on a job waits as long as it can, instead of hoping for a free lane elsewhere.
+const PATIENT_TRY: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -76,33 +74,31 @@ impl Config {
 /// `T` is whatever the driver needs to answer a client.
 pub struct Frontend<C: Code, T> {
     config: Config,
-    subset: Subset,
+    servers: Servers,
     versions: Versions<C>,
-    tasks: FxHashMap<JobId, Task<C, T>>,
-    groups: FxHashMap<GroupId, Group<C>>,
+    tasks: Tasks<C, T>,
+    groups: Groups<C>,
     timers: Timers,
     budget: Budget,
     stats: Stats,
     actions: VecDeque<Action<C, T>>,
-    /// Tasks and groups draw their ids from this.
-    last_id: u64,
     rng: Pcg32,
 }
 
+/// What a driver calls.
 impl<C: Code, T> Frontend<C, T> {
     pub fn new(config: Config) -> Self {
         Self {
+            servers: Servers::new(config.name.clone()),
+            versions: Versions::new(),
+            tasks: Tasks::new(),
+            groups: Groups::new(),
+            timers: Timers::default(),
             budget: Budget::new(config.policy, config.spare),
             stats: Stats::default(),
+            actions: VecDeque::new(),
             rng: Pcg32::seed_from_u64(config.seed),
             config,
-            subset: Subset::default(),
-            versions: Versions::new(),
-            tasks: FxHashMap::default(),
-            groups: FxHashMap::default(),
-            timers: Timers::default(),
-            actions: VecDeque::new(),
-            last_id: 0,
         }
     }
 
@@ -110,18 +106,10 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
         match event {
             Event::Query(query) => self.admit(query, now),
-            Event::Message { link, message } => {
-                if let Some(index) = self.subset.position(link) {
-                    self.hear(index, message, now);
-                }
-            }
-            Event::LinkDown(link) => {
-                if let Some(index) = self.subset.position(link) {
-                    self.link_down(index, now);
-                }
-            }
+            Event::Message { link, message } => self.hear(link, message, now),
+            Event::LinkDown(link) => self.link_down(link, now),
             Event::Fleet(ring) => {
-                self.subset.ring = ring;
+                self.servers.set_ring(ring);
                 self.upkeep(now);
             }
             Event::Tick => self.tick(now),
@@ -136,7 +124,7 @@ impl<C: Code, T> Frontend<C, T> {
     /// When to deliver [`Event::Tick`]. The time may already have passed.
     pub fn next_tick(&self) -> Option<Time> {
         let timer = self.timers.first().map(|(at, _)| at);
-        [timer, self.next_alarm(), self.subset.next_upkeep()].into_iter().flatten().min()
+        [timer, self.servers.next_alarm(), self.servers.next_upkeep()].into_iter().flatten().min()
     }
 
     /// Whether every query has had its response.
@@ -146,11 +134,471 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Whether some connected server holds this bundle.
     pub fn can_serve(&self, bundle: Digest) -> bool {
-        self.subset.links.iter().any(|link| link.serves(bundle))
+        self.servers.holding(bundle) > 0
     }
 
+    /// `None` once its output is no longer wanted.
+    pub fn job_status(&self, link: LinkId, job: JobId) -> Option<JobStatus<'_, T>> {
+        let task = self.tasks.get(job)?;
+        Some(JobStatus {
+            server: self.servers.info(link)?,
+            client: task.waiting.as_ref().map(Waiting::client),
+            group: task.group.map(|id| id.0),
+            slot: self.group_of(job).and_then(|it| it.members().iter().position(|&it| it == job)),
+        })
+    }
+
+    pub fn status(&self) -> Status<C> {
+        let versions = self.versions.iter().map(|it| it.status(self.config.agreement_floor));
+        Status {
+            stats: Stats { suspicions: self.servers.suspicions(), ..self.stats.clone() },
+            cover: self.budget.cover(),
+            servers: self.servers.health(),
+            versions: versions.collect(),
+        }
+    }
+}
+
+/// A query's way to a server.
+impl<C: Code, T> Frontend<C, T> {
+    fn admit(&mut self, query: Query<C, T>, now: Time) {
+        let Query { client, code, input, tenant, deadline, exact_only, min_confidence } = query;
+        // A client with a long deadline can spare more of it against hiccups on the way back.
+        let allowed = deadline - now;
+        let expires = deadline - self.config.margin.clamp(allowed / 32, allowed / 4);
+        let version = self.versions.get_or_add(&code);
+        let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
+        let affordable = self.rng.random::<f32>() < self.budget.cover();
+        let exact_only = exact_only || code.sizes().is_empty();
+        let plan = self.config.policy.plan(&schedule, exact_only, affordable, now);
+        let filling = self.groups.filling(code.digest(), tenant).filter(|_| plan.parity);
+
+        let (route, joins) = match self.place(code.digest(), filling, &schedule, now) {
+            Ok(placed) => placed,
+            Err(refusal) => {
+                return self.actions.push_back(Action::Respond { client, outcome: Err(refusal) });
+            }
+        };
+        self.budget.earn_resend();
+
+        let group =
+            plan.parity.then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
+        let hold_until = if self.config.policy.rebuilds_at_once() { now } else { expires };
+        let waiting = Some(Waiting::new(client, deadline, min_confidence, hold_until));
+        let (role, tried) = (Role::Model, SmallVec::new());
+        let id = self.add_task(Task { code, role, input, schedule, group, waiting, tried });
+
+        // Members never wait for their group: only the parity query does.
+        self.send(id, route, now);
+        if let Some(group) = group {
+            self.join_group(group, id, now);
+        }
+        match plan.copy_at {
+            Some(at) if at > now => self.timers.set(at, Timer::Copy(id)),
+            Some(_) => self.copy(id, now),
+            None => {}
+        }
+        self.probe_a_slow_server(id, now);
+    }
+
+    /// Finds the query a server, and says whether that lets it join `group`.
+    fn place(
+        &mut self,
+        bundle: Digest,
+        group: Option<GroupId>,
+        schedule: &Schedule,
+        now: Time,
+    ) -> Result<(Route, Option<GroupId>), Refusal> {
+        if now >= schedule.expires {
+            return Err(Refusal::Deadline);
+        }
+        let alone = self.needs(bundle, schedule);
+        if let Some(apart_from) = group.and_then(|id| self.groups.get(id)).map(Group::places)
+            && let Some(route) =
+                self.servers.route(&Needs { apart_from, ..alone }, &mut self.rng, now)
+            && route.wait <= schedule.safe_wait()
+        {
+            return Ok((route, group));
+        }
+        match self.servers.route(&alone, &mut self.rng, now) {
+            None => Err(Refusal::Unavailable),
+            Some(route) if route.wait > self.longest_wait(schedule, false, now) => {
+                Err(Refusal::Overloaded)
+            }
+            Some(route) => Ok((route, None)),
+        }
+    }
+
+    fn needs(&self, bundle: Digest, schedule: &Schedule) -> Needs<'static> {
+        let (turn, safe_wait) = (schedule.timing.turn, schedule.safe_wait());
+        let blind = self.config.policy.is_blind();
+        Needs { bundle, turn, safe_wait, apart_from: &[], tried: &[], blind }
+    }
+
+    fn add_task(&mut self, task: Task<C, T>) -> JobId {
+        let expires = task.schedule.expires;
+        let id = self.tasks.add(task);
+        self.timers.set(expires, Timer::Expire(id));
+        id
+    }
+
+    /// A server for one more job of the task, if there is one with room and time left to use it.
+    fn route_again(&mut self, id: JobId, now: Time) -> Option<Route> {
+        let task = self.tasks.get(id)?;
+        if task.tried.len() >= MOST_TRIES || now >= task.schedule.last_start {
+            return None;
+        }
+        let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
+        let places: SmallVec<[Place; 8]> = match self.group_of(id) {
+            Some(group) => group.places().into(),
+            None => self.flights_of(id).map(|(place, _)| place).collect(),
+        };
+        let needs = Needs { tried: &task.tried, ..self.needs(task.code.digest(), &task.schedule) };
+        // In a small fleet, sharing a server with the group beats not running at all.
+        (self.servers.route(&Needs { apart_from: &places, ..needs }, &mut self.rng, now))
+            .or_else(|| self.servers.route(&needs, &mut self.rng, now))
+            .filter(|route| route.wait <= longest_wait)
+    }
+
+    /// Whether one more job for the task would be a precaution, and not a client's best hope.
+    fn is_precaution(&self, id: JobId) -> bool {
+        self.tasks.get(id).is_some_and(|task| task.role.is_parity()) || self.counted_on(id) > 0
+    }
+
+    /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
+    /// lasting overload that would only swap prompt refusals for late ones.
+    fn longest_wait(&self, schedule: &Schedule, precaution: bool, now: Time) -> Duration {
+        if precaution || self.budget.is_saturated() {
+            schedule.safe_wait()
+        } else {
+            schedule.risky_wait(now)
+        }
+    }
+
+    /// Sends one job for the task.
+    fn send(&mut self, id: JobId, route: Route, now: Time) {
+        let Some(task) = self.tasks.get(id) else { return };
+        let (link, policy) = (route.place.link, self.config.policy);
+        // A job that we have written off still takes up a lane, so its replacement is extra work.
+        let extra = task.role.is_parity() || self.flights_of(id).next().is_some();
+        let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
+        let pulse = policy.heartbeat(&task.schedule, self.servers.working_for_us());
+        let task = self.tasks.get_mut(id).expect("it was just there");
+        task.tried.push(link);
+        if let Some(group) = task.group.and_then(|group| self.groups.get_mut(group)) {
+            group.job_sent(route.place);
+        }
+
+        let Schedule { timing, slack, last_start, expires, .. } = task.schedule;
+        let patience = if policy.is_blind() {
+            last_start - now
+        } else if task.tried.len() < PATIENT_TRY {
+            // The cap is for long timeouts: a job counts as overdue only after its patience.
+            route.wait + (slack / 5).min(4 * timing.median)
+        } else {
+            longest_wait
+        };
+        let watch = pulse.map(|pulse| Watch {
+            longest_silence: pulse + timing.grace,
+            overdue_at: now + patience + timing.overdue + timing.grace,
+        });
+
+        let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
+        let (sent_at, start_by) = (now, last_start);
+        let flight = Flight { job: id, bundle, role, sent_at, expires, watch, written_off: false };
+        self.servers.launch(link, flight);
+        let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse };
+        self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
+    }
+
+    /// The task's jobs that no server has ended yet.
+    fn flights_of(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
+        let tried = self.tasks.get(id).into_iter().flat_map(|task| &task.tried);
+        tried.filter_map(move |&link| self.servers.flight(link, id))
+    }
+
+    /// How many of the task's jobs show no sign of trouble.
+    fn counted_on(&self, id: JobId) -> usize {
+        self.flights_of(id).filter(|(_, flight)| !flight.written_off).count()
+    }
+}
+
+/// Redundancy, before any sign of trouble.
+impl<C: Code, T> Frontend<C, T> {
+    /// Sends a second job for a task that may not need one, if some server has room.
+    fn copy(&mut self, id: JobId, now: Time) {
+        if self.counted_on(id) < 2
+            && let Some(route) = self.route_again(id, now)
+        {
+            self.stats.copies += 1;
+            self.send(id, route, now);
+        }
+    }
+
+    fn group_of(&self, id: JobId) -> Option<&Group<C>> {
+        self.groups.get(self.tasks.get(id)?.group?)
+    }
+
+    /// Starts the tenant's next group, sealing the one that was filling.
+    fn open_group(&mut self, code: &Arc<C>, tenant: Tenant, now: Time) -> GroupId {
+        if let Some(previous) = self.groups.filling(code.digest(), tenant) {
+            self.seal(previous, now);
+        }
+        self.groups.open(code, tenant)
+    }
+
+    fn join_group(&mut self, id: GroupId, member: JobId, now: Time) {
+        let (Some(group), Some(task)) = (self.groups.get_mut(id), self.tasks.get(member)) else {
+            return;
+        };
+        group.join(member, task.input.clone());
+        // A group is full at k members, or when its parity query needs the only server left.
+        let room = self.servers.holding(task.code.digest()) - 1;
+        if group.members().len() >= task.code.group_size().min(room) {
+            self.seal(id, now);
+        } else if !self.config.policy.fills_groups() {
+            self.timers.set(task.schedule.last_call, Timer::Seal(id));
+        }
+    }
+
+    /// Closes the group to new members, and sends what will protect those that still wait.
+    fn seal(&mut self, id: GroupId, now: Time) {
+        let Some(group) = self.groups.seal(id) else { return };
+        let waiting =
+            group.members().iter().filter_map(|&it| Some((it, self.tasks.get(it)?.schedule)));
+        let waiting: SmallVec<[(JobId, Schedule); 4]> = waiting.collect();
+        // The same work buys a lone member an exact answer.
+        if let ([(only, _)], false) = (&waiting[..], self.config.policy.fills_groups()) {
+            return self.copy(*only, now);
+        }
+        let most_patient = waiting.iter().map(|(_, it)| *it).max_by_key(|it| it.expires);
+        let schedule = most_patient.expect("some member waits");
+        let (code, members) = (group.code().clone(), group.members().len());
+        let size = code.best_size(members).expect("each count has a size");
+        self.stats.count_group(members);
+        let (role, input, tried) = (Role::Parity(size), group.encode(size), SmallVec::new());
+        let task = Task { code, role, input, schedule, group: Some(id), waiting: None, tried };
+        let task = self.add_task(task);
+        match self.route_again(task, now) {
+            Some(route) => self.send(task, route, now),
+            None => self.give_up_if_hopeless(task, Refusal::Overloaded, now),
+        }
+    }
+
+    fn probe_a_slow_server(&mut self, id: JobId, now: Time) {
+        if let Some(task) = self.tasks.get(id)
+            && let Some(route) = self.servers.due_a_probe(task.code.digest(), now)
+            && self.budget.spend_resend()
+        {
+            self.servers.probed(route.place.link, now);
+            self.send(id, route, now);
+        }
+    }
+}
+
+/// What comes back from servers, and the way back to the client.
+impl<C: Code, T> Frontend<C, T> {
+    fn hear(&mut self, link: LinkId, message: ToFrontend<C::Output>, now: Time) {
+        if !self.servers.heard(link, message.load, now) {
+            return;
+        }
+        match message.news {
+            News::Serving { lanes, bundles, .. } => {
+                if self.servers.serving(link, lanes, bundles) {
+                    self.upkeep(now);
+                }
+            }
+            News::Done { job, bundle, output, queued, ran } => {
+                if let Some(fault) = self.fault_in(link, job, bundle, &output) {
+                    return self.cut_off(link, fault, now);
+                }
+                self.time_job(link, job, queued, ran, now);
+                self.take_output(job, output, now);
+            }
+            News::Dropped { job, why } => self.job_dropped(link, job, why, now),
+            News::Pulse => {}
+        }
+    }
+
+    /// Every output is checked here, whatever routing believed about its server.
+    fn fault_in(
+        &self,
+        link: LinkId,
+        job: JobId,
+        bundle: Digest,
+        output: &C::Output,
+    ) -> Option<Disconnect> {
+        let is_plausible =
+            |role| self.tasks.get(job).is_none_or(|task| task.code.is_plausible(role, output));
+        match self.servers.flight(link, job) {
+            Some((_, flight)) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
+            Some((_, flight)) if is_plausible(flight.role) => None,
+            _ => Some(Disconnect::Garbage),
+        }
+    }
+
+    fn time_job(&mut self, link: LinkId, job: JobId, queued: Duration, ran: Duration, now: Time) {
+        let Some(flight) = self.servers.land(link, job) else { return };
+        let Some(version) = self.versions.get_mut(flight.bundle) else {
+            return self.servers.finished_job(link, false);
+        };
+        let took = (now - flight.sent_at).saturating_sub(queued);
+        let usual = version.stopwatch.learned();
+        self.servers.finished_job(link, usual.is_none_or(|it| took <= it.overdue + it.grace / 2));
+        if self.servers.is_typical(link, flight.bundle) {
+            version.stopwatch.record(took, ran);
+        }
+    }
+
+    fn take_output(&mut self, id: JobId, output: C::Output, now: Time) {
+        let group_id = self.tasks.get(id).and_then(|task| task.group);
+        if let Some(group) = group_id.and_then(|group| self.groups.get_mut(group)) {
+            group.take_output(id, output.clone());
+        }
+        self.finish(id, Ok(Answer { output, reconstruction: None }), now);
+        if let Some(group) = group_id {
+            self.rebuild_overdue(group, now);
+        }
+    }
+
+    /// Ends the task's hold.
+    fn release(&mut self, id: JobId, now: Time) {
+        if let Some(group) = self.tasks.get(id).and_then(|task| task.group) {
+            self.rebuild_overdue(group, now);
+        }
+    }
+
+    /// Answers each member whose hold has ended, if the group can rebuild it.
+    fn rebuild_overdue(&mut self, id: GroupId, now: Time) {
+        for slot in 0..self.groups.get(id).map_or(0, |group| group.members().len()) {
+            if let Some((member, answer)) = self.rebuild(id, slot, now) {
+                self.finish(member, Ok(answer), now);
+            }
+        }
+    }
+
+    fn rebuild(&self, id: GroupId, slot: usize, now: Time) -> Option<(JobId, Answer<C>)> {
+        let group = self.groups.get(id)?;
+        let member = group.members()[slot];
+        let waiting = self.tasks.get(member)?.waiting.as_ref()?;
+        if now < waiting.hold_until
+            || self.versions.get(group.code().digest())?.tenants.is_withheld(group.tenant())
+        {
+            return None;
+        }
+        let answer = group.rebuild(slot)?;
+        let confidence = answer.reconstruction.as_ref()?.confidence;
+        (confidence >= waiting.min_confidence).then_some((member, answer))
+    }
+
+    /// Ends a task, and responds to its client.
+    fn finish(&mut self, id: JobId, outcome: Result<Answer<C>, Refusal>, now: Time) {
+        let unwanted: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
+        let Some(task) = self.tasks.remove(id) else { return };
+        for link in unwanted {
+            self.actions.push_back(Action::Send { link, message: ToServer::Cancel(id) });
+        }
+        self.actions.extend(task.waiting.map(|waiting| waiting.respond(outcome, now)));
+        if let Some(group) = task.group.and_then(|group| self.groups.leave(group)) {
+            self.stats.count_losses(group.lost());
+            let version = self.versions.get_or_add(&task.code);
+            let crossed = version.sample(group, self.config.agreement_floor);
+            self.actions.extend(crossed.map(Action::CrossedFloor));
+        }
+    }
+}
+
+/// Jobs that will not be done in time, or at all.
+impl<C: Code, T> Frontend<C, T> {
+    fn job_dropped(&mut self, link: LinkId, id: JobId, why: DropReason, now: Time) {
+        let Some(flight) = self.servers.land(link, id) else {
+            return self.cut_off(link, Disconnect::Garbage, now);
+        };
+        if let Some(group) = self.tasks.get(id).and_then(|task| self.groups.get_mut(task.group?)) {
+            group.job_dropped(link);
+        }
+        if why == DropReason::Failed && self.config.policy.resends() && self.tasks.contains(id) {
+            self.servers.failed_job(link, now);
+        }
+        match why {
+            // It was replaced when it was written off, or was only a probe.
+            _ if flight.written_off && self.counted_on(id) > 0 => {}
+            DropReason::Busy => self.job_turned_away(id, Refusal::Overloaded, now),
+            DropReason::NotServing => self.job_turned_away(id, Refusal::Unavailable, now),
+            DropReason::Cancelled | DropReason::Failed => self.job_in_trouble(id, now),
+        }
+    }
+
+    /// The server would not take the job. Sending it on is no extra work, as it never started.
+    fn job_turned_away(&mut self, id: JobId, refusal: Refusal, now: Time) {
+        if !self.config.policy.is_blind()
+            && self.is_still_needed(id)
+            && let Some(route) = self.route_again(id, now)
+        {
+            self.stats.reroutes += 1;
+            return self.send(id, route, now);
+        }
+        self.give_up_if_hopeless(id, refusal, now);
+    }
+
+    /// The job's server stalled, died or talked nonsense.
+    fn job_in_trouble(&mut self, id: JobId, now: Time) {
+        if self.config.policy.resends()
+            && self.counted_on(id) == 0
+            && self.is_still_needed(id)
+            && let Some(route) = self.route_again(id, now)
+            && self.budget.spend_resend()
+        {
+            self.stats.resends += 1;
+            self.send(id, route, now);
+        }
+        self.give_up_if_hopeless(id, Refusal::Unavailable, now);
+    }
+
+    /// Turns to the group for a task in trouble, or refuses it if nothing is left that could answer.
+    fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
+        let in_flight = self.flights_of(id).next().is_some();
+        let Some(task) = self.tasks.get_mut(id) else { return };
+        let group = task.group.and_then(|group| self.groups.get_mut(group));
+        match (&mut task.waiting, group) {
+            (Some(waiting), Some(group)) if group.may_rebuild() => {
+                waiting.hold_until = waiting.hold_until.min(task.schedule.overdue_at);
+                return self.timers.set(waiting.hold_until, Timer::Release(id));
+            }
+            _ if in_flight => return,
+            (None, Some(group)) => group.lose_parity(),
+            _ => {}
+        }
+        self.finish(id, Err(refusal), now);
+    }
+
+    /// A parity query is of no use once all of its members have their responses.
+    fn is_still_needed(&self, id: JobId) -> bool {
+        let some_wait =
+            |group: &Group<C>| group.members().iter().any(|&it| self.tasks.contains(it));
+        self.tasks.contains(id) && self.group_of(id).is_none_or(some_wait)
+    }
+
+    /// Closes a link that is stuck or talks nonsense.
+    fn cut_off(&mut self, link: LinkId, why: Disconnect, now: Time) {
+        self.actions.push_back(Action::Disconnect(link, why));
+        self.link_down(link, now);
+    }
+
+    fn link_down(&mut self, link: LinkId, now: Time) {
+        for flight in self.servers.link_down(link, now) {
+            self.job_in_trouble(flight.job, now);
+        }
+    }
+}
+
+/// The passing of time.
+impl<C: Code, T> Frontend<C, T> {
     fn tick(&mut self, now: Time) {
-        self.check_alarms(now);
+        // All at once, so that no job is moved to a server that is about to be written off too.
+        for job in self.servers.check_alarms(now) {
+            self.job_in_trouble(job, now);
+        }
         while let Some((_, timer)) = self.timers.first().filter(|&(at, _)| at <= now) {
             self.timers.remove_first();
             match timer {
@@ -163,19 +611,32 @@ impl<C: Code, T> Frontend<C, T> {
                 }
             }
         }
-        if self.subset.upkeep_is_due(now) {
+        if self.servers.upkeep_is_due(now) {
             self.upkeep(now);
         }
+    }
+
+    fn upkeep(&mut self, now: Time) {
+        for chore in self.servers.upkeep(now) {
+            match chore {
+                Chore::Open(link, address) => {
+                    self.actions.push_back(Action::Connect { link, address })
+                }
+                Chore::Close(link, why) => self.cut_off(link, why, now),
+            }
+        }
+        let unwanted = self.servers.drop_unwanted().into_iter();
+        self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
+        self.versions.forget_unused();
+        self.budget.review(self.servers.usage(now));
     }
 
     /// Most queries are answered long before their timers, which should not wake the driver.
     fn skip_stale_timers(&mut self) {
         while let Some((_, timer)) = self.timers.first() {
             let live = match timer {
-                Timer::Seal(group) => self.groups.get(&group).is_some_and(Group::is_open),
-                Timer::Copy(id) | Timer::Release(id) | Timer::Expire(id) => {
-                    self.tasks.contains_key(&id)
-                }
+                Timer::Seal(group) => self.groups.get(group).is_some_and(Group::is_open),
+                Timer::Copy(id) | Timer::Release(id) | Timer::Expire(id) => self.tasks.contains(id),
             };
             if live {
                 return;

@@ -5,12 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::agreement::Agreement;
-use super::link::State;
-use super::versions::Version;
-use super::{Frontend, LinkId, ServerInfo};
-use crate::Code;
-use crate::protocol::JobId;
+use super::ServerInfo;
 
 /// Counts since the frontend started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -82,50 +77,4 @@ pub struct JobStatus<'a, T> {
     pub client: Option<&'a T>,
     pub group: Option<u64>,
     pub slot: Option<usize>,
-}
-
-impl<C: Code, T> Frontend<C, T> {
-    /// `None` once its output is no longer wanted.
-    pub fn job_status(&self, link: LinkId, job: JobId) -> Option<JobStatus<'_, T>> {
-        let task = self.tasks.get(&job)?;
-        let group = task.group.and_then(|id| self.groups.get(&id));
-        Some(JobStatus {
-            server: &self.subset.links[self.subset.position(link)?].server,
-            client: task.waiting.as_ref().map(|waiting| &waiting.client),
-            group: task.group.map(|id| id.0),
-            slot: group.and_then(|group| group.members.iter().position(|&member| member == job)),
-        })
-    }
-
-    pub fn status(&self) -> Status<C> {
-        let servers = self.subset.links.iter().map(|link| {
-            let health = match link.state {
-                State::Up if link.is_healthy() => Health::Healthy,
-                State::Up if link.silent => Health::Silent,
-                State::Up if link.is_suspect() => Health::Slow,
-                _ => Health::Out,
-            };
-            (link.server.clone(), health)
-        });
-        let versions = self.versions.iter().map(|it| it.status(self.config.agreement_floor));
-        Status {
-            stats: self.stats.clone(),
-            cover: self.budget.cover(),
-            servers: servers.collect(),
-            versions: versions.collect(),
-        }
-    }
-}
-
-impl<C: Code> Version<C> {
-    pub(super) fn status(&self, chosen_floor: Option<f32>) -> VersionStatus<C> {
-        VersionStatus {
-            code: self.code.clone(),
-            service_time: self.stopwatch.learned().map(|timing| timing.median),
-            agreement: self.tenants.agreement(),
-            agreement_floor: Agreement::floor(&*self.code, chosen_floor),
-            agreement_checks: self.tenants.checks(),
-            withheld: self.tenants.any_withheld(),
-        }
-    }
 }

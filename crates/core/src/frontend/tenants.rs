@@ -7,24 +7,17 @@
 use rustc_hash::FxHashMap;
 
 use super::agreement::Agreement;
-use super::group::GroupId;
 
-/// Beyond this many for one version, those with no group open are forgotten.
+/// Beyond this many for one version, all are forgotten.
 const REMEMBERED: usize = 4096;
 
 /// Clients that trust each other. Where nobody is told apart, all are the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tenant(pub u64);
 
-pub struct TenantState {
-    /// The group that is taking members.
-    pub open_group: Option<GroupId>,
-    pub agreement: Agreement,
-}
-
 /// The tenants of one version.
 pub struct Tenants {
-    states: FxHashMap<Tenant, TenantState>,
+    states: FxHashMap<Tenant, Agreement>,
     measured_agreement: f32,
 }
 
@@ -33,23 +26,16 @@ impl Tenants {
         Self { states: FxHashMap::default(), measured_agreement }
     }
 
-    pub fn open_group(&self, tenant: Tenant) -> Option<GroupId> {
-        self.states.get(&tenant)?.open_group
-    }
-
-    pub fn get_or_add(&mut self, tenant: Tenant) -> &mut TenantState {
+    pub fn agreement_of(&mut self, tenant: Tenant) -> &mut Agreement {
         if self.states.len() >= REMEMBERED && !self.states.contains_key(&tenant) {
-            self.states.retain(|_, state| state.open_group.is_some());
+            self.states.clear();
         }
-        self.states.entry(tenant).or_insert_with(|| TenantState {
-            open_group: None,
-            agreement: Agreement::new(self.measured_agreement),
-        })
+        self.states.entry(tenant).or_insert_with(|| Agreement::new(self.measured_agreement))
     }
 
     /// Whether this tenant's agreement is too low for it to get reconstructions.
     pub fn is_withheld(&self, tenant: Tenant) -> bool {
-        self.states.get(&tenant).is_some_and(|state| state.agreement.is_too_low())
+        self.states.get(&tenant).is_some_and(Agreement::is_too_low)
     }
 
     pub fn any_withheld(&self) -> bool {
@@ -70,6 +56,6 @@ impl Tenants {
     }
 
     fn agreements(&self) -> impl Iterator<Item = &Agreement> {
-        self.states.values().map(|state| &state.agreement)
+        self.states.values()
     }
 }

@@ -1,7 +1,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::group::GroupId;
+use super::groups::GroupId;
 use crate::Time;
 use crate::protocol::JobId;
 

@@ -2,15 +2,43 @@
 
 use std::sync::Arc;
 
+use super::VersionStatus;
+use super::agreement::Agreement;
+use super::groups::Group;
+use super::latency::Stopwatch;
 use super::tenants::Tenants;
-use super::timing::Stopwatch;
 use crate::{Code, Digest};
 
 pub struct Version<C> {
     pub code: Arc<C>,
     pub stopwatch: Stopwatch,
-    /// The open groups are in here, which keeps versions apart.
     pub tenants: Tenants,
+}
+
+impl<C: Code> Version<C> {
+    /// Checks a group that has ended. Returns the news if its tenant has just crossed the floor.
+    pub fn sample(&mut self, group: Group<C>, floor: Option<f32>) -> Option<VersionStatus<C>> {
+        let tenant = self.tenants.agreement_of(group.tenant());
+        let was_too_low = tenant.is_too_low();
+        tenant.sample(group, Agreement::floor(&*self.code, floor));
+        let (agreement, withheld) = (tenant.average(), tenant.is_too_low());
+        (withheld != was_too_low).then(|| VersionStatus {
+            agreement,
+            withheld,
+            ..self.status(floor)
+        })
+    }
+
+    pub fn status(&self, chosen_floor: Option<f32>) -> VersionStatus<C> {
+        VersionStatus {
+            code: self.code.clone(),
+            service_time: self.stopwatch.learned().map(|timing| timing.median),
+            agreement: self.tenants.agreement(),
+            agreement_floor: Agreement::floor(&*self.code, chosen_floor),
+            agreement_checks: self.tenants.checks(),
+            withheld: self.tenants.any_withheld(),
+        }
+    }
 }
 
 /// A cluster has only a few versions live at once, so a list will do.

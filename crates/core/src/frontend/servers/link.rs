@@ -1,8 +1,10 @@
-//! One connection to a server, and what its traffic has told us.
+//! One connection to a server, and the jobs in flight on it.
 
 use std::time::Duration;
 
-use super::{LinkId, ServerInfo};
+use super::ServerInfo;
+use super::health::Condition;
+use crate::frontend::{Health, LinkId};
 use crate::protocol::{JobId, Load};
 use crate::{Digest, Role, Time};
 
@@ -16,18 +18,12 @@ pub struct Link {
     pub wanted: bool,
     /// Connections that failed since the last one that served a job.
     pub failures: u32,
-    /// Jobs that its model has failed since the last one that it finished.
-    pub failed_jobs: u32,
     pub lanes: u16,
     pub bundles: Vec<Digest>,
     pub flights: Vec<Flight>,
     pub load: Load,
     pub last_heard: Time,
-    /// It has missed a pulse, and said nothing since.
-    pub silent: bool,
-    /// It let a job go overdue, or failed several, and has finished none promptly since. This is
-    /// when to test it next.
-    pub slow_until: Option<Time>,
+    pub condition: Condition,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +31,13 @@ pub enum State {
     Connecting { give_up_at: Time },
     Up,
     Down { retry_at: Time },
+}
+
+/// Where a job runs.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub link: LinkId,
+    pub rack: u32,
 }
 
 /// A job that a server has not yet ended. It can outlive its task.
@@ -66,27 +69,30 @@ impl Link {
             state: State::Down { retry_at: now },
             wanted: true,
             failures: 0,
-            failed_jobs: 0,
             lanes: 1,
             bundles: Vec::new(),
             flights: Vec::new(),
             load: Load::default(),
             last_heard: now,
-            silent: false,
-            slow_until: None,
+            condition: Condition::default(),
         }
+    }
+
+    pub fn place(&self) -> Place {
+        Place { link: self.id, rack: self.rack }
     }
 
     pub fn serves(&self, bundle: Digest) -> bool {
         self.state == State::Up && self.bundles.contains(&bundle)
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.silent || self.slow_until.is_some()
-    }
-
-    pub fn is_healthy(&self) -> bool {
-        self.state == State::Up && !self.bundles.is_empty() && !self.is_suspect()
+    pub fn health(&self) -> Health {
+        match self.state {
+            State::Up if self.condition.is_silent() => Health::Silent,
+            State::Up if self.condition.is_suspect() => Health::Slow,
+            State::Up if !self.bundles.is_empty() => Health::Healthy,
+            _ => Health::Out,
+        }
     }
 
     /// Whether the server is known to be of no use for now, so that another should stand in.

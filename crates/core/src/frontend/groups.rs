@@ -1,0 +1,200 @@
+//! Groups: how they fill, are sealed, and rebuild a lost member. Nothing is sent from here.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::servers::Place;
+use super::{Answer, LinkId, Reconstruction, Tenant};
+use crate::protocol::JobId;
+use crate::{Code, Digest, SizeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GroupId(pub u64);
+
+/// Up to k queries of one tenant for one bundle. An output gets in only through its own task, after
+/// its digest has been checked, so the decoder never sees another group's or another version's.
+pub struct Group<C: Code> {
+    id: GroupId,
+    code: Arc<C>,
+    tenant: Tenant,
+    // One entry for each member, in slot order.
+    members: Vec<JobId>,
+    inputs: Vec<C::Input>,
+    outputs: Vec<Option<C::Output>>,
+    parity: Parity<C::Output>,
+    places: SmallVec<[Place; 8]>,
+    /// Members and parity that have not ended yet. A sealed group goes with the last of them.
+    live_tasks: usize,
+}
+
+enum Parity<O> {
+    /// The group is still taking members.
+    Unsent,
+    Running(SizeId),
+    Arrived(SizeId, O),
+    /// It was not worth sending, or was lost.
+    Missing,
+}
+
+impl<C: Code> Group<C> {
+    pub fn code(&self) -> &Arc<C> {
+        &self.code
+    }
+
+    pub fn tenant(&self) -> Tenant {
+        self.tenant
+    }
+
+    pub fn members(&self) -> &[JobId] {
+        &self.members
+    }
+
+    /// Where the jobs of its members and its parity run.
+    pub fn places(&self) -> &[Place] {
+        &self.places
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.parity, Parity::Unsent)
+    }
+
+    /// Whether it has a parity output, or may yet get one.
+    pub fn may_rebuild(&self) -> bool {
+        !matches!(self.parity, Parity::Missing)
+    }
+
+    pub fn lost(&self) -> usize {
+        self.outputs.iter().filter(|output| output.is_none()).count()
+    }
+
+    pub fn join(&mut self, member: JobId, input: C::Input) {
+        self.members.push(member);
+        self.inputs.push(input);
+        self.outputs.push(None);
+        self.live_tasks += 1;
+    }
+
+    pub fn job_sent(&mut self, place: Place) {
+        self.places.push(place);
+    }
+
+    pub fn job_dropped(&mut self, link: LinkId) {
+        self.places.retain(|place| place.link != link);
+    }
+
+    /// The input of its parity query, which is to become one of its tasks.
+    pub fn encode(&mut self, size: SizeId) -> C::Input {
+        self.parity = Parity::Running(size);
+        self.live_tasks += 1;
+        self.code.encode(size, &self.inputs)
+    }
+
+    pub fn lose_parity(&mut self) {
+        self.parity = Parity::Missing;
+    }
+
+    /// Files the output of one of the group's tasks.
+    pub fn take_output(&mut self, task: JobId, output: C::Output) {
+        match (self.members.iter().position(|&member| member == task), &self.parity) {
+            (Some(slot), _) => self.outputs[slot] = Some(output),
+            (None, &Parity::Running(size)) => self.parity = Parity::Arrived(size, output),
+            (None, _) => {}
+        }
+    }
+
+    /// An answer for the member in `slot`, unless more is missing than the code covers.
+    pub fn rebuild(&self, slot: usize) -> Option<Answer<C>> {
+        let Parity::Arrived(size, ref parity) = self.parity else { return None };
+        if self.lost() > self.code.losses_covered() {
+            return None;
+        }
+        let rebuilt = self.code.decode(size, slot, parity, &self.outputs);
+        let reconstruction = Some(Reconstruction {
+            group: self.id.0,
+            size,
+            slot,
+            confidence: rebuilt.confidence,
+            members: self.inputs.clone(),
+            arrived: self.outputs.iter().map(Option::is_some).collect(),
+        });
+        Some(Answer { output: rebuilt.output, reconstruction })
+    }
+
+    /// Whether every member's output came, and the parity's.
+    pub fn is_complete(&self) -> bool {
+        matches!(self.parity, Parity::Arrived(..)) && self.lost() == 0
+    }
+
+    /// Whether one member of a complete group, had it been lost, would have kept its label.
+    pub fn would_agree(mut self, turn: usize) -> Option<bool> {
+        let slot = turn % self.outputs.len();
+        let exact = self.outputs[slot].take()?;
+        Some(self.code.same_label(&exact, &self.rebuild(slot)?.output))
+    }
+}
+
+pub struct Groups<C: Code> {
+    table: FxHashMap<GroupId, Group<C>>,
+    /// The groups that are taking members. The key keeps versions and tenants apart.
+    open: FxHashMap<(Digest, Tenant), GroupId>,
+    last_id: u64,
+}
+
+impl<C: Code> Groups<C> {
+    pub fn new() -> Self {
+        Self { table: FxHashMap::default(), open: FxHashMap::default(), last_id: 0 }
+    }
+
+    pub fn get(&self, id: GroupId) -> Option<&Group<C>> {
+        self.table.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: GroupId) -> Option<&mut Group<C>> {
+        self.table.get_mut(&id)
+    }
+
+    /// The tenant's group that is taking members.
+    pub fn filling(&self, bundle: Digest, tenant: Tenant) -> Option<GroupId> {
+        self.open.get(&(bundle, tenant)).copied()
+    }
+
+    /// Starts the tenant's next group. Seal the one that is filling first.
+    pub fn open(&mut self, code: &Arc<C>, tenant: Tenant) -> GroupId {
+        self.last_id += 1;
+        let (id, size) = (GroupId(self.last_id), code.group_size());
+        let group = Group {
+            id,
+            code: code.clone(),
+            tenant,
+            members: Vec::with_capacity(size),
+            inputs: Vec::with_capacity(size),
+            outputs: Vec::with_capacity(size),
+            parity: Parity::Unsent,
+            places: SmallVec::new(),
+            live_tasks: 0,
+        };
+        self.table.insert(id, group);
+        self.open.insert((code.digest(), tenant), id);
+        id
+    }
+
+    /// Closes the group to new members. Returns it if it was open, and some member still waits.
+    pub fn seal(&mut self, id: GroupId) -> Option<&mut Group<C>> {
+        let group = self.table.get_mut(&id).filter(|group| group.is_open())?;
+        self.open.remove(&(group.code.digest(), group.tenant));
+        group.parity = Parity::Missing;
+        if group.live_tasks == 0 {
+            self.table.remove(&id);
+        }
+        self.table.get_mut(&id)
+    }
+
+    /// Notes that one of the group's tasks has ended. Returns the group if that was its end too.
+    pub fn leave(&mut self, id: GroupId) -> Option<Group<C>> {
+        let group = self.table.get_mut(&id)?;
+        group.live_tasks -= 1;
+        if group.live_tasks == 0 && !group.is_open() { self.table.remove(&id) } else { None }
+    }
+}

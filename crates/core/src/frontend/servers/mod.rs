@@ -1,0 +1,326 @@
+//! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
+
+mod health;
+mod link;
+mod ring;
+mod routing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use link::{Flight, Place, Watch};
+use link::{Link, State};
+use rand::Rng;
+pub use ring::{Ring, ServerInfo};
+pub use routing::{Needs, Route};
+
+use super::{Disconnect, Health, LinkId};
+use crate::protocol::{JobId, Load};
+use crate::{Digest, Time};
+
+/// Enough for a group to find different racks, and a free lane on each.
+const SMALLEST: usize = 16;
+/// A frontend's own jobs should fill no more than this share of its servers' lanes.
+const OWN_SHARE: f32 = 0.4;
+/// What is left of a past peak in load after each round of upkeep.
+const PEAK_DECAY: f32 = 0.995;
+/// With more of its servers out than this, the trouble is more likely at the frontend's end.
+const MOST_STAND_INS: usize = 64;
+
+const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const SLOWEST_RETRY: Duration = Duration::from_millis(800);
+/// A link is reopened when a job is this far past its deadline. After a partition heals, that is
+/// quicker than waiting for TCP's backed-off retransmission.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// A server's report that is older than this means that it has been too quiet to matter.
+const REPORT_LIFE: Duration = Duration::from_secs(1);
+
+/// Links to a subset of the ring: as many servers as this frontend's load needs.
+pub struct Servers {
+    frontend: Arc<str>,
+    links: Vec<Link>,
+    ring: Arc<Ring>,
+    /// The names of the racks that links have used; a rack's number is its place here.
+    racks: Vec<Arc<str>>,
+    peak_flights: f32,
+    last_link: u64,
+    next_upkeep: Time,
+    suspicions: u64,
+}
+
+/// What [`Servers::upkeep`] wants done to a link.
+pub enum Chore {
+    Open(LinkId, Arc<str>),
+    /// Report it to [`Servers::link_down`] once it is closed.
+    Close(LinkId, Disconnect),
+}
+
+/// The recent shares of the healthy servers' lane time.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub busy: f32,
+    /// On redundant jobs.
+    pub extra: f32,
+}
+
+/// Choosing servers, and keeping links to them open.
+impl Servers {
+    pub fn new(frontend: Arc<str>) -> Self {
+        Self {
+            frontend,
+            links: Vec::new(),
+            ring: Arc::default(),
+            racks: Vec::new(),
+            peak_flights: 0.0,
+            last_link: 0,
+            next_upkeep: Time::ZERO,
+            suspicions: 0,
+        }
+    }
+
+    /// It takes effect at the next upkeep.
+    pub fn set_ring(&mut self, ring: Arc<Ring>) {
+        self.ring = ring;
+    }
+
+    /// An idle frontend whose links are all up never wakes.
+    pub fn next_upkeep(&self) -> Option<Time> {
+        let settled =
+            |link: &Link| link.wanted && link.state == State::Up && link.flights.is_empty();
+        (!self.links.iter().all(settled)).then_some(self.next_upkeep)
+    }
+
+    pub fn upkeep_is_due(&self, now: Time) -> bool {
+        now >= self.next_upkeep
+    }
+
+    /// Follows the ring and the load, and says which links to open, retry and close to match.
+    pub fn upkeep(&mut self, now: Time) -> Vec<Chore> {
+        self.next_upkeep = now + UPKEEP_EVERY;
+        self.choose_servers(now);
+        let chores = self.links.iter_mut().filter_map(|link| match link.state {
+            State::Down { retry_at } if link.wanted && now >= retry_at => {
+                link.state = State::Connecting { give_up_at: now + CONNECT_TIMEOUT };
+                Some(Chore::Open(link.id, link.server.address.clone()))
+            }
+            State::Connecting { give_up_at } if now >= give_up_at => {
+                Some(Chore::Close(link.id, Disconnect::NoGreeting))
+            }
+            State::Up if link.flights.iter().any(|job| now >= job.expires + STUCK_AFTER) => {
+                Some(Chore::Close(link.id, Disconnect::Stuck))
+            }
+            _ => None,
+        });
+        chores.collect()
+    }
+
+    /// Forgets the links that are no longer wanted, and returns those of them that are open. Old
+    /// links stay until their replacements have connected, so a new ring costs no query.
+    pub fn drop_unwanted(&mut self) -> Vec<LinkId> {
+        let opening = |link: &Link| link.wanted && link.state != State::Up && !link.is_out();
+        if self.links.iter().any(opening) {
+            return Vec::new();
+        }
+        let unwanted = self.links.extract_if(.., |link| !link.wanted && link.flights.is_empty());
+        let open = unwanted.filter(|link| !matches!(link.state, State::Down { .. }));
+        open.map(|link| link.id).collect()
+    }
+
+    /// Returns the jobs that were lost with the link.
+    pub fn link_down(&mut self, id: LinkId, now: Time) -> Vec<Flight> {
+        let Some(link) = self.links.iter_mut().find(|link| link.id == id) else {
+            return Vec::new();
+        };
+        let wait = (FIRST_RETRY * (1 << link.failures.min(8))).min(SLOWEST_RETRY);
+        self.last_link += 1;
+        link.id = LinkId(self.last_link);
+        link.state = State::Down { retry_at: now + wait };
+        link.failures = link.failures.saturating_add(1);
+        std::mem::take(&mut link.flights)
+    }
+
+    fn size_needed(&mut self) -> usize {
+        let flights: usize = self.links.iter().map(|link| link.flights.len()).sum();
+        self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
+        let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
+        let for_load = (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize;
+        for_load.max(SMALLEST).max(self.ring.covering_size())
+    }
+
+    /// Marks the nearest servers as wanted, passing over those that are out.
+    fn choose_servers(&mut self, now: Time) {
+        let (ring, frontend) = (self.ring.clone(), self.frontend.clone());
+        let mut needed = self.size_needed();
+        self.links.iter_mut().for_each(|link| link.wanted = false);
+        for server in ring.nearest(&frontend).take(needed + MOST_STAND_INS) {
+            let link = self.link_to(server, now);
+            link.wanted = true;
+            needed -= usize::from(!link.is_out());
+            if needed == 0 {
+                break;
+            }
+        }
+    }
+
+    fn link_to(&mut self, server: &ServerInfo, now: Time) -> &mut Link {
+        let known = self.links.iter().position(|link| link.server == *server);
+        let index = known.unwrap_or_else(|| {
+            let rack =
+                self.racks.iter().position(|rack| *rack == server.rack).unwrap_or_else(|| {
+                    self.racks.push(server.rack.clone());
+                    self.racks.len() - 1
+                });
+            self.last_link += 1;
+            self.links.push(Link::new(LinkId(self.last_link), server.clone(), rack as u32, now));
+            self.links.len() - 1
+        });
+        &mut self.links[index]
+    }
+
+    fn link(&self, id: LinkId) -> Option<&Link> {
+        self.links.iter().find(|link| link.id == id)
+    }
+
+    fn link_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.iter_mut().find(|link| link.id == id)
+    }
+}
+
+/// Jobs, and what their servers say.
+impl Servers {
+    pub fn route(&self, needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
+        routing::route(&self.links, needs, rng, now)
+    }
+
+    /// A job on a server that is under suspicion is never counted on.
+    pub fn launch(&mut self, id: LinkId, flight: Flight) {
+        let link = self.link_mut(id).expect("a route is used at once");
+        link.flights.push(Flight { written_off: link.condition.is_suspect(), ..flight });
+    }
+
+    pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {
+        let link = self.link(id)?;
+        Some((link.place(), link.flight(job)?))
+    }
+
+    /// The server has ended the job.
+    pub fn land(&mut self, id: LinkId, job: JobId) -> Option<Flight> {
+        self.link_mut(id)?.land(job)
+    }
+
+    /// Notes any message. Returns false if its link has since been closed.
+    pub fn heard(&mut self, id: LinkId, load: Load, now: Time) -> bool {
+        let Some(link) = self.link_mut(id) else { return false };
+        (link.last_heard, link.load) = (now, load);
+        link.condition.spoke();
+        true
+    }
+
+    /// Notes what a server can run. Returns whether another should stand in for it.
+    pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
+        let Some(link) = self.link_mut(id) else { return false };
+        (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles);
+        link.is_out()
+    }
+
+    pub fn finished_job(&mut self, id: LinkId, promptly: bool) {
+        if let Some(link) = self.link_mut(id) {
+            link.failures = 0;
+            link.condition.finished_job(promptly);
+        }
+    }
+
+    pub fn failed_job(&mut self, id: LinkId, now: Time) {
+        let suspected = self.link_mut(id).is_some_and(|link| link.condition.failed_job(now));
+        self.suspicions += u64::from(suspected);
+    }
+
+    pub fn next_alarm(&self) -> Option<Time> {
+        let alarms = self.links.iter().filter_map(|link| link.alarms());
+        alarms.map(|(silent_at, overdue_at)| silent_at.min(overdue_at)).min()
+    }
+
+    /// Returns the jobs that can no longer be counted on. One bad sign writes off all of a server's
+    /// jobs, as most of them still have time to be saved.
+    pub fn check_alarms(&mut self, now: Time) -> Vec<JobId> {
+        let mut in_trouble = Vec::new();
+        for link in &mut self.links {
+            match link.alarms() {
+                Some((silent_at, _)) if now >= silent_at => link.condition.missed_heartbeat(),
+                Some((_, overdue_at)) if now >= overdue_at => {
+                    link.condition.let_job_go_overdue(now);
+                }
+                _ => continue,
+            }
+            self.suspicions += 1;
+            for flight in link.flights.iter_mut().filter(|flight| !flight.written_off) {
+                flight.written_off = true;
+                in_trouble.push(flight.job);
+            }
+        }
+        in_trouble
+    }
+
+    /// A slow server gets no queries, so without a probe we would never see it recover.
+    pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<Route> {
+        let link = self.links.iter().find(|link| {
+            link.condition.is_due_a_probe(now) && link.flights.is_empty() && link.serves(bundle)
+        })?;
+        Some(Route { place: link.place(), wait: Duration::ZERO })
+    }
+
+    pub fn probed(&mut self, id: LinkId, now: Time) {
+        if let Some(link) = self.link_mut(id) {
+            link.condition.probed(now);
+        }
+    }
+}
+
+/// What is known of them.
+impl Servers {
+    /// How many connected servers hold this bundle.
+    pub fn holding(&self, bundle: Digest) -> usize {
+        self.links.iter().filter(|link| link.serves(bundle)).count()
+    }
+
+    /// How many have a job of ours.
+    pub fn working_for_us(&self) -> usize {
+        self.links.iter().filter(|link| !link.flights.is_empty()).count()
+    }
+
+    /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
+    pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
+        let suspects =
+            self.links.iter().filter(|it| it.serves(bundle) && it.condition.is_suspect());
+        self.link(id).is_some_and(|link| !link.condition.is_suspect())
+            || suspects.count() * 2 > self.holding(bundle)
+    }
+
+    /// `None` while no server is healthy.
+    pub fn usage(&self, now: Time) -> Option<Usage> {
+        let (mut count, mut busy, mut extra) = (0.0, 0.0, 0.0);
+        for link in self.links.iter().filter(|link| link.health() == Health::Healthy) {
+            count += 1.0;
+            if now - link.last_heard < REPORT_LIFE {
+                busy += f32::from(link.load.busy_percent) / 100.0;
+                extra += f32::from(link.load.extra_percent) / 100.0;
+            }
+        }
+        (count > 0.0).then(|| Usage { busy: busy / count, extra: extra / count })
+    }
+
+    pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {
+        Some(&self.link(id)?.server)
+    }
+
+    pub fn health(&self) -> Vec<(ServerInfo, Health)> {
+        self.links.iter().map(|link| (link.server.clone(), link.health())).collect()
+    }
+
+    /// Times that a server fell silent, let a job go overdue or kept failing jobs.
+    pub fn suspicions(&self) -> u64 {
+        self.suspicions
+    }
+}

@@ -1,0 +1,88 @@
+//! The outputs that we want, clients' predictions and groups' parity, and the clients that wait.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::groups::GroupId;
+use super::latency::Schedule;
+use super::{Action, Answer, LinkId, Refusal};
+use crate::protocol::JobId;
+use crate::{Code, Role, Time};
+
+/// A task's id is that of its jobs, as it never has two on one connection.
+pub struct Task<C: Code, T> {
+    pub code: Arc<C>,
+    pub role: Role,
+    pub input: C::Input,
+    pub schedule: Schedule,
+    pub group: Option<GroupId>,
+    /// Where its jobs have been sent.
+    pub tried: SmallVec<[LinkId; 2]>,
+    /// `None` for a parity query.
+    pub waiting: Option<Waiting<T>>,
+}
+
+/// A client that has had no response yet.
+pub struct Waiting<T> {
+    client: T,
+    deadline: Time,
+    pub min_confidence: f32,
+    /// A reconstruction is held back until then. It is the last moment, unless a job is in trouble.
+    pub hold_until: Time,
+}
+
+impl<T> Waiting<T> {
+    pub fn new(client: T, deadline: Time, min_confidence: f32, hold_until: Time) -> Self {
+        Self { client, deadline, min_confidence, hold_until }
+    }
+
+    pub fn client(&self) -> &T {
+        &self.client
+    }
+
+    /// The only way to get the client back, so each one gets exactly one response.
+    pub fn respond<C: Code>(self, outcome: Result<Answer<C>, Refusal>, now: Time) -> Action<C, T> {
+        // If we were paused ourselves, an output may be waiting that is no longer wanted.
+        let outcome = if now > self.deadline { Err(Refusal::Deadline) } else { outcome };
+        Action::Respond { client: self.client, outcome }
+    }
+}
+
+pub struct Tasks<C: Code, T> {
+    table: FxHashMap<JobId, Task<C, T>>,
+    last_id: u64,
+}
+
+impl<C: Code, T> Tasks<C, T> {
+    pub fn new() -> Self {
+        Self { table: FxHashMap::default(), last_id: 0 }
+    }
+
+    pub fn add(&mut self, task: Task<C, T>) -> JobId {
+        self.last_id += 1;
+        self.table.insert(JobId(self.last_id), task);
+        JobId(self.last_id)
+    }
+
+    pub fn get(&self, id: JobId) -> Option<&Task<C, T>> {
+        self.table.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: JobId) -> Option<&mut Task<C, T>> {
+        self.table.get_mut(&id)
+    }
+
+    pub fn contains(&self, id: JobId) -> bool {
+        self.table.contains_key(&id)
+    }
+
+    pub fn remove(&mut self, id: JobId) -> Option<Task<C, T>> {
+        self.table.remove(&id)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+}
