@@ -13,14 +13,17 @@ use crate::harness::{Harness, LANES, Outcome, Sent};
 const STEPS: i64 = 600;
 const SERVICE_MS: u64 = 20;
 
-fn odd_query(h: &mut Harness, input: i64, rng: &mut Pcg32) {
+/// Returns the output that the query's own version gives.
+fn odd_query(h: &mut Harness, input: i64, rng: &mut Pcg32) -> i64 {
     let code = h.versions[rng.random_range(0..2)].clone();
+    let output = input * i64::from(code.version);
     h.query_with(input, |query| {
         let sooner = Duration::from_micros([0, 0, 30_000, 59_999, 60_000][rng.random_range(0..5)]);
         let later = Duration::from_millis([0, 0, 0, 900][rng.random_range(0..4)]);
         (query.code, query.deadline) = (code, query.deadline - sooner + later);
         (query.tenant, query.exact_only) = (Tenant(rng.random_range(0..2)), rng.random_bool(0.1));
     });
+    output
 }
 
 fn odd_ending(h: &mut Harness, sent: &Sent, rng: &mut Pcg32) {
@@ -46,8 +49,9 @@ fn odd_ending(h: &mut Harness, sent: &Sent, rng: &mut Pcg32) {
 fn play(policy: Policy, seed: u64) {
     let mut rng = Pcg32::seed_from_u64(seed);
     let mut h = Harness::new(policy, rng.random_range(1..24), rng.random_range(1..6));
+    let mut expected = Vec::new();
     for input in 0..STEPS {
-        odd_query(&mut h, input, &mut rng);
+        expected.push(odd_query(&mut h, input, &mut rng));
         while h.sent.len() > rng.random_range(0..20) {
             let sent = h.sent.swap_remove(rng.random_range(0..h.sent.len()));
             odd_ending(&mut h, &sent, &mut rng);
@@ -60,7 +64,7 @@ fn play(policy: Policy, seed: u64) {
     assert_eq!(h.outcomes.len() as i64, STEPS);
     for (&input, (outcome, _)) in &h.outcomes {
         if let Outcome::Exact(output) | Outcome::Rebuilt(output) = *outcome {
-            assert!(output == input || output == 2 * input, "{input} got {outcome:?}");
+            assert_eq!(output, expected[input as usize], "{input} got {outcome:?}");
         }
     }
     assert!(h.frontend.is_idle() && h.frontend.next_tick().is_none());
