@@ -29,6 +29,9 @@ pub struct Query<C: Code, T> {
 
 pub enum Event<C: Code, T> {
     Query(Query<C, T>),
+    /// The clients that this picks out have hung up. They are dropped without a response, and their
+    /// jobs are cancelled. Every waiting client is looked at, so report many at once.
+    ClientsGone(Box<dyn Fn(&T) -> bool + Send>),
     Message {
         link: LinkId,
         message: ToFrontend<C::Output>,

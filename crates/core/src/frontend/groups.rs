@@ -27,6 +27,7 @@ pub struct Group<C: Code> {
     places: SmallVec<[Place; 8]>,
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
+    parity_task: Option<JobId>,
 }
 
 enum Parity<O> {
@@ -89,6 +90,15 @@ impl<C: Code> Group<C> {
         self.parity = Parity::Running(size);
         self.live_tasks += 1;
         self.code.encode(size, &self.inputs)
+    }
+
+    pub fn set_parity_task(&mut self, task: JobId) {
+        self.parity_task = Some(task);
+    }
+
+    /// Its members' tasks and its parity's, ended or not.
+    pub fn tasks(&self) -> impl Iterator<Item = JobId> {
+        self.members.iter().copied().chain(self.parity_task)
     }
 
     pub fn lose_parity(&mut self) {
@@ -174,6 +184,7 @@ impl<C: Code> Groups<C> {
             parity: Parity::Unsent,
             places: SmallVec::new(),
             live_tasks: 0,
+            parity_task: None,
         };
         self.table.insert(id, group);
         self.open.insert((code.digest(), tenant), id);

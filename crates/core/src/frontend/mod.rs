@@ -106,6 +106,9 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
         match event {
             Event::Query(query) => self.admit(query, now),
+            Event::ClientsGone(is_gone) => {
+                self.tasks.abandon(is_gone).into_iter().for_each(|id| self.abandon(id, now));
+            }
             Event::Message { link, message } => self.hear(link, message, now),
             Event::LinkDown(link) => self.link_down(link, now),
             Event::Fleet(ring) => {
@@ -379,6 +382,7 @@ impl<C: Code, T> Frontend<C, T> {
         let (role, input, tried) = (Role::Parity(size), group.encode(size), SmallVec::new());
         let task = Task { code, role, input, schedule, group: Some(id), waiting: None, tried };
         let task = self.add_task(task);
+        self.groups.get_mut(id).expect("it has live tasks").set_parity_task(task);
         match self.route_again(task, now) {
             Some(route) => self.send(task, route, now),
             None => self.give_up_if_hopeless(task, Refusal::Overloaded, now),
@@ -491,6 +495,18 @@ impl<C: Code, T> Frontend<C, T> {
         (confidence >= waiting.min_confidence).then_some((member, answer))
     }
 
+    /// Ends the work for a client that has gone, unless its group needs the output for another.
+    fn abandon(&mut self, id: JobId, now: Time) {
+        if self.is_still_needed(id) {
+            return;
+        }
+        let group: SmallVec<[JobId; 8]> =
+            self.group_of(id).into_iter().flat_map(Group::tasks).collect();
+        for task in group.into_iter().chain([id]) {
+            self.finish(task, Err(Refusal::Deadline), now);
+        }
+    }
+
     /// Ends a task, and responds to its client.
     fn finish(&mut self, id: JobId, outcome: Result<Answer<C>, Refusal>, now: Time) {
         let unwanted: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
@@ -566,17 +582,16 @@ impl<C: Code, T> Frontend<C, T> {
                 return self.timers.set(waiting.hold_until, Timer::Release(id));
             }
             _ if in_flight => return,
-            (None, Some(group)) => group.lose_parity(),
+            (None, Some(group)) if task.role.is_parity() => group.lose_parity(),
             _ => {}
         }
         self.finish(id, Err(refusal), now);
     }
 
-    /// A parity query is of no use once all of its members have their responses.
+    /// Whether a client waits for the task's output, or for an answer that may be rebuilt from it.
     fn is_still_needed(&self, id: JobId) -> bool {
-        let some_wait =
-            |group: &Group<C>| group.members().iter().any(|&it| self.tasks.contains(it));
-        self.tasks.contains(id) && self.group_of(id).is_none_or(some_wait)
+        let some_wait = |it: &Group<C>| it.members().iter().any(|&it| self.tasks.is_awaited(it));
+        self.tasks.is_awaited(id) || self.group_of(id).is_some_and(some_wait)
     }
 
     /// Closes a link that is stuck or talks nonsense.

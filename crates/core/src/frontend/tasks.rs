@@ -20,7 +20,7 @@ pub struct Task<C: Code, T> {
     pub group: Option<GroupId>,
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
-    /// `None` for a parity query.
+    /// `None` for a parity query, and once its client has gone.
     pub waiting: Option<Waiting<T>>,
 }
 
@@ -80,6 +80,19 @@ impl<C: Code, T> Tasks<C, T> {
 
     pub fn remove(&mut self, id: JobId) -> Option<Task<C, T>> {
         self.table.remove(&id)
+    }
+
+    /// Drops the clients that have gone, and returns their tasks.
+    pub fn abandon(&mut self, is_gone: impl Fn(&T) -> bool) -> Vec<JobId> {
+        let abandon = |(&id, task): (&JobId, &mut Task<C, T>)| {
+            task.waiting.take_if(|waiting| is_gone(&waiting.client)).map(|_| id)
+        };
+        self.table.iter_mut().filter_map(abandon).collect()
+    }
+
+    /// Whether a client waits for this task's response.
+    pub fn is_awaited(&self, id: JobId) -> bool {
+        self.get(id).is_some_and(|task| task.waiting.is_some())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use tailcut_core::Code;
-use tailcut_core::frontend::{Disconnect, Policy, Refusal};
+use tailcut_core::frontend::{Disconnect, Event, Policy, Refusal};
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
 
@@ -155,4 +155,21 @@ fn a_query_that_nothing_can_answer_any_more_is_refused_without_waiting() {
     h.query(1);
     h.turn_away(&h.jobs(1)[0]);
     assert_eq!(h.outcomes[&1], (Outcome::Refused(Refusal::Overloaded), 0));
+}
+
+#[test]
+fn the_jobs_of_clients_that_have_gone_are_cancelled() {
+    let mut h = running_group(Policy::Coded);
+    h.handle(Event::ClientsGone(Box::new(|_| true)));
+    assert_eq!(h.cancelled.len(), 5);
+    assert!(h.frontend.is_idle() && h.outcomes.is_empty());
+}
+
+#[test]
+fn a_member_whose_client_has_gone_still_helps_to_rebuild_another() {
+    let mut h = running_group(Policy::Coded);
+    h.handle(Event::ClientsGone(Box::new(|&client| client == 1)));
+    [1, 10, 1000, 1111].into_iter().for_each(|input| h.answer(input));
+    h.run_until(DEADLINE_MS, &[]);
+    assert_eq!((h.outcome(1), h.outcome(100)), (None, Some(&Outcome::Rebuilt(100))));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::*;
-use tailcut_core::protocol::{DropReason, Job, Load, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
@@ -81,6 +81,7 @@ pub struct Harness {
     now: Time,
     servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
+    pub cancelled: Vec<JobId>,
     /// What every server reports of itself.
     pub load: Load,
     pub disconnected: Vec<(LinkId, Disconnect)>,
@@ -106,6 +107,7 @@ impl Harness {
             now: Time::ZERO,
             servers: BTreeMap::new(),
             sent: Vec::new(),
+            cancelled: Vec::new(),
             load: Load::default(),
             disconnected: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -221,7 +223,8 @@ impl Harness {
                 Action::Send { link, message: ToServer::Run(job) } => {
                     self.sent.push(Sent { link, server: self.servers[&link], job });
                 }
-                Action::Send { .. } | Action::CrossedFloor(_) => {}
+                Action::Send { message: ToServer::Cancel(job), .. } => self.cancelled.push(job),
+                Action::CrossedFloor(_) => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {
                         Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),
