@@ -9,6 +9,7 @@ from PIL import Image, ImageOps
 from clients import Triton, request
 from fleets import ROOT, Oracle
 from linear_bundle import CLASSES, EXPORTS, HEIGHT, WIDTH, Entangled, random_pixels
+from odd_models import Quantised, dim_pixels
 
 EXACT = {"exact_only": True}
 EXIF_ORIENTATION = 0x0112
@@ -43,9 +44,14 @@ def test_tensors_and_photos_for_each_export(start_fleet, export, tmp_path):
         np.testing.assert_allclose(body["scores"], expected, atol=0.02)
 
 
-def test_a_model_whose_rows_affect_each_other_is_never_batched(start_fleet, tmp_path):
-    bundle = Entangled("UINT8", "CHW", "N").write(tmp_path / "bundle")
-    rows, oracle = random_pixels(64), Oracle(bundle)
+@pytest.mark.parametrize(
+    "model, rows",
+    [(Entangled("UINT8", "CHW", "N"), random_pixels(64)), (Quantised(), dim_pixels(64))],
+    ids=["always", "when dim"],
+)
+def test_a_model_whose_rows_affect_each_other_is_never_batched(start_fleet, tmp_path, model, rows):
+    bundle = model.write(tmp_path / "bundle")
+    oracle = Oracle(bundle)
     with Triton(start_fleet(bundle=bundle), "http") as triton:
         answer = triton.infer(rows, model="linear", parameters=EXACT)
     for row, scores in zip(rows, answer.scores, strict=True):

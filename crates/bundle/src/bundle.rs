@@ -1,15 +1,16 @@
 //! Opening a bundle, and refusing one that is not what its manifest says.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::Bytes;
 use prost::Message;
 use sha2::{Digest as _, Sha256};
-use tailcut_core::Digest;
+use tailcut_core::{Digest, Role};
 
 use crate::code::Scheme;
-use crate::{Manifest, PhotoError, photo};
+use crate::{Graph, Manifest, PhotoError, onnx, photo};
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
@@ -25,6 +26,8 @@ pub struct Bundle {
     digest: Digest,
     digest_hex: String,
     manifest: Manifest,
+    /// By file name.
+    graphs: BTreeMap<String, Graph>,
     /// None if it gives exact answers only.
     pub(crate) scheme: Option<Scheme>,
 }
@@ -62,11 +65,19 @@ impl Bundle {
         let scheme = scheme.transpose().map_err(invalid)?;
 
         let digest = sha256(&json);
-        let bundle = Self { dir, digest, digest_hex: digest.to_string(), manifest, scheme };
+        let (digest_hex, graphs) = (digest.to_string(), BTreeMap::new());
+        let mut bundle = Self { dir, digest, digest_hex, manifest, graphs, scheme };
         for file in bundle.manifest.files.keys() {
-            let content = bundle.read_verified(file)?;
-            if file == PARITY_FILE {
-                bundle.check_trained_for(&content)?;
+            let content = Bytes::from(bundle.read_verified(file)?);
+            if [MODEL_FILE, PARITY_FILE].contains(&file.as_str()) {
+                let model = onnx::Model::decode(content).map_err(|error| BundleError::Invalid {
+                    path: bundle.dir.join(file),
+                    problem: format!("it is not an ONNX model ({error})"),
+                })?;
+                if file == PARITY_FILE {
+                    bundle.check_trained_for(&model)?;
+                }
+                bundle.graphs.insert(file.clone(), Graph::of(&model));
             }
         }
         Ok(bundle)
@@ -84,6 +95,11 @@ impl Bundle {
     /// The digest as every answer and the store spell it.
     pub fn digest_hex(&self) -> &str {
         &self.digest_hex
+    }
+
+    /// What is known of the model in one of the bundle's [`roles`](Self::roles).
+    pub fn graph(&self, role: Role) -> &Graph {
+        &self.graphs[if role.is_parity() { PARITY_FILE } else { MODEL_FILE }]
     }
 
     pub fn dir(&self) -> &Path {
@@ -108,35 +124,18 @@ impl Bundle {
         Ok(content)
     }
 
-    fn check_trained_for(&self, parity: &[u8]) -> Result<(), BundleError> {
+    fn check_trained_for(&self, parity: &onnx::Model) -> Result<(), BundleError> {
         let path = self.dir.join(PARITY_FILE);
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
-        let onnx = OnnxMetadata::decode(parity)
-            .map_err(|error| invalid(format!("it is not an ONNX model ({error})")))?;
-        let Some(entry) = onnx.entries.into_iter().find(|entry| entry.key == TRAINED_FOR) else {
+        let Some(entry) = parity.metadata.iter().find(|entry| entry.key == TRAINED_FOR) else {
             return Err(invalid(format!("its metadata has no `{TRAINED_FOR}`")));
         };
         let model = self.manifest.files[MODEL_FILE].clone();
         if entry.value != model {
-            return Err(BundleError::WrongParity { path, trained_for: entry.value, model });
+            return Err(BundleError::WrongParity { path, trained_for: entry.value.clone(), model });
         }
         Ok(())
     }
-}
-
-/// The one field of ONNX's `ModelProto` that we need. Protobuf skips the rest.
-#[derive(Message)]
-struct OnnxMetadata {
-    #[prost(message, repeated, tag = "14")]
-    entries: Vec<OnnxEntry>,
-}
-
-#[derive(Message)]
-struct OnnxEntry {
-    #[prost(string, tag = "1")]
-    key: String,
-    #[prost(string, tag = "2")]
-    value: String,
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, BundleError> {

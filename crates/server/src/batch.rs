@@ -25,9 +25,13 @@ pub fn take(ready: &mut VecDeque<Inference>) -> Vec<Inference> {
 }
 
 /// The largest batch that takes less than `limit`, and gives each row the very bits that it gets
-/// alone. Some models take one row only, and some let rows affect each other: a dynamically
-/// quantised one scales the whole batch by its largest value.
+/// alone. Only the graph can show that rows do not affect each other. The probes find the rest: a
+/// model that takes one row only, and kernels that round a batch differently.
 pub fn most_rows(runtime: &mut Runtime, bundle: &Bundle, role: Role, limit: Duration) -> usize {
+    if let Some(why) = &bundle.graph(role).mixes_rows {
+        tracing::debug!(bundle = %bundle.dir().display(), ?role, "rows run alone: {why}");
+        return 1;
+    }
     let probes = probes(bundle, role);
     let probes: Vec<&[u8]> = probes.iter().map(Vec::as_slice).collect();
     let alone = probes.iter().map(|probe| runtime.run(role, probe));

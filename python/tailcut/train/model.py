@@ -74,8 +74,7 @@ class Model:
                 f"`{self.path}` takes shape {shape}, which is not a batch of images",
                 "export it with input [N, C, H, W] or [N, H, W, C], where C is 1 or 3",
             )
-        self.batches = not isinstance(shape[0], int)
-        if not self.batches and shape[0] != 1:
+        if isinstance(shape[0], int) and shape[0] != 1:
             raise Unusable(
                 f"`{self.path}` only takes batches of {shape[0]}",
                 "export it with a dynamic batch size, or a batch size of 1",
@@ -167,9 +166,8 @@ class Model:
         return np.ascontiguousarray(np.moveaxis(pixels, 1, 3) if self.layout == "HWC" else pixels)
 
     def run(self, pixels: np.ndarray) -> np.ndarray:
-        # A few images at a time stay in the cache, and bound the memory that a large model takes.
-        most = max(1, 2**15 // (self.height * self.width)) if self.batches else 1
-        parts = (self.tensor(pixels[at : at + most]) for at in range(0, len(pixels), most))
+        # One image a call: in a batch, a dynamically quantised model lets each affect the others.
+        parts = map(self.tensor, pixels[:, None])
         outputs = (self.session.run([self.output_name], {self.input_name: x}) for x in parts)
         return np.concatenate([scores for (scores,) in outputs])
 

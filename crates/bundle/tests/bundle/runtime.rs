@@ -53,3 +53,9 @@ fn an_evaluation_does_not_depend_on_its_threads() {
         |threads| Summary { parity_cost: 0.0, ..evaluate(&bundle, &data, 7, threads).unwrap() };
     assert_eq!(with(2), with(7));
 }
+
+#[test]
+fn the_demo_model_may_be_batched() {
+    let bundle = Bundle::open(demo("bundles/1")).unwrap();
+    assert_eq!(bundle.graph(tailcut_core::Role::Model).mixes_rows, None);
+}

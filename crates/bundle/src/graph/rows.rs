@@ -1,0 +1,123 @@
+//! Follows the batch axis through a graph, to show that no row's output depends on another row.
+//!
+//! Every tensor on the way must be one of three kinds:
+//! - It has one [`Side::Batch`]. Along that side each row owns an equal stretch, in order, which
+//!   holds what the tensor would hold if that row ran alone.
+//! - It has none, and is the same whatever the input and however many rows there are.
+//! - It is a shape in the making, whose `content` we know and may count the rows.
+//!
+//! An operator that is not known to keep this so ends the proof, and then nothing is batched.
+
+use std::collections::HashMap;
+
+use super::operators;
+use crate::onnx::{self, Model};
+
+/// Shapes and lists of axes are no longer than this.
+pub const LONGEST_LIST: i64 = 16;
+
+/// The length of a tensor's side, or a number in a shape that the graph computes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Side {
+    Is(i64),
+    /// Not known, but the same for any batch.
+    Steady,
+    /// A multiple of the number of rows.
+    Batch,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tensor {
+    pub shape: Vec<Side>,
+    /// The numbers in a scalar or a short list, if we know of them.
+    pub content: Option<Vec<Side>>,
+}
+
+impl Tensor {
+    pub fn shaped(shape: Vec<Side>) -> Self {
+        Self { shape, content: None }
+    }
+
+    pub fn list(content: Vec<Side>) -> Self {
+        Self { shape: vec![Side::Is(content.len() as i64)], content: Some(content) }
+    }
+
+    pub fn constant(tensor: &onnx::Tensor) -> Self {
+        let is_short = matches!(tensor.shape[..], [] | [0..=LONGEST_LIST]);
+        // Of floats, only a resize's scale of 1 matters.
+        let scale = |value: f32| if value == 1.0 { Side::Is(1) } else { Side::Steady };
+        let content: Option<Vec<Side>> = match tensor.element {
+            onnx::INT64 if is_short => {
+                let raw = tensor.raw.as_chunks().0.iter().copied().map(i64::from_le_bytes);
+                Some(raw.chain(tensor.ints.iter().copied()).map(Side::Is).collect())
+            }
+            onnx::FLOAT if is_short => {
+                let raw = tensor.raw.as_chunks().0.iter().copied().map(f32::from_le_bytes);
+                Some(raw.chain(tensor.floats.iter().copied()).map(scale).collect())
+            }
+            _ => None,
+        };
+        let is_whole =
+            |content: &Vec<Side>| content.len() as i64 == tensor.shape.iter().product::<i64>();
+        let shape = tensor.shape.iter().copied().map(Side::Is).collect();
+        Self { shape, content: content.filter(is_whole) }
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.shape.contains(&Side::Batch)
+    }
+
+    pub fn counts_rows(&self) -> bool {
+        self.content.as_ref().is_some_and(|content| content.contains(&Side::Batch))
+    }
+}
+
+/// Says where the proof ends, if it does.
+pub fn follow(model: &Model) -> Result<(), String> {
+    let graph = model.graph.as_ref().ok_or("it has no graph")?;
+    let mut tensors: HashMap<&str, Tensor> =
+        graph.initializers.iter().map(|it| (&*it.name, Tensor::constant(it))).collect();
+    // Old exporters list the weights among the inputs.
+    let inputs: Vec<_> =
+        graph.inputs.iter().filter(|it| !tensors.contains_key(&*it.name)).collect();
+    for input in inputs {
+        let shape = match input.shape().as_deref() {
+            // Nobody can give it a second row.
+            Some([1, ..]) => return Ok(()),
+            Some([_, row @ ..]) => {
+                let side = |&length| if length > 0 { Side::Is(length) } else { Side::Steady };
+                [Side::Batch].into_iter().chain(row.iter().map(side)).collect()
+            }
+            _ => return Err(format!("its input `{}` declares no shape", input.name)),
+        };
+        tensors.insert(&input.name, Tensor::shaped(shape));
+    }
+    if !model.functions.is_empty() {
+        return Err("it defines operators of its own".into());
+    }
+
+    let standard = model.opsets.iter().find(|opset| matches!(&*opset.domain, "" | "ai.onnx"));
+    let opset = standard.map_or(0, |opset| opset.version);
+    for node in &graph.nodes {
+        let given = |name: &String| match name.as_str() {
+            "" => Some(None),
+            name => tensors.get(name).map(Some),
+        };
+        let inputs: Option<Vec<_>> = node.inputs.iter().map(given).collect();
+        let output = inputs.and_then(|inputs| operators::apply(node, &inputs, opset));
+        let Some(output) = output else {
+            let name = node.outputs.first().map_or("", String::as_str);
+            return Err(format!("the {} that gives `{name}` may mix them", node.operator));
+        };
+        // Further outputs, such as a pool's indices, stay unknown: whatever reads one ends the proof.
+        let known = if node.operator == "Split" { node.outputs.len() } else { 1 };
+        tensors.extend(node.outputs.iter().take(known).map(|name| (&**name, output.clone())));
+    }
+
+    let leads =
+        |name: &str| tensors.get(name).and_then(|it| it.shape.first()) == Some(&Side::Batch);
+    match graph.outputs.iter().find(|output| !leads(&output.name)) {
+        Some(output) => Err(format!("its output `{}` does not start with them", output.name)),
+        None => Ok(()),
+    }
+}

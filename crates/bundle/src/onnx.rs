@@ -1,0 +1,157 @@
+//! The few fields of an ONNX file that we read. Protobuf skips the rest.
+
+use bytes::Bytes;
+use prost::Message;
+
+#[derive(Message)]
+pub struct Model {
+    #[prost(message, optional, tag = "7")]
+    pub graph: Option<Graph>,
+    #[prost(message, repeated, tag = "8")]
+    pub opsets: Vec<Opset>,
+    #[prost(message, repeated, tag = "14")]
+    pub metadata: Vec<Entry>,
+    #[prost(message, repeated, tag = "25")]
+    pub functions: Vec<Function>,
+}
+
+#[derive(Message)]
+pub struct Opset {
+    #[prost(string, tag = "1")]
+    pub domain: String,
+    #[prost(int64, tag = "2")]
+    pub version: i64,
+}
+
+#[derive(Message)]
+pub struct Entry {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(string, tag = "2")]
+    pub value: String,
+}
+
+#[derive(Message)]
+pub struct Function {
+    #[prost(message, repeated, tag = "7")]
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Message)]
+pub struct Graph {
+    /// Each comes after the nodes that it reads from.
+    #[prost(message, repeated, tag = "1")]
+    pub nodes: Vec<Node>,
+    #[prost(message, repeated, tag = "5")]
+    pub initializers: Vec<Tensor>,
+    #[prost(message, repeated, tag = "11")]
+    pub inputs: Vec<Port>,
+    #[prost(message, repeated, tag = "12")]
+    pub outputs: Vec<Port>,
+}
+
+#[derive(Message)]
+pub struct Node {
+    /// An optional input that is left out has an empty name.
+    #[prost(string, repeated, tag = "1")]
+    pub inputs: Vec<String>,
+    #[prost(string, repeated, tag = "2")]
+    pub outputs: Vec<String>,
+    #[prost(string, tag = "4")]
+    pub operator: String,
+    #[prost(message, repeated, tag = "5")]
+    pub attributes: Vec<Attribute>,
+    #[prost(string, tag = "7")]
+    pub domain: String,
+}
+
+impl Node {
+    pub fn attribute(&self, name: &str) -> Option<&Attribute> {
+        self.attributes.iter().find(|attribute| attribute.name == name)
+    }
+
+    pub fn int(&self, name: &str) -> Option<i64> {
+        self.attribute(name).map(|attribute| attribute.int)
+    }
+}
+
+#[derive(Message)]
+pub struct Attribute {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(int64, tag = "3")]
+    pub int: i64,
+    #[prost(message, optional, tag = "5")]
+    pub tensor: Option<Tensor>,
+    #[prost(message, optional, tag = "6")]
+    pub graph: Option<Graph>,
+    #[prost(int64, repeated, tag = "8")]
+    pub ints: Vec<i64>,
+}
+
+#[derive(Message)]
+pub struct Tensor {
+    #[prost(int64, repeated, tag = "1")]
+    pub shape: Vec<i64>,
+    #[prost(int32, tag = "2")]
+    pub element: i32,
+    #[prost(float, repeated, tag = "4")]
+    pub floats: Vec<f32>,
+    #[prost(int64, repeated, tag = "7")]
+    pub ints: Vec<i64>,
+    #[prost(string, tag = "8")]
+    pub name: String,
+    /// The values, little-endian, if they are in neither list.
+    #[prost(bytes = "bytes", tag = "9")]
+    pub raw: Bytes,
+}
+
+/// `Tensor::element`, and what `Cast` casts to.
+pub const FLOAT: i32 = 1;
+pub const INT64: i32 = 7;
+
+#[derive(Message)]
+pub struct Port {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(message, optional, tag = "2")]
+    kind: Option<Kind>,
+}
+
+impl Port {
+    #[cfg(test)]
+    pub fn new(name: &str, shape: &[i64]) -> Self {
+        let shape = Some(Shape { sides: shape.iter().map(|&length| Side { length }).collect() });
+        Self { name: name.into(), kind: Some(Kind { tensor: Some(TensorKind { shape }) }) }
+    }
+
+    /// `None` if it declares no shape. A side that is left open is 0.
+    pub fn shape(&self) -> Option<Vec<i64>> {
+        let shape = self.kind.as_ref()?.tensor.as_ref()?.shape.as_ref()?;
+        Some(shape.sides.iter().map(|side| side.length.max(0)).collect())
+    }
+}
+
+#[derive(Message)]
+struct Kind {
+    #[prost(message, optional, tag = "1")]
+    tensor: Option<TensorKind>,
+}
+
+#[derive(Message)]
+struct TensorKind {
+    #[prost(message, optional, tag = "2")]
+    shape: Option<Shape>,
+}
+
+#[derive(Message)]
+struct Shape {
+    #[prost(message, repeated, tag = "1")]
+    sides: Vec<Side>,
+}
+
+#[derive(Message)]
+struct Side {
+    #[prost(int64, tag = "1")]
+    length: i64,
+}

@@ -1,0 +1,51 @@
+"""The linear model, with a flaw that only some inputs bring out."""
+
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import onnx
+from onnx import GraphProto, TensorProto, helper, numpy_helper
+from onnxruntime.quantization import quantize_dynamic
+
+from handmade import export
+from linear_bundle import CHANNELS, HEIGHT, WEIGHTS, WIDTH, Linear
+
+INFER = "/v2/models/linear/infer"
+
+
+class Odd(Linear):
+    def __init__(self):
+        super().__init__("UINT8", "CHW", "N")
+
+    def graph(self, nodes: list, shape: tuple[int, ...], **constants) -> GraphProto:
+        graph = self._graph(nodes, {"image": (TensorProto.UINT8, shape)}, "scores")
+        graph.initializer.extend(numpy_helper.from_array(v, name) for name, v in constants.items())
+        return graph
+
+
+class Quantised(Odd):
+    """A ReLU6 after `quantize_dynamic`. A batch shares one scale, which any bright image
+    saturates, so that only dim ones show it."""
+
+    def _model(self, shape: tuple[int, ...]) -> GraphProto:
+        nodes = [
+            helper.make_node("Cast", ["image"], ["values"], to=TensorProto.FLOAT),
+            helper.make_node("Mul", ["values", "gain"], ["scaled"]),
+            helper.make_node("Clip", ["scaled", "zero", "six"], ["clipped"]),
+            helper.make_node("Flatten", ["clipped"], ["flat"]),
+            helper.make_node("MatMul", ["flat", "weights"], ["scores"]),
+        ]
+        constants = {"gain": 0.31, "zero": 0, "six": 6, "weights": WEIGHTS}
+        graph = self.graph(nodes, shape, **{k: np.array(v, "f") for k, v in constants.items()})
+        with tempfile.TemporaryDirectory() as folder:
+            plain, quantised = Path(folder, "plain.onnx"), Path(folder, "quantised.onnx")
+            plain.write_bytes(export(graph, {}))
+            quantize_dynamic(plain, quantised)
+            return onnx.load(quantised).graph
+
+
+def dim_pixels(count: int) -> np.ndarray:
+    random = np.random.default_rng(1)
+    brightest = random.integers(2, 19, (count, 1, 1, 1))
+    return random.integers(0, brightest, (count, CHANNELS, HEIGHT, WIDTH)).astype(np.uint8)
