@@ -147,7 +147,7 @@ class Constant(Colours):
     "network, shape, dtype, settings, phrase",
     [
         (nn.Linear(4, 2), (4,), np.float32, {}, "not a batch of images"),
-        (nn.Conv2d(3, 3, 1), (3, 8, 8), np.float32, {"std": 255}, "pass a classifier"),
+        (nn.Conv2d(3, 3, 1), (3, 8, 8), np.float32, {"std": 255, "form": "logits"}, "N, classes"),
         (Colours(), (3, 8, 8), np.int64, {}, "float32 or uint8"),
         (Colours(), (3, 8, 8), np.float32, {}, "pass `--mean` and `--std`"),
         (Colours(), (3, 8, 8), np.float32, {"mean": 0.5, "std": 0.25}, "multiply both by 255"),

@@ -13,7 +13,7 @@ import os
 os.environ.setdefault("GOMP_SPINCOUNT", "10000")
 
 from .errors import Unusable
-from .report import Report
+from .report import ExactOnly, Report
 from .run import train
 
-__all__ = ["Report", "Unusable", "train"]
+__all__ = ["ExactOnly", "Report", "Unusable", "train"]

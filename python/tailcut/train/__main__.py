@@ -6,7 +6,9 @@ from pathlib import Path
 
 from . import Unusable, train
 from .codes import CODES, GRIDS
+from .forms import FORMS
 from .images import RESIZES
+from .outputs import EMBEDDING
 from .run import MINUTES, STEPS
 
 
@@ -28,12 +30,12 @@ def lines(path: str) -> list[str]:
 
 parser = argparse.ArgumentParser(
     prog="tailcut train",
-    description="Train the parity model for an ONNX image classifier, and write a bundle. "
+    description="Train the parity model for an ONNX classifier or tagger, and write a bundle. "
     "After an interruption, run the same command to carry on.",
     argument_default=argparse.SUPPRESS,
 )
 add = parser.add_argument
-add("--model", required=True, metavar="M.onnx", help="the classifier")
+add("--model", required=True, metavar="M.onnx", help="the model")
 add("--data", required=True, metavar="DIR", help="images like those you serve; needs no labels")
 add("--out", required=True, metavar="BUNDLE", help="the folder to write")
 add("--code", choices=CODES, help="see docs/training.md (default: parity)")
@@ -45,6 +47,8 @@ add("--std", type=numbers, nargs="+", help="of 0-255: one number each, or one fo
 add("--size", type=height_x_width, metavar="HxW", help="if the model takes any size")
 add("--resize", choices=RESIZES, help="stretch a photo, or take its middle (default: squeeze)")
 add("--output", metavar="NAME", help="the class scores, if the model has several outputs")
+add("--form", choices=[*FORMS, EMBEDDING], help="what that output means: see docs/outputs.md")
+add("--threshold", type=float, help="the probability at which a photo has a tag (default: 0.5)")
 add("--labels", type=lines, metavar="FILE", help="class names, one a line (default: the folders')")
 add("--name", help="the name that clients ask for (default: the file's)")
 add("--version", help="(default: 1)")

@@ -89,8 +89,25 @@ def write(
     parity = onnx.load_from_string(parity_onnx(code))
     onnx.helper.set_model_props(parity, {"tailcut.trained_for": sha256(model.bytes)})
     files = {"model.onnx": model.bytes, "parity.onnx": parity.SerializeToString()}
+    coding = {"code": code.spec() | {"confidence": curves}, "measured": measured}
+    _write(out, model, name, version, labels, files, coding)
+
+
+def write_exact_only(out: Path, model: Model, name: str, version: str) -> None:
+    _write(out, model, name, version, None, {"model.onnx": model.bytes}, {})
+
+
+def _write(
+    out: Path,
+    model: Model,
+    name: str,
+    version: str,
+    labels: list[str] | None,
+    files: dict[str, bytes],
+    coding: dict,
+) -> None:
     manifest = {
-        "format": 1,
+        "format": 2 if model.outputs.others else 1,
         "model": name,
         "version": version,
         "input": {
@@ -102,15 +119,9 @@ def write(
             "std": model.std,
             "resize": model.resize,
         },
-        "output": {
-            "name": model.output_name,
-            "classes": model.classes,
-            **model.form.spec(),
-            "labels": labels,
-        },
-        "code": code.spec() | {"confidence": curves},
+        **model.outputs.spec(labels),
         "files": {file: sha256(content) for file, content in files.items()},
-        "measured": measured,
+        **coding,
     }
     # The manifest goes last: a folder that has one is a whole bundle.
     for file, content in (files | {MANIFEST_FILE: readable_json(manifest).encode()}).items():

@@ -77,7 +77,8 @@ class HeldOut:
 
         # Folders may be albums or dates. They are classes only if the model mostly agrees.
         self.truth: Tensor | None = None
-        if images.labels is not None and images.labels.max() < model.classes:
+        has_classes = images.labels is not None and not model.form.is_tags
+        if has_classes and images.labels.max() < model.classes:
             truth = torch.from_numpy(images.labels[found])
             if (truth == self.labels).float().mean() > 0.5:
                 self.truth = truth

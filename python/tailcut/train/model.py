@@ -9,8 +9,8 @@ import numpy as np
 import onnx
 import onnxruntime as ort
 
+from . import outputs
 from .errors import Unusable
-from .forms import Form
 
 DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
 
@@ -26,7 +26,7 @@ def open_session(model: bytes, gpu: bool = False) -> ort.InferenceSession:
 
 
 class Model:
-    """An ONNX image classifier. Its callers deal only in UINT8 pixels, [N, C, H, W]."""
+    """An ONNX image model. Its callers deal only in UINT8 pixels, [N, C, H, W]."""
 
     def __init__(
         self,
@@ -37,6 +37,8 @@ class Model:
         output: str | None = None,
         resize: str = "squeeze",
         gpu: bool = False,
+        form: str | None = None,
+        threshold: float | None = None,
     ):
         self.path, self.resize = path, resize
         try:
@@ -49,13 +51,18 @@ class Model:
             ) from None
         self._read_input(size)
         self._read_normalisation(mean, std)
-        self._read_output(output)
+        graph, samples = onnx.load_from_string(self.bytes).graph, self._sample_scores()
+        self.outputs = found = outputs.read(
+            graph, self.session, samples, output=output, form=form, threshold=threshold
+        )
+        self.output_name, self.classes, self.form = found.name, found.classes, found.form
 
     def __str__(self) -> str:
         colour = "colour" if self.channels == 3 else "grey"
+        gives = f"{self.classes} classes as {self.form}" if self.form else "no class scores"
         return (
             f"{self.path.name}: {self.datatype} {self.layout} images of {self.height}x{self.width} "
-            f"in {colour}, {self.classes} classes as {self.form}"
+            f"in {colour}, {gives}"
         )
 
     def _read_input(self, size: tuple[int, int] | None) -> None:
@@ -124,31 +131,22 @@ class Model:
             )
         return np.broadcast_to(values, self.channels).tolist()
 
-    def _read_output(self, wanted: str | None) -> None:
-        outputs = {output.name: output.type for output in self.session.get_outputs()}
-        fit = [n for n, kind in outputs.items() if kind == "tensor(float)" and wanted in (None, n)]
-        if len(fit) != 1:
-            raise Unusable(
-                f"`{self.path}` gives {outputs}",
-                "name the float32 output that holds the class scores with `--output`",
-            )
-        self.output_name = fit[0]
+    def _sample_scores(self) -> dict[str, np.ndarray]:
+        """A few rows of each output that has the type and shape of class scores."""
         noise = np.random.default_rng(0).integers(256, size=(4, *self.image_shape), dtype=np.uint8)
+        names = [port.name for port in self.session.get_outputs() if port.type == "tensor(float)"]
         try:
-            scores = self.run(noise)
+            runs = [self.session.run(names, {self.input_name: self.tensor(x[None])}) for x in noise]
         except Exception as error:
             raise Unusable(
-                f"`{self.path}` fails on a batch of images: {error}",
-                "check that it runs in onnxruntime at the batch size that it declares",
+                f"`{self.path}` fails on an image: {error}",
+                "check that it runs in onnxruntime on a batch of one",
             ) from None
-        if scores.ndim != 2 or len(scores) != len(noise) or scores.shape[1] < 2:
-            raise Unusable(
-                f"`{self.path}` gives shape {list(scores.shape)} for {len(noise)} images",
-                "pass a classifier, with output [N, classes] and at least two classes",
-            )
-        self.classes = scores.shape[1]
-        sums_to_one = scores.min() >= 0 and np.allclose(scores.sum(1), 1, atol=1e-3)
-        self.form = Form("probabilities" if sums_to_one else "logits")
+        return {
+            name: np.concatenate(rows)
+            for name, *rows in zip(names, *runs, strict=False)
+            if all(row.shape == (1, rows[0].size) and row.size for row in rows)
+        }
 
     @property
     def image_shape(self) -> tuple[int, int, int]:

@@ -15,6 +15,22 @@ from .held_out import HeldOut, Rebuilt
 PICTURE_FILE = "report.png"
 BLUE, RED, GREY = "#2a6fb0", "#c23b22", "#555555"
 
+AGREEMENT_FLOOR = 0.6
+"""A frontend's default `--agreement-floor`."""
+
+
+@dataclass(frozen=True)
+class ExactOnly:
+    """How a run ends for a model that gives nothing that can be rebuilt."""
+
+    bundle: Path
+
+    def __str__(self) -> str:
+        return (
+            f"Wrote {self.bundle}, with no parity model: it will serve exact answers only.\n"
+            "A query whose server stalls is sent to another."
+        )
+
 
 @dataclass(frozen=True)
 class Report:
@@ -37,7 +53,7 @@ class Report:
         shares = {
             "the model is right": self.base_top1,
             "a reconstruction is right": self.rebuilt_top1,
-            "a reconstruction has the model's label": self.agreement,
+            "a reconstruction has the model's answer": self.agreement,
             "  in partial groups, at worst": self.agreement_partial,
             "  in groups of one class": self.agreement_one_class,
         }
@@ -48,8 +64,18 @@ class Report:
                 f"The parity model takes {self.parity_work:.2f} times the model's multiply-adds "
                 f"and {self.parity_cost:.2f} times its time.",
                 f"Pictures: {self.bundle / PICTURE_FILE}",
+                *self.warnings(),
             ]
         )
+
+    def warnings(self) -> list[str]:
+        if self.agreement >= AGREEMENT_FLOOR:
+            return []
+        return [
+            f"warning: {self.agreement:.1%} agreement is below the floor of {AGREEMENT_FLOOR:.0%}, "
+            "so this version will serve exact answers only and spend nothing on parity",
+            "hint: check `--mean`, `--std` and `--form`; try a smaller `--k` or more `--minutes`",
+        ]
 
     def _repr_png_(self) -> bytes:
         """A notebook shows the picture."""

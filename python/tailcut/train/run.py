@@ -18,7 +18,7 @@ from .groups import Groups
 from .held_out import HeldOut, split
 from .images import Images
 from .model import Model, multiply_adds, time_ratio
-from .report import Report
+from .report import ExactOnly, Report
 from .sizing import choose_layers
 
 STEPS = 12_000
@@ -37,6 +37,8 @@ def train(
     size: tuple[int, int] | None = None,
     resize: str = "squeeze",
     output: str | None = None,
+    form: str | None = None,
+    threshold: float | None = None,
     name: str | None = None,
     version: str = "1",
     labels: Sequence[str] | None = None,
@@ -44,7 +46,7 @@ def train(
     steps: int = STEPS,
     threads: int | None = None,
     seed: int = 0,
-) -> Report:
+) -> Report | ExactOnly:
     """Trains a parity model for the ONNX classifier `model`, and writes a bundle to `out`.
 
     The arguments are the flags of `tailcut train`. A model, data set or setting that cannot be
@@ -59,7 +61,15 @@ def train(
     bundle.check_free(out)
 
     device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
-    model = Model(Path(model), mean, std, size, output, resize, gpu=device.type == "cuda")
+    model = Model(
+        Path(model), mean, std, size, output, resize, device.type == "cuda", form, threshold
+    )
+    for note in model.outputs.notes:
+        say(f"note: {note}")
+    if model.form is None:
+        bundle.make_folder(out)
+        bundle.write_exact_only(out, model, name, version)
+        return ExactOnly(out)
     task = Task(model.image_shape, model.classes, model.form)
     _check_fit(model, task, k, labels)
     images = Images(Path(data), model.image_shape, resize)
@@ -70,14 +80,15 @@ def train(
     held_out = HeldOut(model, images, kept, threads, seconds=3 * minutes)
     # Measuring at the end runs these images through a network a few more times.
     reserve = 2 + 3 * (time.monotonic() - reading)
-    if len(held_out.labels.unique()) == 1:
-        say("warning: the model gives every image the same label; check `--mean` and `--std`")
+    if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
+        say("warning: the model gives every image the same answer; check `--mean` and `--std`")
     if labels is None and held_out.truth is not None:
         labels = images.class_names if len(images.class_names or ()) == model.classes else None
 
     settings = {
         "model": bundle.sha256(model.bytes),
         "preprocessing": [model.mean, model.std, model.image_shape, resize, model.output_name],
+        "form": model.form.spec(),
         "data": images.fingerprint(),
         "code": code,
         "k": k,
