@@ -17,7 +17,7 @@ from secured import CERTIFICATES
 
 OUTCOMES = ["exact", "reconstructed", "refused", "late", "broken"]
 SHARES = ["missed", "good", "worst_second_missed", "worst_frontend_missed"]
-FIGURES = ["p50_ms", "p99_ms", "p999_ms", "work", "servers", "rollouts_finished"]
+FIGURES = ["p50_ms", "p99_ms", "p999_ms", "work", "cost", "servers", "rollouts_finished"]
 COSTS = ["frontend_cpu_us", "server_cpu_us", "frontend_rss_mb", "server_rss_mb"]
 
 EVERY_FAULT = """
@@ -83,13 +83,31 @@ def test_no_fault_breaks_a_promise_with_tls_between_nodes(tmp_path, monkeypatch)
     assert checked("bench", workload(tmp_path, faults))["exact"] > 0
 
 
-def test_work_and_cpu_count_servers_that_were_killed(tmp_path):
+def test_work_cost_and_cpu_count_servers_that_were_killed(tmp_path):
     faults = '{ kind = "kill", target = "server", count = "all", at_s = 2.9 }'
     file = workload(tmp_path, faults, duration_s=3, deadline_ms=20_000, median_ms=1)
     summary = checked("bench", file, "--policy", "plain")
     assert 0.6 < summary["work"] < 1.4
+    assert summary["cost"] == summary["work"]
     assert summary["server_cpu_us"] > 0
     assert summary["server_rss_mb"] > 0
+
+
+def test_real_servers_charge_parity_its_cost_through_a_restart(tmp_path):
+    faults = '{ kind = "kill", target = "server", count = "all", at_s = 1, for_s = 0.1 }'
+    file = workload(tmp_path, faults, duration_s=3, deadline_ms=20_000, median_ms=50)
+    real = checked("bench", file, "--policy", "parm", "--set", "service.parity_cost=3")
+    assert real["work"] > 0.3
+    # A fifth of the inferences are parity queries, and each takes as long as three others.
+    assert 1.2 < real["cost"] / real["work"] < 1.6
+
+
+def test_batches_and_stalls_of_the_model_alone_reach_real_servers(tmp_path):
+    faults = '{ kind = "stalls", target = "model", share = 0.5, median_ms = 1000, sigma = 0 }'
+    file = workload(tmp_path, faults, duration_s=2, median_ms=20)
+    summary = checked("bench", file, "--policy", "plain", "--set", "service.batches=true")
+    assert summary["exact"] > 0
+    assert summary["refused"] > 0, "the stalls did nothing"
 
 
 def test_clients_leave_a_dead_frontend(tmp_path):

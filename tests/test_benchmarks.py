@@ -49,3 +49,24 @@ def test_the_matrix_keeps_each_run_and_makes_a_table(tmp_path):
     rows = [line for line in matrix("table", results).splitlines() if line.startswith("| `")]
     assert [row.split("`")[1] for row in rows] == ["plain", "auto"]
     assert all(row.endswith("| 0 | 2 |") for row in rows)
+
+
+def test_a_random_workload_can_be_written_out_and_played_again(tmp_path):
+    small = ["sim-random", "--queries=2000", "--set=duration_s=2"]
+    contests = json.loads(tailcut(*small, "--seed=5", "--count=2", "--json").stdout)["workloads"]
+    assert [contest["seed"] for contest in contests] == [5, 6]
+
+    file = tmp_path / "drawn.toml"
+    file.write_text(tailcut(*small, "--show=6").stdout)
+    again = json.loads(tailcut("sim", file, "--policy=hedge", "--json").stdout)
+    assert again["offered"] == contests[1]["offered"]
+    assert again["missed"] == contests[1]["missed"]["hedge"]
+
+
+def test_a_plan_may_need_fewer_servers_than_the_workload_has(tmp_path):
+    plan = tailcut("plan", workload(tmp_path), "--policy=plain,replicate", "--json")
+    plain, replicate = json.loads(plan.stdout)["policies"]
+    # Its queries alone fill three servers.
+    assert 3 < plain["servers"] < 8
+    assert plain["meets_target"]
+    assert replicate["servers"] % 2 == 0

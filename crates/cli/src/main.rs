@@ -18,7 +18,9 @@ use tailcut_fleet::commands;
 enum Command {
     /// Plays a workload in virtual time, on the same core as production.
     Sim(tailcut_sim::command::Args),
-    /// Finds the fewest spare servers with which each policy meets a workload's deadline.
+    /// Draws random workloads, and prints those on which `auto` loses to a simpler policy.
+    SimRandom(tailcut_sim::random::Args),
+    /// Finds the fewest servers on which each policy meets a workload's deadline.
     Plan(tailcut_sim::plan::Args),
     /// Runs a small fleet under stalls, with and without parity, and compares the two.
     Demo(demo::Args),
@@ -53,6 +55,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Sim(args) => tailcut_sim::command::run(args),
+        Command::SimRandom(args) => tailcut_sim::random::run(args),
         Command::Plan(args) => tailcut_sim::plan::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),

@@ -10,6 +10,7 @@ mod faults;
 mod frontends;
 mod network;
 pub mod plan;
+pub mod random;
 mod rollout;
 mod servers;
 mod symbols;

@@ -1,4 +1,4 @@
-//! `tailcut plan`: the fewest spare servers with which each policy meets a workload's deadline.
+//! `tailcut plan`: the fewest servers on which each policy meets a workload's deadline.
 
 use anyhow::ensure;
 use rayon::prelude::*;
@@ -10,7 +10,7 @@ use crate::command::Scenario;
 use crate::{Settings, simulate};
 
 /// A fleet must meet the target on this many seeds in a row.
-const SEEDS: u64 = 3;
+pub const SEEDS: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,42 +27,60 @@ pub struct Args {
     json: bool,
 }
 
-/// What one policy needs. If nothing up to twice `servers` will do, this is its showing there.
+/// What one policy needs. If twice the workload's `servers` will not do, this is its showing there.
 #[derive(Debug, Serialize)]
 pub struct Need {
     pub policy: &'static str,
     pub meets_target: bool,
-    pub spare_servers: usize,
-    /// The worst of the seeds, as is `good`.
+    /// All that run, whether or not the workload calls them spare.
+    pub servers: usize,
+    /// The worst of the seeds, as are `good` and `cost`.
     pub missed: f64,
     pub good: f64,
+    pub cost: f64,
 }
 
-/// Bisects on the number of spares, taking it that more never hurt.
-pub fn fewest_spares(workload: &Workload, settings: &Settings, target: f64) -> Need {
-    let try_with = |spare_servers: usize| {
+/// The same traffic and faults on a fleet of `servers` in all. Those beyond the workload's own are
+/// spares. `replicate` has half as many and their twins.
+pub fn resized(workload: &Workload, policy: Policy, servers: usize) -> Workload {
+    let mut workload = workload.clone();
+    let fleet = &mut workload.fleet;
+    fleet.servers = match policy {
+        Policy::Replicate => servers.div_ceil(2),
+        _ => fleet.servers.min(servers),
+    };
+    fleet.spare = (servers - fleet.servers) as f64 / fleet.servers as f64;
+    fleet.racks = fleet.racks.min(servers);
+    workload
+}
+
+/// Bisects on the number of servers, taking it that more never hurt.
+pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> Need {
+    let try_with = |servers: usize| {
         let run = |seed| {
-            let mut workload = workload.clone();
-            workload.fleet.spare = spare_servers as f64 / workload.fleet.servers as f64;
+            let mut workload = resized(workload, settings.policy, servers);
             workload.seed = workload.seed.wrapping_add(seed);
-            let summary = simulate(&workload, settings).summary;
-            (summary.missed, summary.good)
+            simulate(&workload, settings).summary
         };
-        let worst = |a: (f64, f64), b: (f64, f64)| (a.0.max(b.0), a.1.min(b.1));
-        let (missed, good) = (0..SEEDS).into_par_iter().map(run).reduce(|| (0.0, 1.0), worst);
-        let policy = settings.policy.name();
-        Need { policy, meets_target: missed <= target, spare_servers, missed, good }
+        let runs: Vec<_> = (0..SEEDS).into_par_iter().map(run).collect();
+        let missed = runs.iter().map(|run| run.missed).fold(0.0, f64::max);
+        Need {
+            policy: settings.policy.name(),
+            meets_target: missed <= target,
+            servers: runs[0].servers,
+            missed,
+            good: runs.iter().map(|run| run.good).fold(1.0, f64::min),
+            cost: runs.iter().map(|run| run.cost).fold(0.0, f64::max),
+        }
     };
 
-    let servers = workload.fleet.servers;
-    let mut best = try_with(servers);
-    let mut fewest_possible = workload.fleet.grown_by(settings.policy.spare(0.0)) - servers;
-    while best.meets_target && fewest_possible < best.spare_servers {
-        let trial = try_with(fewest_possible.midpoint(best.spare_servers));
-        if trial.meets_target {
-            best = trial;
-        } else {
-            fewest_possible = trial.spare_servers + 1;
+    let (mut too_few, mut enough) = (0_usize, 2 * workload.fleet.servers);
+    let mut best = try_with(enough);
+    while best.meets_target && too_few + 1 < enough {
+        let servers = too_few.midpoint(enough);
+        match try_with(servers) {
+            trial if trial.meets_target => (best, enough) = (trial, servers),
+            _ => too_few = servers,
         }
     }
     best
@@ -73,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (workload, settings) = args.scenario.load(Policy::default())?;
     let policies = if args.policy.is_empty() { Policy::ALL.to_vec() } else { args.policy };
     let plan = |policy| {
-        let need = fewest_spares(&workload, &Settings { policy, ..settings.clone() }, args.missed);
+        let need = fewest_servers(&workload, &Settings { policy, ..settings.clone() }, args.missed);
         eprintln!("simulated `{policy}`");
         need
     };
@@ -84,15 +102,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     println!(
-        "Spares to add to {} servers to miss at most {}% at {} ms (simulated, worst of {SEEDS} seeds)\n",
-        workload.fleet.servers,
+        "The fewest servers that miss at most {}% at {} ms (simulated, worst of {SEEDS} seeds)\n",
         (args.missed * 100.0) as f32,
         workload.deadline_ms
     );
-    println!("{:<10}{:>16}{:>11}{:>11}", "policy", "spare servers", "missed", "good");
-    for Need { policy, meets_target, spare_servers, missed, good } in needs {
-        let spares = format!("{}{spare_servers}", if meets_target { "" } else { "more than " });
-        println!("{policy:<10}{spares:>16}{:>10.4}%{:>10.4}%", missed * 100.0, good * 100.0);
+    println!("{:<10}{:>16}{:>11}{:>11}{:>7}", "policy", "servers", "missed", "good", "cost");
+    for Need { policy, meets_target, servers, missed, good, cost } in needs {
+        let servers = format!("{}{servers}", if meets_target { "" } else { "more than " });
+        println!(
+            "{policy:<10}{servers:>16}{:>10.4}%{:>10.4}%{cost:>7.2}",
+            missed * 100.0,
+            good * 100.0
+        );
     }
     Ok(())
 }

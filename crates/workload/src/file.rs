@@ -156,7 +156,7 @@ impl Workload {
         Self::load_with(path, &[]).map(|(workload, _)| workload)
     }
 
-    /// Applies each `KEY=VALUE` of `changes`, and also returns the text that results.
+    /// Like [`Self::parse_with`], on a file.
     pub fn load_with(
         path: impl AsRef<Path>,
         changes: &[String],
@@ -164,11 +164,16 @@ impl Workload {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path)
             .map_err(|reason| WorkloadError::Unreadable { path: path.into(), reason })?;
-        let loaded = crate::args::changed(text, changes).and_then(|text| Ok((text.parse()?, text)));
-        loaded.map_err(|problem| WorkloadError::InFile {
+        Self::parse_with(text, changes).map_err(|problem| WorkloadError::InFile {
             path: path.into(),
             problem: Box::new(problem),
         })
+    }
+
+    /// Applies each `KEY=VALUE` of `changes`, and also returns the text that results.
+    pub fn parse_with(text: String, changes: &[String]) -> Result<(Self, String), WorkloadError> {
+        let text = crate::args::changed(text, changes)?;
+        Ok((text.parse()?, text))
     }
 
     pub fn deadline(&self) -> Duration {
