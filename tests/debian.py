@@ -6,9 +6,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from fleets import ROOT
+from needs import lacking
 
 TOOLS = ROOT / ".tools"
 
@@ -16,7 +15,7 @@ TOOLS = ROOT / ".tools"
 def unpacked(*packages: str) -> Path:
     """A folder with the packages and whatever they need that this machine lacks, as under `/`."""
     if not shutil.which("apt-get"):
-        pytest.skip(f"needs {packages[0]}, and there is no apt-get to fetch it with")
+        lacking("debian", f"needs {packages[0]}, and there is no apt-get to fetch it with")
     root = TOOLS / packages[0]
     TOOLS.mkdir(exist_ok=True)
     # Tests run in several processes.
@@ -26,7 +25,9 @@ def unpacked(*packages: str) -> Path:
             try:
                 unpack(packages, root)
             except subprocess.CalledProcessError as error:
-                pytest.skip(f"needs {packages[0]}, which cannot be fetched: {error.stderr[-300:]}")
+                lacking(
+                    "debian", f"needs {packages[0]}, which cannot be fetched: {error.stderr[-300:]}"
+                )
     return root
 
 

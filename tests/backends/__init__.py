@@ -10,9 +10,8 @@ import sysconfig
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
 
-import pytest
-
 from fleets import PATIENCE_S, ROOT, wait_until
+from needs import lacking
 
 HERE = Path(__file__).parent
 ENVIRONMENT = ROOT / ".venv/backends"
@@ -21,7 +20,7 @@ ENVIRONMENT = ROOT / ".venv/backends"
 class Backend:
     def __init__(self, folder: Path):
         if not (ENVIRONMENT / "installed").exists():
-            pytest.skip("Triton and MLServer are not installed; run `make test`")
+            lacking("backends", "Triton and MLServer are not installed; run `make test`")
         self.folder = folder
         (folder / "models").mkdir(parents=True)
         # Bound but not listening, which keeps the port ours while the backend is down.
@@ -69,13 +68,15 @@ class Backend:
 class Triton(Backend):
     def start(self):
         if not sysconfig.get_config_var("Py_ENABLE_SHARED"):
-            pytest.skip("Triton's Python backend needs a Python built with a shared library")
+            lacking(
+                "backends", "Triton's Python backend needs a Python built with a shared library"
+            )
         python = sysconfig.get_python_version()
         packages = ENVIRONMENT / f"lib/python{python}/site-packages"
         home = packages / "pytriton/tritonserver"
         stub = home / f"python_backend_stubs/{python}/triton_python_backend_stub"
         if not stub.exists():
-            pytest.skip(f"this Triton has no backend for Python {python}")
+            lacking("backends", f"this Triton has no backend for Python {python}")
         # Where it finds its libraries, and where pytriton itself would put it.
         if not (installed := home / "backends/python" / stub.name).exists():
             shutil.copy(stub, partial := installed.with_suffix(f".{os.getpid()}"))
