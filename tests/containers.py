@@ -15,9 +15,9 @@ from urllib.parse import urlencode
 import pytest
 
 from debian import prometheus_program
+from etcd import ETCD_PROGRAMS
 from fleets import ROOT, TAILCUT
 from monitoring import get
-from secured import ETCD_PROGRAMS
 
 PORTS = ["HTTP_1", "GRPC_1", "HTTP_2", "GRPC_2", "PROMETHEUS_PORT"]
 

@@ -4,6 +4,7 @@ import gzip
 import hashlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -17,6 +18,7 @@ import onnxruntime
 ROOT = Path(__file__).parent.parent
 TAILCUT = os.environ.get("TAILCUT", str(ROOT / ".venv/bin/tailcut"))
 DEMO_BUNDLE = ROOT / "demo/bundles/1"
+SECOND = DEMO_BUNDLE.with_name("2")
 PATIENCE_S = 60
 
 WORKLOAD = """
@@ -125,6 +127,20 @@ def wait_until(condition, what: str):
         assert time.monotonic() < give_up, f"waited {PATIENCE_S} s for {what}"
         time.sleep(0.02)
     return value
+
+
+def copy_of(bundle: Path, folder: Path, **changes) -> Path:
+    """A copy with `changes` to its manifest, which also names its files as they now are."""
+    shutil.copytree(bundle, folder)
+    rewrite_manifest(folder, **changes)
+    return folder
+
+
+def rewrite_manifest(folder: Path, **changes):
+    manifest = json.loads((folder / "manifest.json").read_text()) | changes
+    for name in manifest["files"]:
+        manifest["files"][name] = hashlib.sha256((folder / name).read_bytes()).hexdigest()
+    (folder / "manifest.json").write_text(json.dumps(manifest))
 
 
 def digest_of(bundle: Path) -> str:

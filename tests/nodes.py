@@ -35,9 +35,10 @@ class Nodes(ExitStack):
             "TAILCUT_CACHE": str(folder / "cache"),
         }
 
-    def run(self, *arguments, check=True) -> subprocess.CompletedProcess:
+    def run(self, *arguments, check=True, cwd=None) -> subprocess.CompletedProcess:
         result = subprocess.run(
             [TAILCUT, *arguments],
+            cwd=cwd,
             env=self.environment,
             capture_output=True,
             text=True,
@@ -66,5 +67,5 @@ class Nodes(ExitStack):
     def frontend(self) -> Fleet:
         """One whose answers are all exact."""
         flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000"]
-        ready = self.start("frontend", "--policy=plain", *flags).ready()
-        return Fleet(self.folder, {"frontends": [ready]})
+        node = self.start("frontend", "--policy=plain", *flags)
+        return Fleet(self.folder, {"frontends": [node.ready() | {"pid": node.process.pid}]})

@@ -1,6 +1,5 @@
 """`tailcut deploy`, `rollout` and `status` against a running fleet, with a client watching."""
 
-import hashlib
 import json
 import os
 import shutil
@@ -9,7 +8,6 @@ import subprocess
 import sys
 import urllib.request
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 
 import numpy as np
 import onnx
@@ -17,10 +15,19 @@ import pytest
 from tritonclient.utils import InferenceServerException
 
 from clients import TRANSPORTS, Triton, request
-from fleets import DEMO_BUNDLE, TAILCUT, Oracle, frozen, running_fleet, wait_until
+from fleets import (
+    DEMO_BUNDLE,
+    SECOND,
+    TAILCUT,
+    Oracle,
+    copy_of,
+    frozen,
+    rewrite_manifest,
+    running_fleet,
+    wait_until,
+)
 from linear_bundle import Linear
 
-SECOND = DEMO_BUNDLE.with_name("2")
 EXACT = {"exact_only": True}
 
 
@@ -68,20 +75,6 @@ def versions_seen(fleet, images, count=80, **options) -> list[str]:
     for image, answer in zip(images, answers, strict=False):
         oracles[answer.version].check_exact(image[None], answer.scores)
     return [answer.version for answer in answers]
-
-
-def copy_of(bundle: Path, folder: Path, **changes) -> Path:
-    """A copy with `changes` to its manifest, which also names its files as they now are."""
-    shutil.copytree(bundle, folder)
-    rewrite_manifest(folder, **changes)
-    return folder
-
-
-def rewrite_manifest(folder: Path, **changes):
-    manifest = json.loads((folder / "manifest.json").read_text()) | changes
-    for name in manifest["files"]:
-        manifest["files"][name] = hashlib.sha256((folder / name).read_bytes()).hexdigest()
-    (folder / "manifest.json").write_text(json.dumps(manifest))
 
 
 def test_canary_pin_promote_and_roll_back(start_fleet, images):

@@ -18,13 +18,12 @@ import tritonclient.grpc
 from tritonclient.utils import InferenceServerException
 
 from clients import INFER, TRANSPORTS, Triton, connect, json_request
-from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Oracle, frozen, wait_until
+from fleets import PATIENCE_S, SECOND, TAILCUT, Oracle, frozen, wait_until
 from linear_bundle import Linear, random_pixels
 from secured import Secured
 from tailcut.client import BadRequest, Client
 
 EXACT = {"exact_only": True}
-SECOND = DEMO_BUNDLE.with_name("2")
 # A frontend says nothing until it has heard this: a greeting, then a frame that offers version 3.
 OFFER = bytes([3, 0, 0, 0, 6])
 SERVERS_OPENING = b"tailcut\x02" + struct.pack("<II", len(OFFER), zlib.crc32(OFFER)) + OFFER
@@ -214,6 +213,37 @@ def test_tokens_and_certificates_change_without_a_restart(own):
     assert (status(own.tokens["photos"]), status(own.tokens["search"])) == (200, 401)
     shutil.copytree(own.folder / "stranger/edge", own.folder / "edge", dirs_exist_ok=True)
     wait_until(lambda: status("n" * 32, authority="stranger/ca.crt") == 200, "the certificate")
+
+
+def test_damaged_files_leave_the_last_good_ones_in_use_through_an_etcd_outage(own, images):
+    (own.folder / "tokens").write_text("rot")
+    (own.folder / "edge/tls.key").write_text("rot")
+    shutil.copytree(own.folder / "server", own.folder / "sound")
+    (own.folder / "server/tls.crt").write_text("rot")
+    # This one still parses: only its signature is wrong.
+    der = ssl.PEM_cert_to_DER_cert((own.folder / "frontend/tls.crt").read_text())
+    flipped = ssl.DER_cert_to_PEM_cert(der[:-1] + bytes([der[-1] ^ 1]))
+    (own.folder / "frontend/tls.crt").write_text(flipped)
+
+    own.etcd.kill()
+    own.etcd.wait()
+    # Every node tries to renew its lease within this time, fails, and has to connect anew.
+    time.sleep(6)
+    own.start_etcd()
+    own.admin("deploy", SECOND)
+    assert "rolled out" in own.admin("rollout", "start", "2", "--hold-s=0", "--load-timeout-s=40")
+    assert len(own.status()["nodes"]) == 6
+
+    # The frontend can open new links too.
+    own.start_node("server", "--listen=127.0.0.1:0", "--cluster-tls=sound")
+    for server in own.servers:
+        server["process"].kill()
+
+    def answer():
+        with suppress(InferenceServerException):
+            return own.infer("http", images[:1], own.tokens["photos"]).get_response()
+
+    assert wait_until(answer, "the new server's answer")["model_version"] == "2"
 
 
 def test_groups_stay_within_a_tenant(own, images):

@@ -41,7 +41,15 @@ pub fn location(stored_in: Option<&str>, store: &Address) -> Result<String> {
 impl BundleStore {
     pub fn open(location: &str) -> Result<Self> {
         let objects: Box<dyn ObjectStore> = match location.split_once("://") {
-            None => Box::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)),
+            None => {
+                let folder = LocalFileSystem::new_with_prefix(location).map_err(|_| {
+                    anyhow!(
+                        "there is no folder `{location}` here\n\
+                         hint: mount it, or deploy again with a `--bundle-store` that every node sees"
+                    )
+                })?;
+                Box::new(folder.with_fsync(true))
+            }
             Some(("s3", path)) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 // Nodes retry for ever by themselves, and should report trouble soon.

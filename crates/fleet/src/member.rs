@@ -61,6 +61,9 @@ pub struct Report {
     pub epochs: BTreeMap<String, u64>,
     pub loaded: BTreeSet<String>,
     pub problems: BTreeMap<String, Problem>,
+    /// It is still loading its first models, and takes no queries yet.
+    #[serde(default)]
+    pub joining: bool,
 }
 
 /// Why a node has not loaded a bundle. It keeps trying either way.
@@ -72,6 +75,12 @@ pub struct Problem {
 }
 
 impl Report {
+    /// Of a node that has only just started.
+    pub fn new(member: Member) -> Self {
+        let (epochs, loaded, problems) = Default::default();
+        Self { member, epochs, loaded, problems, joining: true }
+    }
+
     /// The reports of the nodes that are in the fleet now.
     pub async fn list(store: &dyn Store) -> Result<Vec<Self>> {
         let entries = store.list(Section::Reports).await?;

@@ -81,9 +81,10 @@ impl Model {
         })
     }
 
+    /// Leaves out a record that cannot be read, so that it costs only its own model.
     pub async fn list(store: &dyn Store) -> Result<Vec<Self>> {
         let entries = store.list(Section::Models).await?;
-        entries.iter().map(|(key, json)| Self::parse(key, json)).collect()
+        Ok(entries.iter().filter_map(|(key, json)| Self::parse(key, json).ok()).collect())
     }
 
     /// The model called `name`, or the only one there is.

@@ -13,7 +13,14 @@ use tailcut_fleet::Served;
 /// request never sees half of a change.
 #[derive(Clone, Default)]
 pub struct Catalog {
-    models: Arc<ArcSwap<BTreeMap<String, Model>>>,
+    contents: Arc<ArcSwap<Contents>>,
+}
+
+#[derive(Default)]
+struct Contents {
+    models: BTreeMap<String, Model>,
+    /// Deployed, but with no version loaded here.
+    missing: Vec<String>,
 }
 
 /// The versions of one model.
@@ -28,6 +35,8 @@ struct Model {
 pub enum NotFound {
     #[error("this frontend has no model yet; retry later, or run `tailcut deploy`")]
     Empty,
+    #[error("this frontend has not loaded `{model}`; retry later, and `tailcut status` says why")]
+    Unloaded { model: String },
     #[error("there is no model `{model:.64}`; ask for one of: {known}")]
     Model { model: String, known: String },
     #[error(
@@ -63,19 +72,25 @@ impl Model {
 
 impl Catalog {
     /// Requests under way keep the bundle that they were given.
-    pub fn replace(&self, models: &[Served]) {
+    pub fn replace(&self, models: &[Served], missing: &[String]) {
         let named = |served: &Served| (served.default.manifest().model.clone(), Model::new(served));
-        self.models.store(Arc::new(models.iter().map(named).collect()));
+        let (models, missing) = (models.iter().map(named).collect(), missing.to_vec());
+        self.contents.store(Arc::new(Contents { models, missing }));
     }
 
     /// The bundle for one request, all of its rows included.
     pub fn resolve(&self, model: &str, version: Option<&str>) -> Result<Arc<Bundle>, NotFound> {
-        let models = self.models.load();
-        if models.is_empty() {
-            return Err(NotFound::Empty);
-        }
+        let contents = self.contents.load();
+        let Contents { models, missing } = &**contents;
         let Some(entry) = models.get(model) else {
-            return Err(NotFound::Model { model: model.into(), known: names(&models) });
+            let model = model.to_owned();
+            return Err(if missing.contains(&model) {
+                NotFound::Unloaded { model }
+            } else if models.is_empty() {
+                NotFound::Empty
+            } else {
+                NotFound::Model { model, known: names(models) }
+            });
         };
         let Some(version) = version else { return Ok(entry.choose().clone()) };
         entry.versions.get(version).cloned().ok_or_else(|| NotFound::Version {
@@ -87,12 +102,13 @@ impl Catalog {
 
     /// The default version of every model.
     pub fn defaults(&self) -> Vec<Arc<Bundle>> {
-        self.models.load().values().map(|model| model.served.default.clone()).collect()
+        self.contents.load().models.values().map(|model| model.served.default.clone()).collect()
     }
 
     pub fn versions(&self, model: &str) -> Vec<String> {
-        let models = self.models.load();
-        models.get(model).map(|model| model.versions.keys().cloned().collect()).unwrap_or_default()
+        let contents = self.contents.load();
+        let model = contents.models.get(model);
+        model.map(|model| model.versions.keys().cloned().collect()).unwrap_or_default()
     }
 }
 
@@ -113,7 +129,7 @@ mod tests {
         let version = |pin| catalog.resolve("fashion", pin).unwrap().manifest().version.clone();
         for (canary_share, expected) in [(0.0, 0), (0.25, 250 * k), (1.0, 1000 * k)] {
             let (default, other) = (default.clone(), Some(canary.clone()));
-            catalog.replace(&[Served { default, other, canary_share }]);
+            catalog.replace(&[Served { default, other, canary_share }], &[]);
             let drawn: String = (0..1000 * k).map(|_| version(None)).collect();
             assert_eq!(drawn.matches('2').count(), expected);
             assert!(drawn.trim_matches('2').split('1').all(|run| run.len() % k == 0));

@@ -180,8 +180,8 @@ struct View {
 }
 
 impl Host for View {
-    fn serve(&self, models: &[Served]) {
-        self.catalog.replace(models);
+    fn serve(&self, models: &[Served], missing: &[String]) {
+        self.catalog.replace(models, missing);
     }
 
     fn route(&self, ring: Ring) {

@@ -7,10 +7,11 @@ use anyhow::{Context, Result};
 use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
 
-use crate::reload::read;
+use crate::reload::{Reloading, read};
 
 const CERTIFICATE: &str = "tls.crt";
 const KEY: &str = "tls.key";
@@ -24,9 +25,13 @@ pub struct Pems {
 }
 
 impl Pems {
-    pub fn read(dir: &Path) -> Result<Self> {
-        // Only for their errors, which name the file at fault.
-        identity(dir).and(authorities(dir))?;
+    pub fn follow(dir: &Path) -> Result<Reloading<Self>> {
+        follow(dir, Self::read)
+    }
+
+    fn read(dir: &Path) -> Result<Self> {
+        // Only for its errors, which name the file at fault.
+        member(dir)?;
         let [certificate, key, authority] = files(dir).map(|file| read(&file));
         Ok(Self { certificate: certificate?, key: key?, authority: authority? })
     }
@@ -36,7 +41,16 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-pub fn files(dir: &Path) -> [PathBuf; 3] {
+/// What `load` makes of the folder, now and after each change.
+pub fn follow<T: Send + Sync + 'static>(
+    dir: &Path,
+    load: impl Fn(&Path) -> Result<T> + Send + 'static,
+) -> Result<Reloading<T>> {
+    let dir = dir.to_owned();
+    Reloading::new(files(&dir).into(), move || load(&dir))
+}
+
+fn files(dir: &Path) -> [PathBuf; 3] {
     [CERTIFICATE, KEY, AUTHORITY].map(|name| dir.join(name))
 }
 
@@ -52,6 +66,24 @@ pub fn identity(dir: &Path) -> Result<CertifiedKey> {
             file.display()
         )
     })
+}
+
+/// A cluster member's identity and authorities. A damaged or expired certificate can still parse,
+/// so it is put to the test that its peers will apply.
+pub fn member(dir: &Path) -> Result<(CertifiedKey, Arc<RootCertStore>)> {
+    let (identity, roots) = (identity(dir)?, authorities(dir)?);
+    let (own, chain) = (&identity.cert[0], &identity.cert[1..]);
+    WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+        .build()?
+        .verify_client_cert(own, chain, UnixTime::now())
+        .with_context(|| {
+            format!(
+                "the fleet would not trust the certificate in `{}`\n\
+                 hint: it needs a current one from `{AUTHORITY}`, that allows client authentication",
+                dir.display()
+            )
+        })?;
+    Ok((identity, roots))
 }
 
 /// Whose signatures we trust: these only, and none of the system's.

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Stream;
-use crate::certificates::{authorities, files, identity, provider};
+use crate::certificates::{authorities, follow, identity, member, provider};
 use crate::reload::Reloading;
 
 /// Every server's certificate has this name, and no other member's does. It says what the holder
@@ -66,23 +66,16 @@ impl Doorman {
     }
 }
 
-fn follow<T: Send + Sync + 'static>(
-    dir: &Path,
-    load: fn(&Path) -> Result<T>,
-) -> Result<Reloading<T>> {
-    let dir = dir.to_owned();
-    Reloading::new(files(&dir).into(), move || load(&dir))
-}
-
 fn server_name() -> ServerName<'static> {
     SERVER_NAME.try_into().expect("it is a valid name")
 }
 
 fn client_config(dir: &Path) -> Result<ClientConfig> {
+    let (identity, roots) = member(dir)?;
     Ok(ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
-        .with_root_certificates(authorities(dir)?)
-        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity(dir)?))))
+        .with_root_certificates(roots)
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity))))
 }
 
 fn server_config(dir: &Path) -> Result<ServerConfig> {

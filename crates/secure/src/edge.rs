@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::certificates::{files, identity, provider};
+use crate::certificates::{follow, identity, provider};
 use crate::reload::Reloading;
 
 /// What one listener shows its clients.
@@ -20,12 +20,11 @@ pub struct EdgeTls(Reloading<ServerConfig>);
 impl EdgeTls {
     /// `protocol` is the listener's ALPN name, such as `h2`.
     pub fn new(dir: &Path, protocol: &'static str) -> Result<Self> {
-        let dir = dir.to_owned();
-        let config = Reloading::new(files(&dir).into(), move || {
+        let config = follow(dir, move |dir| {
             let mut config = ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity(&dir)?)));
+                .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity(dir)?)));
             config.alpn_protocols = vec![protocol.into()];
             Ok(config)
         });

@@ -20,5 +20,6 @@ pub use certificates::Pems;
 pub use cluster::{Dialer, Doorman};
 pub use edge::EdgeTls;
 pub use exposure::Exposure;
+pub use reload::Reloading;
 pub use stream::Stream;
 pub use tokens::Tokens;

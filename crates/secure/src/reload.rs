@@ -9,27 +9,45 @@ use anyhow::{Context, Result};
 use arc_swap::{ArcSwap, Guard};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Files count as written once they have stayed the same for this long.
+const SETTLE: Duration = Duration::from_millis(100);
 
 pub struct Reloading<T>(Arc<ArcSwap<T>>);
 
 impl<T: Send + Sync + 'static> Reloading<T> {
     /// Runs `load` now, and again whenever one of `files` changes. A later failure leaves the last
-    /// good value in place, since a certificate and its key are seldom replaced at the same instant.
-    pub fn new(files: Vec<PathBuf>, load: impl Fn() -> Result<T> + Send + 'static) -> Result<Self> {
+    /// good value in place, since a certificate and its key are seldom replaced at the same instant,
+    /// and is tried again, since one from a machine whose clock is ahead is soon valid.
+    pub(crate) fn new(
+        files: Vec<PathBuf>,
+        load: impl Fn() -> Result<T> + Send + 'static,
+    ) -> Result<Self> {
         // By content, because Kubernetes swaps a secret's files behind links.
         let name = files[0].display().to_string();
         let contents = move || files.iter().map(|file| fs::read(file).ok()).collect::<Vec<_>>();
-        let mut seen = contents();
+        let mut in_use = contents();
         let value = Arc::new(ArcSwap::from_pointee(load()?));
         let wanted = Arc::downgrade(&value);
         thread::Builder::new().name("reload".into()).spawn(move || {
+            let mut refused = None;
             while let Some(value) = wanted.upgrade() {
                 let now = contents();
-                if now != seen {
-                    seen = now;
-                    match load().map(|new| value.store(Arc::new(new))) {
-                        Ok(()) => tracing::info!("reloaded `{name}`"),
-                        Err(error) => tracing::warn!("kept the old `{name}`: {error:#}"),
+                if now != in_use {
+                    let loaded = load();
+                    // Half a file of tokens, or an emptied one, would parse.
+                    thread::sleep(SETTLE);
+                    match loaded {
+                        _ if contents() != now => {}
+                        Ok(new) => {
+                            value.store(Arc::new(new));
+                            (in_use, refused) = (now, None);
+                            tracing::info!("reloaded `{name}`");
+                        }
+                        Err(_) if refused.as_ref() == Some(&now) => {}
+                        Err(error) => {
+                            tracing::warn!("kept the old `{name}`: {error:#}");
+                            refused = Some(now);
+                        }
                     }
                 }
                 drop(value);

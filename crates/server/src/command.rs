@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailcut_bundle::Runtime;
 use tailcut_fleet::{Member, Node, NodeArgs};
-use tailcut_observe::metrics::{MetricsArgs, MetricsPort};
+use tailcut_observe::metrics::{MetricsArgs, MetricsPort, ServerSnapshot};
 use tailcut_secure::{Doorman, Exposure};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -81,11 +81,13 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         };
         tokio::join!(server.accept(listener, doorman), shelf.tidy(), announce)
     };
+    let snapshot =
+        async || Some(ServerSnapshot { joined: node.has_joined(), ..server.snapshot().await? });
     tokio::pin!(stopped);
     tokio::select! {
         result = &mut stopped => return result,
         _ = work => {}
-        _ = metrics.serve(async || server.snapshot().await) => {}
+        _ = metrics.serve(snapshot) => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -49,6 +49,7 @@ impl Meter {
             draining,
             versions: manifests.map(|it| (it.model.clone(), it.version.clone())).collect(),
             jobs: self.jobs.clone(),
+            ..ServerSnapshot::default()
         }
     }
 }

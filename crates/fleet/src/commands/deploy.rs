@@ -1,12 +1,17 @@
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
 use crate::bundles::{self, BundleStore};
 use crate::files::create_dir_durably;
+use crate::status::warnings;
 use crate::store::{Address, StoreArgs};
-use crate::{Model, Version};
+use crate::{Model, Report, Version};
+
+/// How long `deploy` waits for the nodes to load a version that serves at once.
+const FIRST_LOAD: Duration = Duration::from_secs(8);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -28,6 +33,25 @@ pub fn run(args: Args) -> Result<()> {
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
     if model.current != *version {
         println!("to serve it, run `tailcut rollout start {version} --model {name}`");
+    } else if let Err(error) = super::block_on(warn_of_trouble(&args.store.address(), &model)) {
+        eprintln!("warning: cannot tell whether the nodes have loaded it: {error:#}");
+    }
+    Ok(())
+}
+
+/// That we can read a bundle back does not show that the nodes can. A later version is tried by its
+/// rollout, but a first one has only this.
+async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
+    let digest = &model.versions[&model.current].digest;
+    let has_tried = |node: &Report| {
+        node.loaded.contains(digest)
+            || node.problems.contains_key(digest) && node.has_seen(&model.name, model.epoch)
+    };
+    let nodes = super::wait_for_nodes(&*store.open()?, FIRST_LOAD, has_tried).await?;
+    warnings::failed_loads(model, &nodes).for_each(|warning| eprintln!("warning: {warning}"));
+    let loading = nodes.iter().filter(|node| !has_tried(node)).count();
+    if loading > 0 {
+        eprintln!("note: {loading} of the nodes are still loading it; see `tailcut status`");
     }
     Ok(())
 }

@@ -3,26 +3,31 @@
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tailcut_bundle::Bundle;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
 
 use super::Served;
 use super::loader::{Attempt, Loader};
-use crate::member::Problem;
 use crate::rollout::Phase;
-use crate::store::{Entries, Section, Store};
+use crate::store::{Change, Entries, Section, Store};
 use crate::{Member, Model, Report, Version};
+
+/// How long a starting node that can serve one model waits for the others. A rolling restart should
+/// not outrun a model that is merely large, and one that hangs must not keep the node out.
+const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 
 /// What the rest of the node needs to know. It is published only after the host has been told.
 #[derive(Clone, PartialEq)]
 pub struct State {
     pub report: Report,
-    /// Once true it stays true: a serving node does not leave because a new version is slow.
-    pub caught_up: bool,
+    /// How often the models were read afresh, as they are on every reconnection.
+    pub snapshots: u64,
     pub rolling_out: bool,
 }
 
@@ -33,13 +38,24 @@ pub struct Follower {
     slots: BTreeMap<String, Slot>,
     /// By model.
     served: BTreeMap<String, Served>,
+    snapshots: u64,
+    /// Set once a node that has not joined has something to serve.
+    join_by: Option<Instant>,
     state: watch::Sender<State>,
 }
 
 /// A version that is loaded, or on its way.
 struct Slot {
+    version: Version,
     attempts: watch::Receiver<Attempt>,
     task: AbortHandle,
+}
+
+impl Slot {
+    /// Whether it has failed, or is still trying a place from which the version has moved.
+    fn is_in_vain(&self, version: &Version) -> bool {
+        self.attempts.borrow().as_ref().map_or(self.version != *version, Result::is_err)
+    }
 }
 
 impl Drop for Slot {
@@ -50,12 +66,11 @@ impl Drop for Slot {
 
 impl Follower {
     pub fn new(member: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
-        let (epochs, loaded, problems) = Default::default();
-        let report = Report { member, epochs, loaded, problems };
-        let (state, states) =
-            watch::channel(State { report, caught_up: false, rolling_out: false });
-        let (models, slots, served) = Default::default();
-        (Self { loader: Arc::new(loader), models, slots, served, state }, states)
+        let report = Report::new(member);
+        let (state, states) = watch::channel(State { report, snapshots: 0, rolling_out: false });
+        let (models, slots, served, snapshots, join_by) = Default::default();
+        let loader = Arc::new(loader);
+        (Self { loader, models, slots, served, snapshots, join_by, state }, states)
     }
 
     pub async fn run(mut self, store: Arc<dyn Store>, mut has_ring: watch::Receiver<bool>) {
@@ -63,12 +78,15 @@ impl Follower {
         let mut entries = Entries::new();
         let _ = has_ring.wait_for(|has| *has).await;
         loop {
+            let join_by = self.join_by;
             tokio::select! {
                 Some(change) = changes.recv() => {
+                    self.snapshots += u64::from(matches!(change, Change::Snapshot(_)));
                     change.apply_to(&mut entries);
                     self.adopt(&entries);
                 }
                 () = any_attempt(&mut self.slots) => {}
+                () = async { sleep_until(join_by.unwrap()).await }, if join_by.is_some() => {}
             }
             self.publish();
         }
@@ -83,9 +101,10 @@ impl Follower {
             };
             if self.models.get(name) != Some(&model) {
                 // This may be a new try after a repair, which an old failure must not stop.
-                for Version { digest, .. } in model.live() {
-                    if matches!(self.attempt(digest), Some(Err(_))) {
-                        self.slots.remove(digest);
+                for version in model.live() {
+                    if self.slots.get(&version.digest).is_some_and(|slot| slot.is_in_vain(version))
+                    {
+                        self.slots.remove(&version.digest);
                     }
                 }
                 self.models.insert(name.clone(), model);
@@ -93,13 +112,18 @@ impl Follower {
         }
         let live = || self.models.values().flat_map(Model::live);
         self.loader.host.keep(live().map(|version| version.digest.clone()).collect());
-        let serving = !self.served.is_empty();
+        // A served model's default version is missing only after the store has jumped. Frontends
+        // switch to it at once, so it cannot wait its turn.
+        let is_urgent = |version: &Version| {
+            let served = self.models.values().filter(|model| self.served.contains_key(&model.name));
+            self.served.is_empty() || served.map(Model::default_version).any(|it| it == version)
+        };
         let mut old = std::mem::take(&mut self.slots);
         for version in live() {
             let slot = old.remove(&version.digest).unwrap_or_else(|| {
                 let (sender, attempts) = watch::channel(None);
-                let task = tokio::spawn(self.loader.clone().load(version.clone(), serving, sender));
-                Slot { attempts, task: task.abort_handle() }
+                let load = self.loader.clone().load(version.clone(), is_urgent(version), sender);
+                Slot { version: version.clone(), attempts, task: tokio::spawn(load).abort_handle() }
             });
             self.slots.insert(version.digest.clone(), slot);
         }
@@ -118,8 +142,13 @@ impl Follower {
         let wanted = model.default_version();
         let other = model.live().find(|version| *version != wanted).and_then(|v| self.bundle(v));
         let Some(default) = self.bundle(wanted) else {
-            // Until the right version has loaded, stay on the one that was in use.
+            // Until the right version has loaded, stay on the one that was in use, unless the store
+            // has since given its name to other weights.
             let default = self.served.get(&model.name)?.default.clone();
+            let namesake = model.versions.get(&default.manifest().version);
+            if namesake.is_some_and(|version| version.digest != default.digest_hex()) {
+                return None;
+            }
             let other = other.filter(|other| other.digest() != default.digest());
             return Some(Served { default, other, canary_share: 0.0 });
         };
@@ -132,9 +161,14 @@ impl Follower {
         let chosen = |model: &Model| Some((model.name.clone(), self.choose(model)?));
         self.served = self.models.values().filter_map(chosen).collect();
         let mut state = self.state.borrow().clone();
-        state.caught_up |= self.is_caught_up();
-        if state.caught_up {
-            self.loader.host.serve(&self.served.values().cloned().collect::<Vec<_>>());
+        state.snapshots = self.snapshots;
+        // A serving node never leaves because a new version is slow.
+        state.report.joining = state.report.joining && !self.may_join();
+        if !state.report.joining {
+            self.join_by = None;
+            let missing = self.models.keys().filter(|name| !self.served.contains_key(*name));
+            let served = Vec::from_iter(self.served.values().cloned());
+            self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
         }
 
         let Report { epochs, loaded, problems, .. } = &mut state.report;
@@ -151,15 +185,15 @@ impl Follower {
         self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);
     }
 
-    /// One model's bad bundle does not keep the node from serving the others, but a node with
-    /// nothing to serve never claims to be ready: a rolling restart would then empty the fleet.
-    fn is_caught_up(&self) -> bool {
-        let settled = |model: &Model| {
-            let fetching = |attempt| matches!(attempt, Some(Err(Problem { fatal: false, .. })));
-            model.live().all(|version| self.attempt(&version.digest).is_some())
-                && !fetching(self.attempt(&model.default_version().digest))
-        };
-        self.models.values().all(settled) && self.served.is_empty() == self.models.is_empty()
+    /// One model's trouble does not keep the node from serving the others, but a node with nothing
+    /// to serve never claims to be ready: a rolling restart would then empty the fleet.
+    fn may_join(&mut self) -> bool {
+        if self.served.is_empty() {
+            self.join_by = None;
+            return self.models.is_empty();
+        }
+        let join_by = *self.join_by.get_or_insert(Instant::now() + WAIT_FOR_OTHER_MODELS);
+        join_by <= Instant::now() || self.slots.keys().all(|digest| self.attempt(digest).is_some())
     }
 }
 

@@ -33,14 +33,14 @@ pub struct Loader {
 pub type Attempt = Option<Result<Arc<Bundle>, Problem>>;
 
 impl Loader {
-    /// Tries until it succeeds. `serving` says whether the node has queries to mind meanwhile.
+    /// Tries until it succeeds. Unless it is `urgent`, it first waits for its turn.
     pub async fn load(
         self: Arc<Self>,
         version: Version,
-        serving: bool,
+        urgent: bool,
         attempts: watch::Sender<Attempt>,
     ) {
-        if serving {
+        if !urgent {
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
         let mut backoff = Backoff::default();

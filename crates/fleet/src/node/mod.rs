@@ -58,8 +58,9 @@ pub trait Host: Send + Sync + 'static {
         Ok(())
     }
 
-    /// What to serve from now on: one entry for each model that has a loaded version.
-    fn serve(&self, _models: &[Served]) {}
+    /// What to serve from now on: one entry for each model that has a loaded version. `missing`
+    /// names the others.
+    fn serve(&self, _models: &[Served], _missing: &[String]) {}
 
     /// The fleet's members, whenever they change.
     fn route(&self, _ring: Ring) {}
@@ -112,6 +113,10 @@ impl Node {
     /// Waits until the node has caught up with the store and is registered there.
     pub async fn joined(&self) {
         self.reach(Standing::Joined).await;
+    }
+
+    pub fn has_joined(&self) -> bool {
+        *self.standing.borrow() == Standing::Joined
     }
 
     /// Tells frontends to forget this node now, instead of when they tire of its silence.

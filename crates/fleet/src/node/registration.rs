@@ -32,6 +32,12 @@ struct Registration {
     report: Option<String>,
 }
 
+impl Registration {
+    fn forget_writes(&mut self) {
+        (self.member, self.report) = (None, None);
+    }
+}
+
 pub async fn keep(
     store: Arc<dyn Store>,
     mut states: watch::Receiver<State>,
@@ -39,10 +45,15 @@ pub async fn keep(
     standing: watch::Sender<Standing>,
 ) {
     let (mut registration, mut backoff, mut cut_off) = (None, Backoff::default(), false);
+    let mut written_after = 0;
     loop {
-        let State { mut report, caught_up, .. } = states.borrow_and_update().clone();
+        let State { mut report, snapshots, .. } = states.borrow_and_update().clone();
+        // A restored store may hold our lease, and under it what we wrote long ago.
+        if std::mem::replace(&mut written_after, snapshots) != snapshots {
+            registration.iter_mut().for_each(Registration::forget_writes);
+        }
         report.member.leaving = *leaving.borrow_and_update();
-        let renew_at = match write(&*store, &mut registration, &report, caught_up).await {
+        let renew_at = match write(&*store, &mut registration, &report).await {
             Ok(renew_at) => renew_at,
             Err(error) => {
                 if !std::mem::replace(&mut cut_off, true) {
@@ -59,7 +70,7 @@ pub async fn keep(
             // The keys stay until the lease ends, so that even a slow watcher sees them.
             standing.send_replace(Standing::Left);
             return;
-        } else if caught_up {
+        } else if !report.joining {
             standing.send_replace(Standing::Joined);
         }
         tokio::select! {
@@ -75,7 +86,6 @@ async fn write(
     store: &dyn Store,
     registration: &mut Option<Registration>,
     report: &Report,
-    caught_up: bool,
 ) -> Result<Instant> {
     let next_renewal = || Instant::now() + jittered(RENEW_EVERY);
     if let Some(held) = registration.as_mut().filter(|held| held.renew_at <= Instant::now()) {
@@ -83,7 +93,7 @@ async fn write(
             held.renew_at = next_renewal();
             // The process that had our name before may have said its goodbye after our hello.
             if !std::mem::replace(&mut held.renewed, true) {
-                (held.member, held.report) = (None, None);
+                held.forget_writes();
             }
         } else {
             tracing::warn!("this node's lease expired; registering again");
@@ -106,7 +116,7 @@ async fn write(
     };
 
     // The report is there from the start, so that `status` can say why a node has not joined.
-    let member = caught_up.then(|| serde_json::to_string(&report.member)).transpose()?;
+    let member = (!report.joining).then(|| serde_json::to_string(&report.member)).transpose()?;
     let writes = [
         (Section::Reports, &mut held.report, Some(serde_json::to_string(report)?)),
         (Section::Members, &mut held.member, member),

@@ -37,10 +37,9 @@ fn fleet(model: &Model) -> Vec<Report> {
     let servers = (0..10).map(|i| Member::server(&format!("s{i}"), "", ""));
     let frontends = (0..2).map(|i| Member::frontend(&format!("f{i}"), ""));
     let report = |member| Report {
-        member,
         epochs: [(model.name.clone(), model.epoch)].into(),
         loaded: model.live().map(|version| version.digest.clone()).collect(),
-        problems: [].into(),
+        ..Report::new(member)
     };
     servers.chain(frontends).map(report).collect()
 }

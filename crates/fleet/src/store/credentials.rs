@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
-use tailcut_secure::Pems;
+use tailcut_secure::{Pems, Reloading};
 
 /// The etcd user whose password is the admin token. Without the token, the user is the common name
 /// of the certificate.
@@ -24,18 +24,31 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Reads the files each time, so that a new connection uses a renewed certificate.
-    pub(super) fn connect_options(&self) -> Result<ConnectOptions> {
+    /// A bad file is an error now. Later, the last good ones stay in use.
+    pub(super) fn login(&self) -> Result<Login> {
+        let pems = self.cluster_tls.as_deref().map(Pems::follow).transpose()?;
+        Ok(Login { pems, admin_token: self.admin_token.clone() })
+    }
+}
+
+pub(super) struct Login {
+    pems: Option<Reloading<Pems>>,
+    admin_token: Option<String>,
+}
+
+impl Login {
+    pub fn connect_options(&self) -> ConnectOptions {
         let mut options = ConnectOptions::new();
-        if let Some(dir) = &self.cluster_tls {
-            let Pems { certificate, key, authority } = Pems::read(dir)?;
+        if let Some(pems) = &self.pems {
+            let pems = pems.get();
+            let Pems { certificate, key, authority } = &**pems;
             let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
             options = options.with_tls(tls.identity(Identity::from_pem(certificate, key)));
         }
         if let Some(token) = &self.admin_token {
             options = options.with_user(ADMIN_USER, token).with_auto_token_refresh(true);
         }
-        Ok(options)
+        options
     }
 }
 

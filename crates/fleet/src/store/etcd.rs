@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
+use super::credentials::Login;
 use super::{Change, Credentials, Entries, Lease, Section, Store, WATCH_BUFFER};
 use crate::backoff::Backoff;
 
@@ -29,7 +30,7 @@ pub struct Etcd(Arc<Shared>);
 struct Shared {
     endpoints: Vec<String>,
     cluster: String,
-    credentials: Credentials,
+    login: Login,
     /// Counts moves from member to member. Watches follow it, which is how they leave a member
     /// that went silent without closing the connection.
     turn: watch::Sender<usize>,
@@ -38,12 +39,10 @@ struct Shared {
 
 impl Etcd {
     pub fn new(endpoints: &[String], cluster: &str, credentials: &Credentials) -> Result<Self> {
-        // A missing file should stop a node now, and not look like an outage later.
-        credentials.connect_options()?;
         Ok(Self(Arc::new(Shared {
             endpoints: endpoints.to_vec(),
             cluster: cluster.to_owned(),
-            credentials: credentials.clone(),
+            login: credentials.login()?,
             turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
             client: Mutex::default(),
         })))
@@ -58,8 +57,7 @@ impl Etcd {
         if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
             return Ok(client.clone());
         }
-        let options = (self.0.credentials.connect_options())
-            .map_err(|error| Error::InvalidArgs(format!("{error:#}")))?
+        let options = (self.0.login.connect_options())
             .with_connect_timeout(CALL_TIMEOUT)
             .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT)
             // Otherwise a member cut off from its peers keeps a watch open and never feeds it.
@@ -122,52 +120,45 @@ impl Etcd {
         Ok((entries, reply.header().context("no header")?.revision()))
     }
 
-    /// Sends on the changes after revision `seen`, or everything if that is `None`, until the
-    /// connection fails or the node moves to another member.
-    async fn follow(
-        &self,
-        prefix: &str,
-        seen: &mut Option<i64>,
-        changes: &mpsc::Sender<Change>,
-    ) -> Result<()> {
-        let from = match *seen {
-            Some(revision) => revision,
-            None => {
-                let (entries, revision) = self.snapshot(prefix).await?;
-                changes.send(Change::Snapshot(entries)).await?;
-                *seen.insert(revision)
-            }
-        };
-        let options = WatchOptions::new().with_prefix().with_start_revision(from + 1);
-        let options = &options;
+    /// Sends everything under `prefix` and then its changes, until the connection fails or the
+    /// node moves to another member.
+    ///
+    /// A watch is never resumed from its last revision. After a wipe or a restore etcd gives the
+    /// same revisions to another history, and nothing in its replies says so.
+    async fn follow(&self, prefix: &str, changes: &mpsc::Sender<Change>) -> Result<()> {
         let mut turns = self.0.turn.subscribe();
+        // The watch comes first: if the snapshot is then of another etcd, the watch has broken.
         let mut stream = self
             .call(|client| async move {
                 let mut watches = client.watch_client().max_decoding_message_size(LARGEST_REPLY);
-                watches.watch(prefix, Some(options.clone())).await
+                let options = WatchOptions::new().with_prefix();
+                let mut stream = watches.watch(prefix, Some(options)).await?;
+                // etcd's first reply says that the watch is in place.
+                stream
+                    .message()
+                    .await
+                    .map(|reply| reply.filter(|it| !it.canceled()).and(Some(stream)))
             })
-            .await?;
+            .await?
+            .context("etcd refused the watch")?;
         turns.mark_unchanged();
+        let (entries, revision) = self.snapshot(prefix).await?;
+        changes.send(Change::Snapshot(entries)).await?;
         loop {
             let reply = tokio::select! {
-                reply = stream.message() => reply?.context("etcd ended the watch")?,
+                reply = stream.message() => reply?.filter(|reply| !reply.canceled()),
                 _ = turns.changed() => return Ok(()),
             };
-            // Our place in history was compacted away, or etcd was restored from an older backup.
-            let rewound = reply.created() && reply.header().is_some_and(|h| h.revision() < from);
-            if reply.canceled() || rewound {
-                *seen = None;
-                bail!("the watch must start afresh");
-            }
-            for event in reply.events() {
+            for event in reply.context("etcd ended the watch")?.events() {
                 let pair = event.kv().context("an event without a key")?;
                 let (key, value) = entry(prefix, pair);
                 let change = match event.event_type() {
                     EventType::Put => Change::Put(key, value),
                     EventType::Delete => Change::Delete(key),
                 };
-                changes.send(change).await?;
-                *seen = Some(pair.mod_revision());
+                if pair.mod_revision() > revision {
+                    changes.send(change).await?;
+                }
             }
         }
     }
@@ -235,11 +226,10 @@ impl Store for Etcd {
         let (changes, receiver) = mpsc::channel(WATCH_BUFFER);
         let (etcd, prefix) = (self.clone(), self.prefix(section));
         tokio::spawn(async move {
-            let mut seen = None;
             let mut backoff = Backoff::default();
             loop {
                 let ended = tokio::select! {
-                    ended = etcd.follow(&prefix, &mut seen, &changes) => ended,
+                    ended = etcd.follow(&prefix, &changes) => ended,
                     () = changes.closed() => return,
                 };
                 if let Err(error) = ended {

@@ -23,6 +23,8 @@ use crate::files::{create_dir_durably, replace_file};
 const POLL: Duration = Duration::from_millis(100);
 /// File times come from a coarse clock, so two changes this close together can look like one.
 const CLOCK_GRAIN: Duration = Duration::from_millis(50);
+/// Writing over a file, as restoring a backup may, leaves its folder's time as it was.
+const RESCAN: Duration = Duration::from_secs(2);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const SWEEP_AFTER: Duration = Duration::from_secs(600);
 
@@ -50,8 +52,10 @@ impl Record {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             opened => opened?,
         };
-        let mut text = String::new();
-        file.read_to_string(&mut text)?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        // One rotten file must not make the whole section unreadable.
+        let text = String::from_utf8_lossy(&bytes);
         let renewed = file.metadata()?.modified()?;
         let (header, value) = text.split_once('\n').unwrap_or_default();
         let lease = header.split_once(' ').and_then(|(id, ttl_ms)| {
@@ -126,14 +130,14 @@ impl Folder {
 
     async fn follow(self, section: Section, changes: mpsc::Sender<Change>) {
         let dir = self.dir.join(section.name());
-        let (mut sent, mut scanned, mut expiry) = (None, None, None);
+        let (mut sent, mut scanned, mut due) = (None, None, SystemTime::now());
         while !changes.is_closed() {
             let now = SystemTime::now();
             let modified = fs::metadata(&dir).and_then(|dir| dir.modified()).ok();
-            let stale = modified != scanned || expiry.is_some_and(|expiry| expiry <= now);
+            let stale = modified != scanned || due <= now;
             if stale && let Ok((entries, next_expiry)) = self.scan(section) {
                 scanned = modified.filter(|&modified| modified + CLOCK_GRAIN < now);
-                expiry = next_expiry;
+                due = next_expiry.unwrap_or(now + RESCAN);
                 if sent.as_ref() != Some(&entries) {
                     sent = Some(entries.clone());
                     let _ = changes.send(Change::Snapshot(entries)).await;
@@ -197,7 +201,7 @@ impl Store for Folder {
         for path in &held.files {
             match Record::read(path)?.map(|record| (record.lease, record.file)) {
                 // As in etcd, a key that another lease has written since is no longer ours.
-                Some((Some((holder, _)), _)) if holder != lease => {}
+                Some((Some((holder, expiry)), _)) if holder != lease && expiry > now => {}
                 Some((Some((_, expiry)), file)) if expiry > now => file.set_modified(now)?,
                 _ => {
                     leases.remove(&lease);

@@ -46,7 +46,7 @@ pub type Entries = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
-    /// Everything in the section. It comes first, and again when single changes were missed.
+    /// Everything in the section. It comes first, and again whenever changes may have been missed.
     Snapshot(Entries),
     Put(String, String),
     Delete(String),

@@ -149,7 +149,7 @@ impl Host for Seen {
         Ok(())
     }
 
-    fn serve(&self, models: &[Served]) {
+    fn serve(&self, models: &[Served], _missing: &[String]) {
         self.0.lock().unwrap().0 = models.to_vec();
     }
 

@@ -96,7 +96,7 @@ impl From<Refusal> for Error {
 impl From<NotFound> for Error {
     fn from(missing: NotFound) -> Self {
         let reason = match missing {
-            NotFound::Empty => Reason::Refused(Refusal::Unavailable),
+            NotFound::Empty | NotFound::Unloaded { .. } => Reason::Refused(Refusal::Unavailable),
             NotFound::Model { .. } => Reason::UnknownModel,
             NotFound::Version { .. } => Reason::UnknownVersion,
         };

@@ -8,6 +8,9 @@ use super::{Histogram, Snapshot, Text};
 pub struct ServerSnapshot {
     pub uptime_s: f64,
     pub lanes: u16,
+    /// Frontends know of it.
+    #[serde(default)]
+    pub joined: bool,
     pub draining: bool,
     /// Each loaded bundle's model and version.
     pub versions: Vec<(String, String)>,
@@ -29,7 +32,7 @@ pub struct JobCounts {
 
 impl Snapshot for ServerSnapshot {
     fn is_ready(&self) -> Option<bool> {
-        Some(!self.draining && !self.versions.is_empty())
+        Some(self.joined && !self.draining && !self.versions.is_empty())
     }
 
     fn write(&self, text: &mut Text) {

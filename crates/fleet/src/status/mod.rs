@@ -1,5 +1,7 @@
 //! What `tailcut status` shows.
 
+pub(crate) mod warnings;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -7,7 +9,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use crate::rollout::{Phase, Progress, Rollout};
-use crate::store::Store;
+use crate::store::{Entries, Section, Store};
 use crate::{Kind, Model, Outcome, Report};
 
 #[derive(Debug, Serialize)]
@@ -33,20 +35,30 @@ pub struct ModelStatus {
 
 impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
-        Ok(Self::new(Model::list(store).await?, Report::list(store).await?))
+        Ok(Self::new(&store.list(Section::Models).await?, Report::list(store).await?))
     }
 
-    fn new(models: Vec<Model>, nodes: Vec<Report>) -> Self {
+    fn new(records: &Entries, nodes: Vec<Report>) -> Self {
         let mut racks = BTreeMap::<String, usize>::new();
         for server in nodes.iter().filter(|node| node.member.kind == Kind::Server) {
             *racks.entry(server.member.rack.clone()).or_default() += 1;
         }
         let servers = racks.values().sum();
-        let mut warnings = Vec::new();
-        for model in &models {
-            warnings.extend(placement_warning(model, servers, racks.len()));
-            warnings.extend(loading_warnings(model, &nodes));
+        let (mut models, mut warnings) = (Vec::new(), Vec::new());
+        for (name, json) in records {
+            match Model::parse(name, json) {
+                Ok(model) => models.push(model),
+                Err(error) => warnings.push(error.to_string()),
+            }
         }
+        for model in &models {
+            warnings.extend(warnings::too_few_racks(model, servers, racks.len()));
+            warnings.extend(warnings::unserved(model, &nodes));
+            warnings.extend(warnings::failed_loads(model, &nodes));
+        }
+        warnings.extend(warnings::joining(&nodes));
+        warnings.extend(warnings::behind(&models, &nodes));
+        warnings.extend(warnings::orphans(records, &nodes));
         let models = models.into_iter().map(|model| ModelStatus::new(model, &nodes)).collect();
         Self { servers, frontends: nodes.len() - servers, racks, models, warnings, nodes }
     }
@@ -94,42 +106,6 @@ impl ModelStatus {
         }
         Some(line)
     }
-}
-
-/// A group's k members and its parity query should all be on different racks.
-fn placement_warning(model: &Model, servers: usize, racks: usize) -> Option<String> {
-    let jobs = model.live().map(|version| version.group_size).max()? + 1;
-    let name = &model.name;
-    if servers == 0 {
-        Some(format!("no server is registered to run `{name}`; start one with `tailcut server`"))
-    } else if servers < jobs {
-        Some(format!(
-            "a group of `{name}` and its parity query need {jobs} servers on {jobs} racks, and \
-             the fleet has {servers} on {racks}: groups are smaller, and cost more"
-        ))
-    } else if racks < jobs {
-        Some(format!(
-            "a group of `{name}` and its parity query need {jobs} racks, and the fleet has \
-             {racks}: they go to different servers, over as many racks as there are, so losing a \
-             rack can cost a group more than its parity covers; see `tailcut server --rack`"
-        ))
-    } else {
-        None
-    }
-}
-
-fn loading_warnings(model: &Model, nodes: &[Report]) -> impl Iterator<Item = String> {
-    model.versions.iter().filter_map(move |(name, version)| {
-        let mut troubled = nodes.iter().filter(|node| node.problems.contains_key(&version.digest));
-        let first = troubled.next()?;
-        Some(format!(
-            "version {name} of `{}` does not load on {} of the nodes; {} says: {}",
-            model.name,
-            1 + troubled.count(),
-            first.member.name,
-            first.problems[&version.digest].reason
-        ))
-    })
 }
 
 impl fmt::Display for Status {

@@ -1,0 +1,101 @@
+//! What is wrong with a fleet, in words that name the fix.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::store::Entries;
+use crate::{Kind, Model, Report};
+
+/// How many nodes a warning names.
+const EXAMPLES: usize = 3;
+
+/// A group's k members and its parity query should all be on different racks.
+pub fn too_few_racks(model: &Model, servers: usize, racks: usize) -> Option<String> {
+    let jobs = model.live().map(|version| version.group_size).max()? + 1;
+    let name = &model.name;
+    if servers == 0 {
+        Some(format!("no server is registered to run `{name}`; start one with `tailcut server`"))
+    } else if servers < jobs {
+        Some(format!(
+            "a group of `{name}` and its parity query need {jobs} servers on {jobs} racks, and \
+             the fleet has {servers} on {racks}: groups are smaller, and cost more"
+        ))
+    } else if racks < jobs {
+        Some(format!(
+            "a group of `{name}` and its parity query need {jobs} racks, and the fleet has \
+             {racks}: they go to different servers, over as many racks as there are, so losing a \
+             rack can cost a group more than its parity covers; see `tailcut server --rack`"
+        ))
+    } else {
+        None
+    }
+}
+
+pub fn failed_loads(model: &Model, nodes: &[Report]) -> impl Iterator<Item = String> {
+    model.versions.iter().filter_map(move |(name, version)| {
+        let mut troubled = nodes.iter().filter(|node| node.problems.contains_key(&version.digest));
+        let first = troubled.next()?;
+        Some(format!(
+            "version {name} of `{}` does not load on {} of the nodes; {} says: {}",
+            model.name,
+            1 + troubled.count(),
+            first.member.name,
+            first.problems[&version.digest].reason
+        ))
+    })
+}
+
+/// A load that hangs reports no problem, so this goes by what is missing.
+pub fn unserved(model: &Model, nodes: &[Report]) -> Option<String> {
+    let digest = &model.default_version().digest;
+    let mut servers = nodes.iter().filter(|node| node.member.kind == Kind::Server).peekable();
+    servers.peek()?;
+    let name = &model.name;
+    (!servers.any(|server| server.loaded.contains(digest)))
+        .then(|| format!("no server has loaded `{name}` yet, so its queries are refused"))
+}
+
+pub fn joining(nodes: &[Report]) -> Option<String> {
+    let names = names(nodes.iter().filter(|node| node.joining))?;
+    Some(format!("still loading, and taking no queries: {names}"))
+}
+
+/// Nodes that act on another state than the store's. Epochs start again when the store is wiped, so
+/// a node that holds a bundle which no model wants counts too.
+pub fn behind(models: &[Model], nodes: &[Report]) -> Option<String> {
+    let live: BTreeSet<_> = models.iter().flat_map(Model::live).map(|it| &it.digest).collect();
+    let is_behind = |node: &&Report| {
+        let has_orphans = node.epochs.len() > models.len();
+        models.iter().any(|model| node.epochs.get(&model.name) != Some(&model.epoch))
+            || !has_orphans && node.loaded.iter().any(|digest| !live.contains(digest))
+    };
+    let names = names(nodes.iter().filter(|node| !node.joining).filter(is_behind))?;
+    Some(format!(
+        "not caught up with the store: {names}; a node that stays so for more than a few seconds \
+         is frozen or cut off from it, and may serve an old version"
+    ))
+}
+
+/// Models that the store has lost, which running nodes go on serving.
+pub fn orphans(records: &Entries, nodes: &[Report]) -> impl Iterator<Item = String> {
+    let mut orphans = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        for model in node.epochs.keys().filter(|model| !records.contains_key(*model)) {
+            orphans.entry(model).or_default().push(node);
+        }
+    }
+    orphans.into_iter().filter_map(|(model, nodes)| {
+        Some(format!(
+            "`{model}` is not in the store, and still runs on {} until they restart; deploy it again",
+            names(nodes.into_iter())?
+        ))
+    })
+}
+
+fn names<'a>(mut nodes: impl Iterator<Item = &'a Report>) -> Option<String> {
+    let first = Vec::from_iter(nodes.by_ref().take(EXAMPLES).map(|node| &*node.member.name));
+    match nodes.count() {
+        _ if first.is_empty() => None,
+        0 => Some(first.join(", ")),
+        more => Some(format!("{} and {more} more", first.join(", "))),
+    }
+}

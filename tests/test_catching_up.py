@@ -1,0 +1,134 @@
+"""Running nodes follow the store again, whatever happened to it while they were away."""
+
+import json
+import shutil
+from contextlib import suppress
+
+import numpy as np
+import pytest
+from tritonclient.utils import InferenceServerException
+
+from clients import INFER, Triton, json_request, request
+from etcd import Etcd
+from fleets import DEMO_BUNDLE, SECOND, Oracle, copy_of, frozen, wait_until
+
+
+@pytest.fixture
+def etcd(nodes, tmp_path):
+    with Etcd(tmp_path) as etcd:
+        bundles = str(tmp_path / "bundles")
+        nodes.environment |= {"TAILCUT_STORE": etcd.address, "TAILCUT_BUNDLE_STORE": bundles}
+        yield etcd
+
+
+def wait_for_answers_of(bundle, fleet, images):
+    expected = Oracle(bundle).scores(images[:4])
+
+    def is_answered_so():
+        with suppress(InferenceServerException), Triton(fleet, "http") as triton:
+            return np.allclose(triton.infer(images[:4]).scores, expected, rtol=0, atol=1e-4)
+
+    wait_until(is_answered_so, f"the answers of {bundle}")
+
+
+def test_a_frontend_that_missed_a_wipe_takes_up_the_new_weights(nodes, etcd, images, tmp_path):
+    nodes.run("deploy", SECOND)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    etcd.pass_revisions(20)
+    nodes.run("deploy", SECOND)
+    other_weights = copy_of(DEMO_BUNDLE, tmp_path / "other", version="2")
+    with frozen(*fleet.pids("frontends")):
+        etcd.lose_data()
+        nodes.run("deploy", other_weights)
+        etcd.pass_revisions(60)
+    wait_for_answers_of(other_weights, fleet, images)
+
+
+def test_nodes_that_missed_a_restore_go_back_with_it(nodes, etcd, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server = nodes.server()
+    server.ready()
+    fleet = nodes.frontend()
+    nodes.run("deploy", SECOND)
+    etcd.back_up()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with frozen(server.process.pid, *fleet.pids("frontends")):
+        etcd.lose_data()
+        etcd.pass_revisions(60)
+    wait_for_answers_of(DEMO_BUNDLE, fleet, images)
+
+
+def test_a_report_that_came_back_from_a_backup_is_written_again(nodes, etcd):
+    """The node's lease came back too, so nothing tells it that what it wrote since is gone."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    server = nodes.server()
+    server.ready()
+    key = "/tailcut/reports/server-" + server.ready()["address"]
+
+    def report():
+        return etcd.control("get", key, "--print-value-only").stdout
+
+    true = report()
+    # A node writes both its keys once more at its first renewal.
+    wait_until(
+        lambda: (
+            '"version":2' in etcd.control("get", key.replace("reports", "members"), "-wjson").stdout
+        ),
+        "a renewal",
+    )
+    etcd.control("put", key, json.dumps(json.loads(true) | {"loaded": []}), "--ignore-lease")
+    etcd.back_up()
+    with frozen(server.process.pid):
+        etcd.lose_data()
+    wait_until(lambda: report() == true, "the true report")
+
+
+def test_a_folder_that_is_restored_in_place_is_noticed(nodes, images, tmp_path):
+    """Writing over a file leaves its folder's time as it was."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    record = tmp_path / "store/models/fashion"
+    backup = record.read_bytes()
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    nodes.run("deploy", SECOND)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    wait_until(lambda: request(fleet, "/v2/models/fashion/versions/1", method="GET")[0] == 404, "1")
+    nodes.frontend()
+    record.write_bytes(backup)
+    wait_for_answers_of(DEMO_BUNDLE, fleet, images)
+
+
+def test_old_weights_never_stand_in_under_a_name_that_now_means_others(nodes, images, tmp_path):
+    nodes.run("deploy", SECOND)
+    server = nodes.server()
+    server.ready()
+    fleet = nodes.frontend()
+    other_weights = copy_of(DEMO_BUNDLE, tmp_path / "other", version="2")
+    with frozen(server.process.pid, *fleet.pids("frontends")):
+        shutil.rmtree(tmp_path / "store")
+        nodes.run("deploy", other_weights)
+        (tmp_path / "store/bundles").rename(tmp_path / "unmounted")
+    wait_until(lambda: request(fleet, INFER, json_request(images[:1]))[0] == 503, "a refusal")
+    (tmp_path / "unmounted").rename(tmp_path / "store/bundles")
+    wait_for_answers_of(other_weights, fleet, images)
+
+
+def test_status_names_the_nodes_that_differ_from_the_store(nodes, tmp_path):
+    def warnings() -> str:
+        return " ".join(json.loads(nodes.run("status", "--json").stdout)["warnings"])
+
+    nodes.run("deploy", SECOND)
+    server = nodes.server("--name=sleeper")
+    server.ready()
+    assert "sleeper" not in warnings()
+    (tmp_path / "store/models/fashion").unlink()
+    assert "`fashion` is not in the store, and still runs on sleeper" in warnings()
+
+    other_weights, elsewhere = copy_of(DEMO_BUNDLE, tmp_path / "other", version="2"), tmp_path / "b"
+    nodes.run("deploy", other_weights, f"--store={elsewhere}", f"--bundle-store={elsewhere}")
+    with frozen(server.process.pid):
+        # This record is at the same epoch as the last, so only its digests tell.
+        shutil.copy(elsewhere / "models/fashion", tmp_path / "store/models")
+        assert "not caught up with the store: sleeper" in warnings()
+    wait_until(lambda: "sleeper" not in warnings(), "the server to catch up")
