@@ -8,6 +8,7 @@ use tailcut_bundle::manifest::{InputSpec, OutputSpec};
 use tailcut_bundle::{Bundle, Datatype, Input};
 
 use super::error::{Error, Reason};
+use super::memory::Memory;
 use super::options::Options;
 
 /// An id is kept while its query lives, and is written to the audit log.
@@ -64,8 +65,13 @@ impl Batch {
         self.rows
     }
 
-    pub fn bytes(&self) -> usize {
-        self.data.len()
+    /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
+    pub fn hold(&mut self, memory: &Arc<Memory>, body: Bytes) -> Result<(), Error> {
+        if !body.as_ptr_range().contains(&self.data.as_ptr()) {
+            drop(body);
+            self.data = memory.hold(std::mem::take(&mut self.data))?;
+        }
+        Ok(())
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> {

@@ -1,76 +1,32 @@
 //! Reads and decompresses request bodies, within bounds of size, time and memory.
 
 use std::io::Read;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::pin::pin;
 use std::time::Instant;
 
 use bytes::Bytes;
 use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use hyper::header::HeaderValue;
+use tailcut_core::frontend::Tenant;
 
 use super::Edge;
 use super::error::{Error, Reason};
+use super::memory::{Lease, SMALL_BYTES};
+use super::workers::Work;
 
-/// Bodies above this may not use the last quarter of the memory, so that a flood of large
-/// uploads cannot shut out ordinary queries.
-const SMALL_BYTES: usize = 256 << 10;
-
-/// The bytes that all requests under way may hold.
-pub struct Memory {
-    held: AtomicUsize,
-    limit: usize,
-}
-
-/// One request's part of the [`Memory`], given back when dropped.
-pub struct Lease<'a> {
-    memory: &'a Memory,
-    bytes: usize,
-}
-
-impl Memory {
-    pub fn new(limit: usize) -> Self {
-        Self { held: AtomicUsize::new(0), limit }
-    }
-
-    pub fn lease(&self) -> Lease<'_> {
-        Lease { memory: self, bytes: 0 }
-    }
-}
-
-impl Lease<'_> {
-    pub fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
-        let Some(more @ 1..) = bytes.checked_sub(self.bytes) else { return Ok(()) };
-        let Memory { held, limit } = self.memory;
-        let limit = if bytes <= SMALL_BYTES { *limit } else { limit / 4 * 3 };
-        held.fetch_update(Relaxed, Relaxed, |held| (held + more <= limit).then_some(held + more))
-            .map(|_| self.bytes = bytes)
-            .map_err(|_| {
-                Error::overloaded(
-                    "this frontend holds too many request bodies; retry later, \
-                     or raise `--max-buffered-mb`",
-                )
-            })
-    }
-}
-
-impl Drop for Lease<'_> {
-    fn drop(&mut self) {
-        self.memory.held.fetch_sub(self.bytes, Relaxed);
-    }
-}
+/// Decompressing this much takes a few milliseconds.
+const SMALL_INFLATED_BYTES: usize = 1 << 20;
 
 impl Edge {
     pub(super) async fn read_body(
         &self,
-        body: Incoming,
+        body: impl Body<Data = Bytes>,
         arrived: Instant,
-        lease: &mut Lease<'_>,
     ) -> Result<Bytes, Error> {
         let until = arrived + self.settings.read_timeout();
-        let reading = collect(body, self.settings.max_body_bytes(), lease);
+        let reading = collect(body, self.settings.max_body_bytes(), self.memory.lease());
         tokio::time::timeout_at(until.into(), reading).await.unwrap_or_else(|_| {
             let advice = format!(
                 "the body was not complete after {} ms; send as many bytes as you declared, \
@@ -80,17 +36,48 @@ impl Edge {
             Err(Error::new(Reason::Stalled, advice))
         })
     }
+
+    /// A body's size says little of what it holds. So each gets one try as small work, and one that
+    /// turns out to be large, as a bomb does, starts again behind the other large ones.
+    pub(super) async fn decompress(
+        &self,
+        body: Bytes,
+        encoding: Encoding,
+        tenant: Tenant,
+        deadline: Instant,
+    ) -> Result<Bytes, Error> {
+        if encoding == Encoding::Identity {
+            return Ok(body);
+        }
+        let attempt = |work, limit| {
+            let (body, lease) = (body.clone(), self.memory.lease());
+            let job = move || encoding.decode(&body, limit, lease);
+            Box::pin(self.workers.run(work, tenant, deadline, job))
+        };
+        if body.len() <= SMALL_INFLATED_BYTES
+            && let Some(plain) = attempt(Work::Tensor, SMALL_INFLATED_BYTES).await?
+        {
+            return Ok(plain);
+        }
+        let limit = self.settings.max_body_bytes();
+        let plain = attempt(Work::LargeTensor, limit).await?;
+        plain.ok_or_else(|| too_large("the body decompresses to", limit))
+    }
 }
 
 /// Memory is charged as bytes arrive. If it went by the declared length, a client could take all
 /// of it while sending nothing.
-async fn collect(mut body: Incoming, limit: usize, lease: &mut Lease<'_>) -> Result<Bytes, Error> {
+async fn collect(
+    body: impl Body<Data = Bytes>,
+    limit: usize,
+    mut lease: Lease,
+) -> Result<Bytes, Error> {
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large("the body is", limit));
     }
-    let mut whole = Vec::new();
-    while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|_| {
+    let (mut body, mut whole) = (pin!(body), Vec::new());
+    while let Some(frame) = body.frame().await.map(Result::ok) {
+        let frame = frame.ok_or_else(|| {
             Error::bad_input("the body was cut short; send as many bytes as you declared")
         })?;
         let Ok(chunk) = frame.into_data() else { continue };
@@ -99,7 +86,7 @@ async fn collect(mut body: Incoming, limit: usize, lease: &mut Lease<'_>) -> Res
         }
         lease.grow_to(whole.len() + chunk.len())?;
         if whole.is_empty() && body.is_end_stream() {
-            return Ok(chunk);
+            return lease.attach(chunk);
         }
         whole.extend_from_slice(&chunk);
         if whole.len() > SMALL_BYTES {
@@ -107,7 +94,7 @@ async fn collect(mut body: Incoming, limit: usize, lease: &mut Lease<'_>) -> Res
             tokio::task::yield_now().await;
         }
     }
-    Ok(whole.into())
+    lease.attach(whole.into())
 }
 
 fn too_large(what: &str, limit: usize) -> Error {
@@ -138,38 +125,26 @@ impl Encoding {
         }
     }
 
-    /// Stops at `limit`, so that a bomb costs no more than an honest body of that size.
-    pub fn decode(self, body: Bytes, limit: usize) -> Result<Bytes, Error> {
-        let decoder: Box<dyn Read> = match self {
-            Self::Identity => return Ok(body),
-            Self::Gzip => Box::new(MultiGzDecoder::new(&body[..])),
-            Self::Deflate => Box::new(ZlibDecoder::new(&body[..])),
+    /// Gives up beyond `limit`, so that a bomb costs no more than an honest body of that size.
+    fn decode(self, body: &[u8], limit: usize, mut lease: Lease) -> Result<Option<Bytes>, Error> {
+        let mut decoder: Box<dyn Read> = match self {
+            Self::Identity => Box::new(body),
+            Self::Gzip => Box::new(MultiGzDecoder::new(body)),
+            Self::Deflate => Box::new(ZlibDecoder::new(body)),
         };
         let mut plain = Vec::new();
-        decoder.take(limit as u64 + 1).read_to_end(&mut plain).map_err(|error| {
-            Error::bad_input(format!(
-                "the body does not decompress ({error}); send all of it, in the declared encoding"
-            ))
-        })?;
-        if plain.len() > limit {
-            return Err(too_large("the body decompresses to", limit));
+        while plain.len() <= limit {
+            lease.grow_to(plain.len())?;
+            let read = (&mut decoder).take(SMALL_BYTES as u64).read_to_end(&mut plain);
+            let read = read.map_err(|error| {
+                Error::bad_input(format!(
+                    "the body does not decompress ({error}); send all of it, in the declared encoding"
+                ))
+            })?;
+            if read == 0 {
+                return lease.attach(plain.into()).map(Some);
+            }
         }
-        Ok(plain.into())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_bodies_leave_room_for_small_ones_and_give_it_back() {
-        let memory = Memory::new(4 << 20);
-        let mut hog = memory.lease();
-        hog.grow_to(3 << 20).unwrap();
-        assert!(memory.lease().grow_to(SMALL_BYTES + 1).is_err());
-        memory.lease().grow_to(SMALL_BYTES).unwrap();
-        drop(hog);
-        assert_eq!(memory.held.load(Relaxed), 0);
+        Ok(None)
     }
 }

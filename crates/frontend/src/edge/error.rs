@@ -81,6 +81,15 @@ impl Error {
         Self::new(Reason::Refused(Refusal::Overloaded), message)
     }
 
+    /// For a request whose time ran out while it was `being` read, say.
+    pub fn too_late(being: &str) -> Self {
+        let advice = format!(
+            "the deadline passed while the request was being {being}; allow a longer `timeout` \
+             (it is in microseconds), or send less"
+        );
+        Self::new(Reason::Refused(Refusal::Deadline), advice)
+    }
+
     /// The body of an HTTP error response.
     pub fn to_json(&self) -> String {
         serde_json::json!({ "error": self.to_string(), "reason": self.reason.word() }).to_string()

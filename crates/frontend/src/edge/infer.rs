@@ -6,23 +6,60 @@ use std::time::{Duration, Instant};
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Refusal, Tenant};
 
-use super::Edge;
 use super::batch::Batch;
-use super::error::{Error, Reason};
+use super::error::Error;
 use super::reply::Reply;
-use crate::dispatch::Request;
+use super::workers::{TIMER_SLACK, Work};
+use super::{Caller, Edge};
+use crate::dispatch::{Prediction, Request};
+
+/// A response that takes longer than this to write is large work.
+const SMALL_WRITING: Duration = Duration::from_millis(5);
 
 impl Edge {
-    pub(super) async fn infer(
+    /// Gives the response that `write` makes of the reply. If that takes long enough to need a
+    /// worker, `writing` says how long.
+    pub(super) async fn infer<T: Send + 'static>(
         &self,
         batch: Batch,
-        tenant: Tenant,
-        arrived: Instant,
+        caller: Caller,
         deadline: Instant,
-    ) -> Result<Reply, Error> {
-        if deadline <= Instant::now() {
-            return Err(self.too_late(&batch.bundle, batch.rows(), arrived, "read"));
+        writing: Option<Duration>,
+        write: impl FnOnce(&Reply) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
+        if due <= Instant::now() {
+            self.count_late(&batch.bundle, batch.rows(), caller);
+            return Err(Error::too_late("read"));
         }
+        let rows = self.ask(&batch, caller.tenant, due).await;
+        let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
+            self.dispatcher.meter.count(&batch.bundle, &rows, caller.arrived.elapsed());
+            return Ok(write(&Reply::new(batch, rows)?));
+        };
+
+        let (bundle, answered) = (batch.bundle.clone(), rows.clone());
+        let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
+        let job = move || Ok(Reply::new(batch, answered).map(|reply| write(&reply)));
+        match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
+            // We may have been paused since the worker finished.
+            Ok(response) if Instant::now() < deadline => {
+                self.dispatcher.meter.count(&bundle, &rows, caller.arrived.elapsed());
+                response
+            }
+            _ => {
+                self.count_late(&bundle, rows.len(), caller);
+                Err(Error::too_late("answered in JSON, which is slower than binary"))
+            }
+        }
+    }
+
+    async fn ask(
+        &self,
+        batch: &Batch,
+        tenant: Tenant,
+        deadline: Instant,
+    ) -> Vec<Result<Prediction, Refusal>> {
         // Every row is queued before the first is awaited.
         let submit = |input| {
             self.dispatcher.submit(Request {
@@ -40,24 +77,13 @@ impl Edge {
         for row in pending {
             rows.push(row.await);
         }
-        self.dispatcher.meter.count(&batch.bundle, &rows, arrived.elapsed());
-        Reply::new(batch, rows)
+        rows
     }
 
-    /// Refuses rows that ran out of time before they became queries.
-    pub(super) fn too_late(
-        &self,
-        bundle: &Arc<Bundle>,
-        rows: usize,
-        arrived: Instant,
-        being: &str,
-    ) -> Error {
-        self.dispatcher.meter.count(bundle, &vec![Err(Refusal::Deadline); rows], arrived.elapsed());
-        let advice = format!(
-            "the deadline passed while the request was being {being}; allow a longer `timeout` \
-             (it is in microseconds), or send less"
-        );
-        Error::new(Reason::Refused(Refusal::Deadline), advice)
+    /// Counts rows whose time ran out here, and not among the servers.
+    pub(super) fn count_late(&self, bundle: &Arc<Bundle>, rows: usize, caller: Caller) {
+        let rows = vec![Err(Refusal::Deadline); rows];
+        self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
     }
 
     /// When a batch is due whose head came at `arrived`.
@@ -65,17 +91,17 @@ impl Edge {
         arrived + timeout.unwrap_or_else(|| self.settings.deadline())
     }
 
-    /// Does `job` here if it is light, since a worker is two thread switches away.
-    pub(super) async fn offload_if<T: Send + 'static>(
+    /// Parses here if that is no `work` to speak of, since a worker is two thread switches away.
+    /// The request's `timeout` is in the very body that waits to be parsed, so `glance` must find it.
+    pub(super) async fn parse<T: Send + 'static>(
         &self,
-        heavy: bool,
+        work: Option<Work>,
+        caller: Caller,
+        glance: impl FnOnce() -> Option<Duration>,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        if !heavy {
-            return job();
-        }
-        // A request's own `timeout` is not known until it has been parsed.
-        let start_by = Instant::now() + self.settings.deadline();
-        Box::pin(self.tensor_workers.run(start_by, job)).await
+        let Some(work) = work else { return job() };
+        let deadline = self.deadline(caller.arrived, glance());
+        Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await
     }
 }

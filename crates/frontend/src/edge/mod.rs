@@ -4,8 +4,9 @@
 //!
 //! 1. [`connection`] accepts its socket, and closes it if the client stalls. [`access`] holds the
 //!    keys for TLS, and checks its token.
-//! 2. [`body`] reads its bytes, within bounds of size, time and memory.
-//! 3. [`http`] or [`grpc`] parses them, on one of the [`workers`] if that would take long.
+//! 2. [`body`] reads its bytes, within bounds of size, time and [`memory`].
+//! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
+//!    would take long.
 //! 4. [`batch`] and [`options`] check it against the model. Bad input gets no further, so it can
 //!    never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`].
@@ -19,8 +20,10 @@ mod error;
 mod grpc;
 mod http;
 mod infer;
+mod memory;
 mod metadata;
 mod options;
+mod photo;
 mod reply;
 mod settings;
 mod workers;
@@ -34,11 +37,13 @@ use std::time::{Duration, Instant};
 pub use access::{Access, AccessArgs};
 pub use connection::listen;
 pub use settings::Settings;
+use tailcut_core::frontend::Tenant;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::connection::{Acceptor, Protocol};
-use self::workers::{Cores, Workers};
+use self::memory::Memory;
+use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
@@ -53,11 +58,15 @@ struct Edge {
     access: Access,
     /// Still answering, but telling everyone to go elsewhere.
     draining: AtomicBool,
-    memory: body::Memory,
-    // Three pools, so that nothing waits behind work that takes fifty times as long.
-    tensor_workers: Workers,
-    photo_workers: Workers,
-    large_photo_workers: Workers,
+    memory: Arc<Memory>,
+    workers: Workers,
+}
+
+/// Whose request it is, and when its head arrived.
+#[derive(Clone, Copy)]
+struct Caller {
+    tenant: Tenant,
+    arrived: Instant,
 }
 
 /// Serves until `shutdown` and through the drain after it. Then it stops accepting, and returns
@@ -72,15 +81,12 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let connections = connection::reserve_descriptors(&http, settings.max_connections as usize);
-    let threads = settings.decode_threads.into();
     let edge = Arc::new(Edge {
         catalog,
         dispatcher,
         draining: AtomicBool::new(false),
-        memory: body::Memory::new(settings.max_buffered_bytes()),
-        tensor_workers: Workers::start("tensor", threads, Cores::Any)?,
-        photo_workers: Workers::start("photo", threads, Cores::OneEach)?,
-        large_photo_workers: Workers::start("large-photo", threads, Cores::Any)?,
+        memory: Memory::new(settings.max_buffered_bytes()),
+        workers: Workers::new(settings.decode_threads.into()),
         settings,
         access,
     });

@@ -41,7 +41,7 @@ pub struct Settings {
     #[arg(long, env = "TAILCUT_DRAIN_MS", default_value_t = 1000)]
     pub drain_ms: u32,
 
-    /// Threads for each of three kinds of decoding: small photos, large photos and large tensors
+    /// Threads that one tenant may use for each kind of decoding: photos and tensors, small and large
     #[arg(long, env = "TAILCUT_DECODE_THREADS")]
     #[arg(default_value_t = 2, value_parser = value_parser!(u16).range(1..=256))]
     pub decode_threads: u16,

@@ -1,6 +1,9 @@
 //! Converts `ModelInfer`'s messages to a batch and from a reply.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use prost::Message;
 use tailcut_bundle::Datatype;
 
 use super::proto::infer_parameter::Choice;
@@ -14,6 +17,8 @@ use crate::edge::reply::{Parameter, Reply};
 
 /// Far more parameters and tensors than any honest request has.
 const MAX_PARTS: usize = 256;
+/// Encoders put the parameters before the tensors, and so within this much of the start.
+const GLANCE_BYTES: usize = 1 << 10;
 
 /// Counts the parts of a `ModelInferRequest` without storing them. An empty tensor is two bytes on
 /// the wire and over a hundred in memory, so a message full of them is a bomb.
@@ -25,6 +30,15 @@ struct Census {
     inputs: Vec<()>,
     #[prost(message, repeated, tag = "6")]
     outputs: Vec<()>,
+}
+
+/// The `timeout` of a request that is too large to parse here.
+pub fn glance_at_timeout(message: &Bytes) -> Option<Duration> {
+    let (mut start, mut options) = (ModelInferRequest::default(), Options::default());
+    // This fails at the cut, and keeps the fields before it.
+    _ = start.merge(message.slice(..message.len().min(GLANCE_BYTES)));
+    options.set("timeout", &text(start.parameters.get("timeout")?)).ok()?;
+    options.timeout
 }
 
 pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Batch, Error> {

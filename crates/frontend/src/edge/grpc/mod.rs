@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use http_body_util::{BodyExt, Limited};
 use hyper::HeaderMap;
-use hyper::body::Incoming;
+use hyper::body::Body;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use prost::Message;
 use tailcut_observe::trace::Parent;
@@ -26,16 +26,25 @@ use tonic_prost::ProstCodec;
 
 use super::body::Encoding;
 use super::error::{Error, Reason};
+use super::reply::Reply;
 use super::settings::MAX_TIMEOUT;
-use super::{Edge, metadata};
+use super::workers::Work;
+use super::{Caller, Edge, metadata};
 
 type Response = hyper::Response<tonic::body::Body>;
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 const SERVICE: &str = "/inference.GRPCInferenceService/";
 /// Up to this size, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_BYTES: usize = 16 << 10;
+/// Up to this one, it takes a few milliseconds.
+const SMALL_BYTES: usize = 4 << 20;
 
-pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
+pub async fn handle(
+    edge: &Edge,
+    request: hyper::Request<impl Body<Data = Bytes, Error: Into<BoxError>>>,
+    arrived: Instant,
+) -> Response {
     respond(edge, request, arrived).await.unwrap_or_else(|error| {
         edge.dispatcher.meter.count_error(error.reason.word());
         let (_, code) = error.reason.statuses();
@@ -47,7 +56,7 @@ pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Ins
 
 async fn respond(
     edge: &Edge,
-    request: hyper::Request<Incoming>,
+    request: hyper::Request<impl Body<Data = Bytes, Error: Into<BoxError>>>,
     arrived: Instant,
 ) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
@@ -56,27 +65,34 @@ async fn respond(
     if let "ServerLive" | "ServerReady" = method {
         return Ok(probe(edge, method, body).await);
     }
-    let tenant = edge.access.tenant(&head.headers)?;
-    let mut lease = edge.memory.lease();
-    let frame = Frame::new(&head.headers, edge.read_body(body, arrived, &mut lease).await?)?;
+    let caller = Caller { tenant: edge.access.tenant(&head.headers)?, arrived };
+    let (message, encoding) = unframe(&head.headers, edge.read_body(body, arrived).await?)?;
+    let call_timeout = call_timeout(&head.headers)?;
+    let read_by = arrived + call_timeout.unwrap_or_else(|| edge.settings.read_timeout());
+    let message = edge.decompress(message, encoding, caller.tenant, read_by).await?;
+    let work = match message.len() {
+        ..=LIGHT_BYTES => None,
+        bytes if bytes <= SMALL_BYTES => Some(Work::Tensor),
+        _ => Some(Work::LargeTensor),
+    };
     match method {
         "ModelInfer" => {
-            let call_timeout = call_timeout(&head.headers)?;
+            let sooner = |timeout: Option<Duration>| timeout.into_iter().chain(call_timeout).min();
             let (catalog, max_batch) = (edge.catalog.clone(), edge.settings.max_batch);
-            let parse = move |message: Bytes| {
-                let plain_bytes = message.len();
-                Ok((infer::request(&catalog, message, max_batch)?, plain_bytes))
-            };
-            let (mut batch, plain_bytes) = frame.parse(edge, parse).await?;
+            let whole = message.clone();
+            let parse = move || infer::request(&catalog, whole, max_batch);
+            let glance = || sooner(infer::glance_at_timeout(&message));
+            let mut batch = edge.parse(work, caller, glance, parse).await?;
+            batch.hold(&edge.memory, message)?;
             batch.options.trace_parent = Parent::of(&head.headers);
-            lease.grow_to(plain_bytes.max(batch.bytes()))?;
-            let timeout = batch.options.timeout.into_iter().chain(call_timeout).min();
-            let reply = edge.infer(batch, tenant, arrived, edge.deadline(arrived, timeout)).await?;
-            Ok(ok(infer::response(&reply)))
+            let deadline = edge.deadline(arrived, sooner(batch.options.timeout));
+            edge.infer(batch, caller, deadline, None, |reply: &Reply| ok(infer::response(reply)))
+                .await
         }
         "ServerMetadata" => Ok(ok(metadata::server())),
         "ModelReady" => {
-            let asked: proto::ModelReadyRequest = frame.parse(edge, decode).await?;
+            let asked: proto::ModelReadyRequest =
+                edge.parse(work, caller, || call_timeout, || decode(message)).await?;
             let ready = match edge.catalog.resolve(&asked.name, version(&asked.version)) {
                 Ok(bundle) => edge.can_serve(&bundle).await,
                 Err(_) => false,
@@ -84,7 +100,8 @@ async fn respond(
             Ok(ok(proto::ModelReadyResponse { ready }))
         }
         "ModelMetadata" => {
-            let asked: proto::ModelMetadataRequest = frame.parse(edge, decode).await?;
+            let asked: proto::ModelMetadataRequest =
+                edge.parse(work, caller, || call_timeout, || decode(message)).await?;
             let bundle = edge.catalog.resolve(&asked.name, version(&asked.version))?;
             Ok(ok(edge.model_metadata(&bundle)))
         }
@@ -99,7 +116,7 @@ async fn respond(
     }
 }
 
-async fn probe(edge: &Edge, method: &str, body: Incoming) -> Response {
+async fn probe(edge: &Edge, method: &str, body: impl Body<Error: Into<BoxError>>) -> Response {
     // Its message is empty, but answering before the call has ended would reset the stream.
     let _ =
         tokio::time::timeout(edge.settings.read_timeout(), Limited::new(body, 64).collect()).await;
@@ -110,34 +127,15 @@ async fn probe(edge: &Edge, method: &str, body: Incoming) -> Response {
 }
 
 /// The one message of a unary call, still encoded.
-struct Frame {
-    message: Bytes,
-    encoding: Encoding,
-}
-
-impl Frame {
-    fn new(headers: &HeaderMap, mut body: Bytes) -> Result<Self, Error> {
-        let prefix = (body.try_get_u8(), body.try_get_u32());
-        let encoding = match prefix {
-            (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
-            (Ok(1), Ok(length)) if length as usize == body.len() => {
-                Encoding::from_header(headers.get("grpc-encoding"))?
-            }
-            _ => return Err(Error::bad_input("the call is cut short or padded; send one message")),
-        };
-        Ok(Self { message: body, encoding })
-    }
-
-    async fn parse<T: Send + 'static>(
-        self,
-        edge: &Edge,
-        parse: impl FnOnce(Bytes) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        let Self { message, encoding } = self;
-        let heavy = encoding != Encoding::Identity || message.len() > LIGHT_BYTES;
-        let max_bytes = edge.settings.max_body_bytes();
-        edge.offload_if(heavy, move || parse(encoding.decode(message, max_bytes)?)).await
-    }
+fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding), Error> {
+    let encoding = match (body.try_get_u8(), body.try_get_u32()) {
+        (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
+        (Ok(1), Ok(length)) if length as usize == body.len() => {
+            Encoding::from_header(headers.get("grpc-encoding"))?
+        }
+        _ => return Err(Error::bad_input("the call is cut short or padded; send one message")),
+    };
+    Ok((body, encoding))
 }
 
 fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {

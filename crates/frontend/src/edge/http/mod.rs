@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use hyper::header::{
     CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE,
 };
@@ -24,9 +24,11 @@ use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::trace::Parent;
 use tailcut_observe::web;
 
-use super::body::{Encoding, Lease};
+use super::body::Encoding;
 use super::error::{Error, Reason};
-use super::{Edge, metadata};
+use super::reply::Reply;
+use super::workers::Work;
+use super::{Caller, Edge, metadata};
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -36,14 +38,15 @@ static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-conte
 /// Up to these sizes, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_JSON_BYTES: usize = 8 << 10;
 const LIGHT_BODY_BYTES: usize = 256 << 10;
+/// Up to these, it takes a few milliseconds.
+const SMALL_JSON_BYTES: usize = 256 << 10;
+const SMALL_BODY_BYTES: usize = 4 << 20;
 
 /// A request whose body has been read.
-struct Received<'a> {
+struct Received {
     head: Parts,
     body: Bytes,
-    tenant: Tenant,
-    arrived: Instant,
-    lease: Lease<'a>,
+    caller: Caller,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -108,7 +111,11 @@ impl<'a> Route<'a> {
     }
 }
 
-pub async fn handle(edge: &Edge, request: hyper::Request<Incoming>, arrived: Instant) -> Response {
+pub async fn handle(
+    edge: &Edge,
+    request: hyper::Request<impl Body<Data = Bytes>>,
+    arrived: Instant,
+) -> Response {
     respond(edge, request, arrived).await.unwrap_or_else(|error| error_response(edge, &error))
 }
 
@@ -124,7 +131,7 @@ fn error_response(edge: &Edge, error: &Error) -> Response {
 
 async fn respond(
     edge: &Edge,
-    request: hyper::Request<Incoming>,
+    request: hyper::Request<impl Body<Data = Bytes>>,
     arrived: Instant,
 ) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
@@ -134,8 +141,7 @@ async fn respond(
         _ => Err(stranger),
     })?;
     // The body is read even if the path is wrong, so that the connection stays fit for reuse.
-    let mut lease = edge.memory.lease();
-    let body = match edge.read_body(body, arrived, &mut lease).await {
+    let body = match edge.read_body(body, arrived).await {
         Ok(body) => body,
         Err(error) => {
             // Hyper closes a connection whose body is left unread. The client must not reuse it.
@@ -157,7 +163,7 @@ async fn respond(
         Route::Classify => (Action::Classify, photo::only_model(edge)?),
         Route::Model { name, version, action } => (action, edge.catalog.resolve(name, version)?),
     };
-    let request = Received { head, body, tenant, arrived, lease };
+    let request = Received { head, body, caller: Caller { tenant, arrived } };
     match action {
         Action::Infer => infer(edge, bundle, request).await,
         Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
@@ -182,27 +188,31 @@ fn route(head: &Parts) -> Result<Route<'_>, Error> {
     Ok(route)
 }
 
-async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received<'_>) -> Result<Response, Error> {
-    let Received { head, body, tenant, arrived, mut lease } = request;
+async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received) -> Result<Response, Error> {
+    let Received { head, body, caller } = request;
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
-    let heavy = encoding != Encoding::Identity
-        || body.len() > LIGHT_BODY_BYTES
-        || json_length.unwrap_or(body.len()) > LIGHT_JSON_BYTES;
-    let (max_bytes, max_batch) = (edge.settings.max_body_bytes(), edge.settings.max_batch);
-    let parse = move || {
-        let body = encoding.decode(body, max_bytes)?;
-        let (batch, format) = decode::request(bundle, &body, json_length, max_batch)?;
-        Ok((batch, format, body.len()))
-    };
-    let (mut batch, format, plain_bytes) = edge.offload_if(heavy, parse).await?;
-    batch.options.trace_parent = Parent::of(&head.headers);
-    lease.grow_to(plain_bytes.max(batch.bytes()))?;
+    // Nobody can see the request's `timeout` yet.
+    let read_by = caller.arrived + edge.settings.read_timeout();
+    let body = edge.decompress(body, encoding, caller.tenant, read_by).await?;
 
+    let json = json_length.and_then(|length| body.get(..length)).unwrap_or(&body);
+    let work = match (json.len(), body.len()) {
+        (..=LIGHT_JSON_BYTES, ..=LIGHT_BODY_BYTES) => None,
+        (..=SMALL_JSON_BYTES, ..=SMALL_BODY_BYTES) => Some(Work::Tensor),
+        _ => Some(Work::LargeTensor),
+    };
+    let (whole, max_batch) = (body.clone(), edge.settings.max_batch);
+    let parse = move || decode::request(bundle, &whole, json_length, max_batch);
+    let (mut batch, format) =
+        edge.parse(work, caller, || parameters::glance_at_timeout(json), parse).await?;
+    batch.hold(&edge.memory, body)?;
+    batch.options.trace_parent = Parent::of(&head.headers);
+
+    let deadline = edge.deadline(caller.arrived, batch.options.timeout);
     let writing = format.time_to_write(&batch);
-    let deadline = edge.deadline(arrived, batch.options.timeout) - writing.unwrap_or_default();
-    let reply = edge.infer(batch, tenant, arrived, deadline).await?;
-    edge.offload_if(writing.is_some(), move || Ok(encode::response(&reply, format))).await
+    let write = move |reply: &Reply| encode::response(reply, format);
+    edge.infer(batch, caller, deadline, writing, write).await
 }
 
 /// The same as on the metrics port, for scrapers that should come in as clients do.

@@ -7,19 +7,18 @@ use std::time::{Duration, Instant};
 use hyper::StatusCode;
 use hyper::header::CONTENT_ENCODING;
 use serde::Serialize;
-use tailcut_bundle::{Bundle, is_small_photo};
+use tailcut_bundle::Bundle;
+use tailcut_core::frontend::Refusal;
 use tailcut_observe::trace::Parent;
-use tokio::time::timeout_at;
 
 use super::{Received, Response, json_response, to_json};
 use crate::catalog::NotFound;
-use crate::edge::Edge;
 use crate::edge::batch::Batch;
 use crate::edge::body::Encoding;
 use crate::edge::error::{Error, Reason};
 use crate::edge::options::Options;
 use crate::edge::reply::Reply;
-use crate::edge::workers::in_background;
+use crate::edge::{Caller, Edge};
 
 /// Decoding a camera's photo takes longer than the usual deadline. Unless the client sets a
 /// `timeout`, up to this much time for uploading and decoding is not counted.
@@ -66,9 +65,9 @@ pub fn only_model(edge: &Edge) -> Result<Arc<Bundle>, Error> {
 pub async fn classify(
     edge: &Edge,
     bundle: Arc<Bundle>,
-    request: Received<'_>,
+    request: Received,
 ) -> Result<Response, Error> {
-    let Received { head, body, tenant, arrived, mut lease } = request;
+    let Received { head, body, caller } = request;
     let Asked { mut options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
     options.trace_parent = Parent::of(&head.headers);
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
@@ -77,33 +76,25 @@ pub async fn classify(
             "the body is a form; send the bare photo, as `curl --data-binary @photo.jpg` does",
         ));
     }
-    let max_bytes = edge.settings.max_body_bytes();
-    let is_small = encoding == Encoding::Identity && is_small_photo(&body);
-    let model = bundle.clone();
-    let decode = move || {
-        let photo = encoding.decode(body, max_bytes)?;
-        let row = model.input_from_photo(&photo)?;
-        Batch::new(model, id.as_deref(), options, 1, row)
-    };
-    let start_by = arrived + options.timeout.unwrap_or(DECODING_ALLOWANCE);
-    let decoding = async {
-        if is_small {
-            edge.photo_workers.run(start_by, decode).await
-        } else {
-            edge.large_photo_workers.run(start_by, || in_background(decode)).await
-        }
-    };
-    // A decoder cannot be stopped, and may be starved of CPU. The refusal must not wait for it.
-    let last_start = if options.timeout.is_some() { arrived } else { start_by };
-    let batch = timeout_at(edge.deadline(last_start, options.timeout).into(), decoding).await;
-    let batch = batch.map_err(|_| edge.too_late(&bundle, 1, arrived, "decoded"))??;
-    lease.grow_to(batch.bytes())?;
+    let Caller { tenant, arrived } = caller;
+    let last_start = if options.timeout.is_some() { arrived } else { arrived + DECODING_ALLOWANCE };
+    let latest = edge.deadline(last_start, options.timeout);
+    let file = edge.decompress(body, encoding, tenant, latest).await?;
+    let row =
+        edge.decode_photo(bundle.clone(), file, tenant, latest).await.inspect_err(|error| {
+            if error.reason == Reason::Refused(Refusal::Deadline) {
+                edge.count_late(&bundle, 1, caller);
+            }
+        })?;
+    let batch = Batch::new(bundle, id.as_deref(), options, 1, edge.memory.hold(row)?)?;
 
-    let start = Instant::now().min(last_start);
-    let reply = edge.infer(batch, tenant, start, edge.deadline(start, options.timeout)).await?;
-    let mut body = to_json(&Classified::new(&reply, top));
-    body.push(b'\n');
-    Ok(json_response(StatusCode::OK, body))
+    let caller = Caller { tenant, arrived: Instant::now().min(last_start) };
+    let write = move |reply: &Reply| {
+        let mut body = to_json(&Classified::new(reply, top));
+        body.push(b'\n');
+        json_response(StatusCode::OK, body)
+    };
+    edge.infer(batch, caller, edge.deadline(caller.arrived, options.timeout), None, write).await
 }
 
 impl Asked {
