@@ -146,20 +146,23 @@ impl Servers {
         self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
         let for_load = (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize;
-        for_load.max(SMALLEST).max(self.ring.covering_size())
+        for_load.max(SMALLEST)
     }
 
     /// Marks the nearest servers as wanted, passing over those that are out.
     fn choose_servers(&mut self, now: Time) {
         let (ring, frontend) = (self.ring.clone(), self.frontend.clone());
-        let mut needed = self.size_needed();
+        let size = self.size_needed();
         self.links.iter_mut().for_each(|link| link.wanted = false);
-        for server in ring.nearest(&frontend).take(needed + MOST_STAND_INS) {
-            let link = self.link_to(server, now);
-            link.wanted = true;
-            needed -= usize::from(!link.is_out());
-            if needed == 0 {
-                break;
+        for pool in ring.pools() {
+            let mut needed = size.max(pool.covering_size());
+            for server in pool.nearest(&frontend).take(needed + MOST_STAND_INS) {
+                let link = self.link_to(server, now);
+                link.wanted = true;
+                needed -= usize::from(!link.is_out());
+                if needed == 0 {
+                    break;
+                }
             }
         }
     }
@@ -322,5 +325,27 @@ impl Servers {
     /// Times that a server fell silent, let a job go overdue or kept failing jobs.
     pub fn suspicions(&self) -> u64 {
         self.suspicions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frontend_reaches_a_pool_however_far_away_it_is() {
+        let server = |index: usize| ServerInfo {
+            name: format!("{index:03}").into(),
+            address: format!("{index:03}").into(),
+            rack: "rack".into(),
+        };
+        let (all, far) =
+            (Vec::from_iter((0..750).map(server)), Vec::from_iter((370..375).map(server)));
+        let ring = Ring::new(all.clone(), (0..200).map(|i| format!("f{i}").into()).collect());
+        let mut servers = Servers::new("f0".into());
+        servers.set_ring(Arc::new(ring.with_pools(vec![all, far.clone()])));
+        servers.upkeep(Time::ZERO);
+        let linked = Vec::from_iter(servers.health().into_iter().map(|(server, _)| server));
+        assert!(far.iter().all(|server| linked.contains(server)) && linked.len() < 100);
     }
 }

@@ -19,6 +19,8 @@ pub struct ServerInfo {
 pub struct Ring {
     servers: Vec<ServerInfo>,
     frontends: Vec<Arc<str>>,
+    /// Smaller rings, when models are placed on some servers only.
+    pools: Vec<Ring>,
 }
 
 impl Ring {
@@ -40,7 +42,19 @@ impl Ring {
             placed.extend(rack.into_iter().enumerate().map(place));
         }
         placed.sort_by(|a, b| a.0.total_cmp(&b.0));
-        Self { servers: placed.into_iter().map(|(_, server)| server).collect(), frontends }
+        let servers = placed.into_iter().map(|(_, server)| server).collect();
+        Self { servers, frontends, pools: Vec::new() }
+    }
+
+    /// Divides the fleet into sets of servers that hold the same model. They may overlap.
+    pub fn with_pools(self, pools: Vec<Vec<ServerInfo>>) -> Self {
+        let pools = pools.into_iter().map(|servers| Self::new(servers, self.frontends.clone()));
+        Self { pools: pools.collect(), ..self }
+    }
+
+    /// A frontend keeps to the nearest servers of each, so it reaches every model.
+    pub(super) fn pools(&self) -> &[Ring] {
+        if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools }
     }
 
     /// How many servers each frontend must use for every server to have two frontends.
