@@ -20,14 +20,14 @@ mod scores;
 mod tensor;
 
 pub use bundle::{Bundle, BundleError, MANIFEST_FILE, MODEL_FILE, PARITY_FILE};
-pub use code::Input;
+pub use code::{Input, ParityInput};
 pub use dataset::{Dataset, DatasetError, Split};
 pub use demo::demo_dir;
 pub use graph::Graph;
 pub use library::python_prefixes;
 pub use manifest::{CodeName, Datatype, Layout, Manifest};
 pub use photo::{PhotoError, is_small_photo};
-pub use runtime::{PARITY_INPUT, PRESENT_INPUT, Runtime, RuntimeError};
+pub use runtime::{Runtime, RuntimeError};
 pub use scores::{Form, top_class};
 pub use tailcut_core::Output;
 pub use tensor::{InputError, Size};

@@ -99,12 +99,11 @@ pub struct CodeSpec {
     /// The most members a group can have.
     pub k: usize,
     pub losses_covered: usize,
-    /// The learned encoder of `parity` and `slots`.
+    /// The learned encoder of `parity` and `slots`, for sizes that have no `window`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterSpec>,
-    /// For groups of 1 to k members, points of (gap to another answer, confidence).
-    /// Without them every reconstruction's confidence is `measured.agreement`.
-    #[serde(default)]
+    /// In a manifest that lists no sizes: the [`SizeSpec::confidence`] of 1 to k members.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub confidence: Vec<Vec<(f32, f32)>>,
     /// The ways to run the parity model. A manifest that lists none has one for each number of
     /// members, all of which compute every slot.
@@ -113,7 +112,7 @@ pub struct CodeSpec {
 }
 
 /// One way to run the parity model, for exactly this many members.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SizeSpec {
     pub members: usize,
     /// Its measured time, over one query's.
@@ -121,6 +120,18 @@ pub struct SizeSpec {
     /// Its multiply-adds, over those of a full group's best size.
     pub work: f32,
     pub agreement: f32,
+    /// The height and width at which each member is sent. Without it the parity query is a mosaic.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tile: Option<[usize; 2]>,
+    /// The part of a member that becomes its tile: top, left, height and width.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window: Option<[usize; 4]>,
+    /// How little the `parity` decoder trusts a value that a sibling had a share in.
+    #[serde(default)]
+    pub discount: f32,
+    /// Points of (gap to another answer, confidence). Without them confidence is `agreement`.
+    #[serde(default)]
+    pub confidence: Vec<(f32, f32)>,
 }
 
 /// One convolution, in 1/1024ths.
@@ -149,6 +160,9 @@ pub struct Measured {
     pub base_top1: Option<f64>,
     /// How often a reconstruction has the model's own answer: its label, or its set of tags.
     pub agreement: f64,
+    /// One query's time on one core of the machine that made the bundle.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_ms: Option<f64>,
 }
 
 impl Datatype {
@@ -205,9 +219,8 @@ impl Manifest {
             return Ok(manifest);
         }
         if manifest.code.sizes.is_empty() {
-            let agreement = manifest.measured.agreement as f32;
-            let size = |members| SizeSpec { members, time: UNSTATED_TIME, work: 1.0, agreement };
-            manifest.code.sizes = (1..=manifest.code.k).rev().map(size).collect();
+            manifest.code.sizes =
+                manifest.code.implied_sizes(manifest.measured.agreement as f32)?;
         }
         manifest.code.check_sizes()?;
         Ok(manifest)
@@ -251,11 +264,12 @@ impl Manifest {
         }
         self.files.keys().try_for_each(|file| check_name("a name in `files`", file))?;
 
-        let Measured { base_top1, agreement } = self.measured;
+        let Measured { base_top1, agreement, model_ms } = self.measured;
         require!(
             base_top1.into_iter().chain([agreement]).all(|share| (0.0..=1.0).contains(&share)),
             "`measured` must hold shares from 0 to 1"
         );
+        require!(model_ms.is_none_or(|ms| ms > 0.0), "`measured.model_ms` must be above 0");
         Ok(())
     }
 }
@@ -278,6 +292,24 @@ impl CodeSpec {
         self.name == CodeName::None
     }
 
+    /// What a manifest that lists no sizes means. The first is for a full group.
+    fn implied_sizes(&self, agreement: f32) -> Result<Vec<SizeSpec>, String> {
+        let Self { k, confidence: curves, .. } = self;
+        require!(
+            curves.is_empty() || curves.len() == *k && !curves.iter().any(Vec::is_empty),
+            "`code.confidence` must hold {k} lists of points"
+        );
+        let size = |members: usize| SizeSpec {
+            members,
+            time: UNSTATED_TIME,
+            work: 1.0,
+            agreement,
+            confidence: curves.get(members - 1).cloned().unwrap_or_default(),
+            ..SizeSpec::default()
+        };
+        Ok((1..=*k).rev().map(size).collect())
+    }
+
     fn check_sizes(&self) -> Result<(), String> {
         let Self { k, sizes, .. } = self;
         require!(
@@ -285,7 +317,8 @@ impl CodeSpec {
                 && (1..=*k).all(|members| sizes.iter().any(|size| size.members == members)),
             "`code.sizes` must have one for each of 1 to {k} members, and {MAX_SIZES} at most"
         );
-        for SizeSpec { members, time, work, agreement } in sizes {
+        for SizeSpec { members, time, work, agreement, discount, .. } in sizes {
+            require!((0.0..=1e6).contains(discount), "a `discount` must be from 0 to a million");
             require!(
                 (1..=*k).contains(members)
                     && [time, work].iter().all(|ratio| (1e-3..=1e3).contains(*ratio))

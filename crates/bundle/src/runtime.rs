@@ -8,21 +8,22 @@ use ort::environment::Environment;
 use ort::session::Session;
 use ort::session::builder::GraphOptimizationLevel;
 use ort::value::{Outlet, Tensor, TensorElementType, TensorRef};
-use tailcut_core::Role;
+use tailcut_core::{Role, SizeId};
 
 use self::outputs::Outputs;
 use crate::manifest::{Datatype, InputSpec, require};
 use crate::others::TensorSpec;
-use crate::tensor::{Size, floats};
-use crate::{Bundle, BundleError, InputError, MODEL_FILE, Manifest, Output, PARITY_FILE, library};
-
-pub const PARITY_INPUT: &str = "parity";
-pub const PRESENT_INPUT: &str = "present";
+use crate::tensor::floats;
+use crate::{
+    Bundle, BundleError, InputError, MODEL_FILE, Manifest, Output, PARITY_FILE, ParityInput,
+    library,
+};
 
 /// A bundle's models, loaded and warm. It starts no threads: load one for each thread that runs.
 pub struct Runtime {
     input: InputSpec,
-    k: usize,
+    /// For each size.
+    parity_inputs: Vec<Vec<ParityInput>>,
     model: Model,
     parity: Option<Model>,
 }
@@ -51,8 +52,9 @@ impl Runtime {
     /// Loads both models, checks them against the manifest, and runs each, so that the first query
     /// does not pay for their first allocations.
     pub fn load(bundle: &Bundle) -> Result<Self, RuntimeError> {
-        let Manifest { input, output, other_outputs, code, .. } = bundle.manifest();
-        let Size { channels, height, width } = input.size();
+        let Manifest { input, output, other_outputs, .. } = bundle.manifest();
+        let queries = bundle.scheme.iter().flat_map(|scheme| &scheme.queries);
+        let parity_inputs: Vec<_> = queries.map(|query| query.inputs.clone()).collect();
 
         let model = Model::load(
             bundle,
@@ -64,20 +66,19 @@ impl Runtime {
         )?;
         let parity = bundle.scheme.as_ref().map(|scheme| {
             let (parity_output, parity_shape) = scheme.decoder.parity_output();
+            // The warm-up checks the other sizes.
+            let port = |input: &ParityInput| Port::new(input.name, Datatype::Uint8, &input.shape);
             Model::load(
                 bundle,
                 PARITY_FILE,
-                &[
-                    Port::new(PARITY_INPUT, Datatype::Uint8, &[channels, height, width]),
-                    Port::new(PRESENT_INPUT, Datatype::Uint8, &[code.k]),
-                ],
+                &parity_inputs[0].iter().map(port).collect::<Vec<_>>(),
                 Some(Port::new(parity_output, Datatype::Fp32, parity_shape)),
                 &[],
             )
         });
         let parity = parity.transpose()?;
 
-        let mut runtime = Self { input: input.clone(), k: code.k, model, parity };
+        let mut runtime = Self { input: input.clone(), parity_inputs, model, parity };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run(role, &vec![1; bundle.input_bytes(role)])?;
@@ -101,12 +102,13 @@ impl Runtime {
                 inputs.iter().try_for_each(|input| self.input.check(input))?;
                 (self.run_model(inputs), &self.model)
             }
-            Role::Parity(_) => {
-                let expected = self.input.size().values() + self.k;
+            Role::Parity(size) => {
+                let expected =
+                    self.parity_inputs[size.index()].iter().map(ParityInput::bytes).sum();
                 if let Some(input) = inputs.iter().find(|input| input.len() != expected) {
                     return Err(InputError::Length { found: input.len(), expected }.into());
                 }
-                (self.run_parity(inputs), &*self.parity())
+                (self.run_parity(size, inputs), &*self.parity())
             }
         };
         result.map_err(|error| RuntimeError::Failed {
@@ -135,19 +137,17 @@ impl Runtime {
         wanted.read(&outputs, rows.len())
     }
 
-    fn run_parity(&mut self, queries: &[&[u8]]) -> ort::Result<Vec<Output>> {
-        let (size, rows) = (self.input.size(), queries.len());
-        let shape = [rows, size.channels, size.height, size.width];
-        let (pixels, present): (Vec<_>, Vec<_>) =
-            queries.iter().map(|query| query.split_at(size.values())).unzip();
-        let (pixels, present) = (pixels.concat(), present.concat());
-        let k = self.k;
+    fn run_parity(&mut self, size: SizeId, queries: &[&[u8]]) -> ort::Result<Vec<Output>> {
+        let (mut tensors, mut start) = (Vec::new(), 0);
+        for input in &self.parity_inputs[size.index()] {
+            let rows: Vec<_> =
+                queries.iter().map(|query| &query[start..][..input.bytes()]).collect();
+            let shape = [&[queries.len()], &input.shape[..]].concat();
+            tensors.push((input.name, Tensor::from_array((shape, rows.concat()))?));
+            start += input.bytes();
+        }
         let Model { session, outputs: wanted, .. } = self.parity();
-        let outputs = session.run(ort::inputs![
-            PARITY_INPUT => TensorRef::from_array_view((shape, &pixels[..]))?,
-            PRESENT_INPUT => TensorRef::from_array_view(([rows, k], &present[..]))?,
-        ])?;
-        wanted.read(&outputs, rows)
+        wanted.read(&session.run(tensors)?, queries.len())
     }
 }
 

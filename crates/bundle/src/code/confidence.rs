@@ -2,29 +2,25 @@
 //!
 //! Its own top probability is no guide: that is the model's doubt about the image, and we want the
 //! chance of having the model's answer. Training measures that chance against the gap to
-//! another answer, for each size of group, and the manifest holds the curves.
+//! another answer, for each size, and the manifest holds the curves.
 
-use crate::Manifest;
-use crate::manifest::require;
+use crate::manifest::{SizeSpec, require};
 
-pub(super) fn check(curves: &[Vec<(f32, f32)>], k: usize) -> Result<(), String> {
-    let is_curve = |points: &Vec<(f32, f32)>| {
-        !points.is_empty()
-            && points.is_sorted_by(|left, right| left.0 < right.0)
-            && points.iter().flat_map(|&(x, y)| [x, y]).all(|value| (0.0..=1.0).contains(&value))
-    };
+pub(super) fn check(curve: &[(f32, f32)]) -> Result<(), String> {
     require!(
-        curves.is_empty() || curves.len() == k && curves.iter().all(is_curve),
-        "`code.confidence` must hold {k} lists of points from 0 to 1, in order of rising gap"
+        curve.is_sorted_by(|left, right| left.0 < right.0)
+            && curve.iter().flat_map(|&(x, y)| [x, y]).all(|value| (0.0..=1.0).contains(&value)),
+        "`confidence` must hold points from 0 to 1, in order of rising gap"
     );
     Ok(())
 }
 
-/// The chance that scores with this `gap`, rebuilt in a group of `members`, give the model's answer.
-pub(super) fn estimate(manifest: &Manifest, members: usize, gap: f32) -> f32 {
-    let Some(curve) = manifest.code.confidence.get(members - 1) else {
-        return manifest.measured.agreement as f32;
-    };
+/// The chance that scores with this `gap`, rebuilt at this size, give the model's answer.
+pub(super) fn estimate(size: &SizeSpec, gap: f32) -> f32 {
+    let curve = &size.confidence;
+    if curve.is_empty() {
+        return size.agreement;
+    }
     let above = curve.partition_point(|point| point.0 < gap);
     if above == 0 || above == curve.len() {
         return curve[above.saturating_sub(1)].1;

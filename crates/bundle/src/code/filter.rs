@@ -1,5 +1,5 @@
-//! The encoder of `parity` and `slots`: tiles again, each shrunk by a filter that was trained with
-//! the parity model and so keeps what that model needs.
+//! The encoder for a parity model that was trained from scratch: tiles again, each shrunk by a
+//! filter that was trained with that model and so keeps what it needs.
 //!
 //! The filter is one convolution. Its stride is the grid's shape, its window reaches one pixel
 //! further on every side, and beyond the image lies black.
@@ -112,12 +112,11 @@ impl Filter {
         let mut tile = vec![0; (tile_height * self.pitch()).next_multiple_of(RUN)];
         for (slot, member) in members.iter().enumerate() {
             self.deal(simd, member, &mut decks);
-            let planes = parity.chunks_exact_mut(image.plane());
-            for ((taps, bias), plane) in self.channels.iter().zip(planes) {
+            for (channel, (taps, bias)) in self.channels.iter().enumerate() {
                 for (index, run) in tile.as_chunks_mut().0.iter_mut().enumerate() {
                     *run = convolve(simd, &decks[index * RUN..], taps, *bias);
                 }
-                let rows = plane[self.grid.corner(slot)..].chunks_mut(image.width);
+                let rows = parity[self.grid.corner(slot, channel)..].chunks_mut(self.grid.stride());
                 for (to, from) in rows.zip(tile.chunks_exact(self.pitch())).take(tile_height) {
                     to[..tile_width].copy_from_slice(&from[..tile_width]);
                 }

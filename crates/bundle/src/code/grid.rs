@@ -3,7 +3,8 @@
 use crate::manifest::require;
 use crate::tensor::Size;
 
-/// Tiles fill the grid row by row, and pixels that are left over stay black.
+/// In a mosaic tiles fill the grid row by row, and pixels that are left over stay black. In a stack
+/// they follow one another.
 #[derive(Clone, Copy, Debug)]
 pub struct Grid {
     pub image: Size,
@@ -11,6 +12,7 @@ pub struct Grid {
     pub columns: usize,
     pub tile_height: usize,
     pub tile_width: usize,
+    stacked: bool,
 }
 
 impl Grid {
@@ -23,13 +25,26 @@ impl Grid {
             height >= rows && width >= columns,
             "an image of {height}x{width} is too small for {k} tiles"
         );
-        Ok(Self { image, rows, columns, tile_height: height / rows, tile_width: width / columns })
+        let (tile_height, tile_width) = (height / rows, width / columns);
+        Ok(Self { image, rows, columns, tile_height, tile_width, stacked: false })
     }
 
-    /// The index, within one channel, of the top left pixel of the tile for `slot`.
-    pub fn corner(&self, slot: usize) -> usize {
+    pub fn stacked(self) -> Self {
+        Self { stacked: true, ..self }
+    }
+
+    /// The index of the top left pixel of one channel of the tile for `slot`.
+    pub fn corner(&self, slot: usize, channel: usize) -> usize {
+        if self.stacked {
+            return (slot * self.image.channels + channel) * self.tile_height * self.tile_width;
+        }
         let top = slot / self.columns * self.tile_height;
         let left = slot % self.columns * self.tile_width;
-        top * self.image.width + left
+        channel * self.image.plane() + top * self.image.width + left
+    }
+
+    /// From the start of one row of a tile to the start of the next.
+    pub fn stride(&self) -> usize {
+        if self.stacked { self.tile_width } else { self.image.width }
     }
 }

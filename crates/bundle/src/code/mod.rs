@@ -1,18 +1,19 @@
 //! The arithmetic of parity coding.
 //!
-//! A code is an [`Encoder`], which makes one image out of a group's, and a [`Decoder`], which gets a
-//! lost member's output back from the parity model's. [`Scheme::new`] pairs them by the code's name.
-//! Each has a twin in `python/tailcut/train/codes.py`, and `tests/twins.json` holds both to the same
-//! pixels and scores.
+//! A code is an [`Encoder`], which makes a parity query out of a group's images, and a [`Decoder`],
+//! which gets a lost member's output back from the parity model's. Each has a twin in
+//! `python/tailcut/train`, and `tests/twins.json` holds both to the same pixels and scores.
 
 mod confidence;
 mod filter;
 mod grid;
 mod pairs;
+mod query;
 mod slots;
 mod subtract;
 mod sum;
 mod tile;
+mod window;
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
+pub use self::query::ParityInput;
+use self::query::Query;
 use crate::manifest::{SizeSpec, require};
 use crate::others::{self, Tensor};
 use crate::{Bundle, CodeName, Manifest, Output};
@@ -30,8 +33,8 @@ const MAX_SCORE: f32 = 1e30;
 /// One query, or one parity query.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Input {
-    /// One row of the model's input, little-endian. In a parity query: CHW pixels, then k flags
-    /// that mark the filled slots.
+    /// One row of the model's input, little-endian. In a parity query: its
+    /// [inputs](Bundle::parity_inputs), end to end.
     pub data: Bytes,
     /// The client's name for the request, which the audit log repeats.
     pub id: Option<Arc<str>>,
@@ -52,7 +55,7 @@ impl AsRef<[u8]> for Input {
 }
 
 trait Encoder: Debug + Send + Sync {
-    /// Draws 1 to k members on `parity`, which starts black. All are CHW pixels of the same size.
+    /// Draws 1 to k members on `parity`, which starts black. All are CHW pixels.
     fn encode(&self, members: &[&[u8]], parity: &mut [u8]);
 }
 
@@ -64,12 +67,19 @@ pub(crate) trait Decoder: Debug + Send + Sync {
     fn losses_covered(&self) -> usize;
 
     /// The scores of the member in `slot`. The arguments are those of [`Code::decode`].
-    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Output>]) -> Vec<f32>;
+    fn decode(
+        &self,
+        size: &SizeSpec,
+        slot: usize,
+        parity: &[f32],
+        outputs: &[Option<Output>],
+    ) -> Vec<f32>;
 }
 
 #[derive(Debug)]
 pub(crate) struct Scheme {
-    encoder: Box<dyn Encoder>,
+    /// One for each size.
+    pub queries: Vec<Query>,
     pub decoder: Box<dyn Decoder>,
     sizes: Vec<ParitySize>,
 }
@@ -77,22 +87,16 @@ pub(crate) struct Scheme {
 impl Scheme {
     /// The code that `manifest` names, or why there can be none.
     pub fn new(manifest: &Manifest) -> Result<Self, String> {
-        let Manifest { input, output, code, .. } = manifest;
-        let grid = || grid::Grid::new(input.size(), code.k);
-        let encoder: Box<dyn Encoder> = match code.name {
-            CodeName::None => return Err("it has no `code`".into()),
-            CodeName::Sum => Box::new(sum::Sum),
-            CodeName::Tile => Box::new(tile::Tile::new(grid()?)),
-            CodeName::Parity | CodeName::Slots => {
-                Box::new(filter::Filter::new(grid()?, code.filter.as_ref())?)
-            }
-        };
+        let Manifest { output, code, .. } = manifest;
         let decoder: Box<dyn Decoder> = match code.name {
             CodeName::Parity => Box::new(pairs::Pairs::new(output, code.k)),
             CodeName::Slots => Box::new(slots::Slots::new(output.classes, code.k)),
-            _ => Box::new(subtract::Subtract::new(output.classes)),
+            CodeName::Sum | CodeName::Tile => Box::new(subtract::Subtract::new(output.classes)),
+            CodeName::None => return Err("it has no `code`".into()),
         };
-        confidence::check(&code.confidence, code.k)?;
+        let queries = code.sizes.iter().map(|size| Query::new(manifest, size));
+        let queries = queries.collect::<Result<_, _>>()?;
+        code.sizes.iter().try_for_each(|size| confidence::check(&size.confidence))?;
 
         let (claimed, most) = (code.losses_covered, decoder.losses_covered());
         require!(
@@ -101,7 +105,7 @@ impl Scheme {
         );
         let size =
             |&SizeSpec { members, time, agreement, .. }| ParitySize { members, time, agreement };
-        Ok(Self { encoder, decoder, sizes: code.sizes.iter().map(size).collect() })
+        Ok(Self { queries, decoder, sizes: code.sizes.iter().map(size).collect() })
     }
 }
 
@@ -141,11 +145,15 @@ impl Bundle {
 
     /// Bytes in one input to the model in `role`.
     pub fn input_bytes(&self, role: Role) -> usize {
-        let Manifest { input, code, .. } = self.manifest();
         match role {
-            Role::Model => input.row_bytes(),
-            Role::Parity(_) => input.size().values() + code.k,
+            Role::Model => self.manifest().input.row_bytes(),
+            Role::Parity(size) => self.scheme().queries[size.index()].bytes(),
         }
+    }
+
+    /// The tensors that a parity query of this size is made of, in order.
+    pub fn parity_inputs(&self, size: SizeId) -> &[ParityInput] {
+        &self.scheme().queries[size.index()].inputs
     }
 
     /// The name of the output tensor of the model in `role`.
@@ -204,17 +212,12 @@ impl Code for Bundle {
         let spec = &self.manifest().input;
         let images: Vec<_> = members.iter().map(|member| spec.pixels(&member.data)).collect();
         let images: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
-
-        let mut query = vec![0; self.input_bytes(Role::Parity(size))];
-        let (pixels, present) = query.split_at_mut(spec.size().values());
-        self.scheme().encoder.encode(&images, pixels);
-        present[..members.len()].fill(1);
-        Bytes::from(query).into()
+        Bytes::from(self.scheme().queries[size.index()].encode(&images)).into()
     }
 
     fn decode(
         &self,
-        _: SizeId,
+        size: SizeId,
         slot: usize,
         parity: &Self::Output,
         outputs: &[Option<Self::Output>],
@@ -226,9 +229,10 @@ impl Code for Bundle {
             "the group is not decodable"
         );
 
-        let scores = self.scheme().decoder.decode(slot, parity, outputs);
+        let size = &self.manifest().code.sizes[size.index()];
+        let scores = self.scheme().decoder.decode(size, slot, parity, outputs);
         let spec = &self.manifest().output;
-        let confidence = confidence::estimate(self.manifest(), outputs.len(), spec.gap(&scores));
+        let confidence = confidence::estimate(size, spec.gap(&scores));
         let output = spec.in_range(scores);
         Rebuilt { output: output.into(), confidence }
     }

@@ -7,7 +7,7 @@
 
 use super::Decoder;
 use crate::Output;
-use crate::manifest::OutputSpec;
+use crate::manifest::{OutputSpec, SizeSpec};
 
 #[derive(Debug)]
 pub struct Pairs {
@@ -41,15 +41,24 @@ impl Decoder for Pairs {
         1
     }
 
-    fn decode(&self, slot: usize, parity: &[f32], outputs: &[Option<Output>]) -> Vec<f32> {
-        let mut rest = parity.to_vec();
+    fn decode(
+        &self,
+        size: &SizeSpec,
+        slot: usize,
+        parity: &[f32],
+        outputs: &[Option<Output>],
+    ) -> Vec<f32> {
+        let mut known = vec![0.0; parity.len()];
         for (places, output) in self.places.iter().zip(outputs) {
             let Some(output) = output else { continue };
             for (&place, share) in places.iter().zip(self.output.probabilities(output)) {
-                rest[place] -= share;
+                known[place] += share;
             }
         }
 
-        self.output.scores(self.places[slot].iter().map(|&place| rest[place]))
+        // A sibling's error lies in the classes that it finds likely, so what is left there is
+        // more often that error than ours.
+        let rest = |&at: &usize| (parity[at] - known[at]) / (1.0 + size.discount * known[at]);
+        self.output.scores(self.places[slot].iter().map(rest))
     }
 }

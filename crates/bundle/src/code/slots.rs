@@ -3,6 +3,7 @@
 
 use super::Decoder;
 use crate::Output;
+use crate::manifest::SizeSpec;
 
 #[derive(Debug)]
 pub struct Slots {
@@ -24,7 +25,13 @@ impl Decoder for Slots {
         self.shape[0]
     }
 
-    fn decode(&self, slot: usize, parity: &[f32], _outputs: &[Option<Output>]) -> Vec<f32> {
+    fn decode(
+        &self,
+        _: &SizeSpec,
+        slot: usize,
+        parity: &[f32],
+        _outputs: &[Option<Output>],
+    ) -> Vec<f32> {
         let [_, classes] = self.shape;
         parity[slot * classes..][..classes].to_vec()
     }

@@ -3,6 +3,7 @@
 
 use super::Decoder;
 use crate::Output;
+use crate::manifest::SizeSpec;
 
 #[derive(Debug)]
 pub struct Subtract {
@@ -24,7 +25,13 @@ impl Decoder for Subtract {
         1
     }
 
-    fn decode(&self, _slot: usize, parity: &[f32], outputs: &[Option<Output>]) -> Vec<f32> {
+    fn decode(
+        &self,
+        _: &SizeSpec,
+        _slot: usize,
+        parity: &[f32],
+        outputs: &[Option<Output>],
+    ) -> Vec<f32> {
         let mut rest = parity.to_vec();
         for output in outputs.iter().flatten() {
             rest.iter_mut().zip(output.iter()).for_each(|(rest, score)| *rest -= score);

@@ -47,8 +47,9 @@ impl Encoder for Tile {
         let plane = self.grid.image.plane();
         let mut column_totals = vec![0; self.grid.image.width];
         for (slot, member) in members.iter().enumerate() {
-            for (from, to) in member.chunks_exact(plane).zip(parity.chunks_exact_mut(plane)) {
-                self.shrink(from, &mut to[self.grid.corner(slot)..], &mut column_totals);
+            for (channel, from) in member.chunks_exact(plane).enumerate() {
+                let corner = &mut parity[self.grid.corner(slot, channel)..];
+                self.shrink(from, corner, &mut column_totals);
             }
         }
     }

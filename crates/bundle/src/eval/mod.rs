@@ -11,15 +11,14 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64;
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Role, SizeId};
 
 use crate::{Bundle, Dataset, Input, Runtime, Split};
-pub use summary::Summary;
+pub use summary::{SizeSummary, Summary};
 use worker::{Tally, Worker};
 
 #[derive(Debug, clap::Args)]
@@ -54,8 +53,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Holds only one group's images for each thread. Apart from `parity_cost`, the result does not
-/// depend on the number of threads.
+/// Holds only one group's images for each thread. Apart from times, the result does not depend
+/// on the number of threads.
 pub fn evaluate(
     bundle: &Bundle,
     data: &Dataset,
@@ -63,15 +62,17 @@ pub fn evaluate(
     threads: usize,
 ) -> anyhow::Result<Summary> {
     let k = bundle.group_size();
+    let full = bundle.best_size(k).context("it has no parity model")?;
+    let sizes: Vec<_> = (0..=u8::MAX).map(SizeId).take(bundle.sizes().len()).collect();
     let mut workers = (0..threads.min(data.len().div_ceil(k)))
         .map(|_| Worker::new(bundle, data))
         .collect::<Result<Vec<_>, _>>()?;
 
     let mut order: Vec<usize> = (0..data.len()).collect();
     order.shuffle(&mut Pcg64::seed_from_u64(seed));
-    let random = measure(&mut workers, order.chunks(k).collect(), 1)?;
+    let random = measure(&mut workers, order.chunks(k).collect(), &sizes)?;
     ensure!(
-        random.by_size.contains_key(&k),
+        random.by_size.contains_key(&full.index()),
         "the data fills no group of {k}: it has {} readable images\nhint: use a few hundred or more",
         random.labels.len()
     );
@@ -84,23 +85,25 @@ pub fn evaluate(
         }
     }
     let albums = classes.values().flat_map(|images| images.chunks_exact(k)).collect();
-    let one_class = measure(&mut workers, albums, k)?;
+    let one_class = measure(&mut workers, albums, &[full])?;
 
     let sample = *random.labels.keys().next().expect("a group was measured");
-    let cost = parity_cost(bundle, workers[0].runtime(), data.input(sample)?.into())?;
-    Ok(Summary::new(bundle, data, &random, &one_class, cost))
+    let sample = Input::from(data.input(sample)?);
+    let times = sizes.iter().map(|&size| time(bundle, workers[0].runtime(), size, &sample));
+    let times = times.collect::<Result<Vec<_>, _>>()?;
+    Ok(Summary::new(bundle, data, &random, &one_class, &times))
 }
 
 /// Shares the groups out among the workers, and adds up what they find.
 fn measure(
     workers: &mut [Worker],
     groups: Vec<&[usize]>,
-    fewest_members: usize,
+    sizes: &[SizeId],
 ) -> anyhow::Result<Tally> {
     let share = groups.len().div_ceil(workers.len()).max(1);
     thread::scope(|scope| {
         let running: Vec<_> = (workers.iter_mut().zip(groups.chunks(share)))
-            .map(|(worker, groups)| scope.spawn(move || worker.measure(groups, fewest_members)))
+            .map(|(worker, groups)| scope.spawn(move || worker.measure(groups, sizes)))
             .collect();
         let mut total = Tally::default();
         for thread in running {
@@ -111,13 +114,17 @@ fn measure(
 }
 
 /// One parity inference's time over one base inference's. The two take turns, so that a busy machine
-/// slows both alike, and medians ignore the runs that were interrupted.
-fn parity_cost(bundle: &Bundle, runtime: &mut Runtime, query: Input) -> anyhow::Result<f64> {
+/// slows both alike, and the lower quartile ignores the runs that were disturbed.
+fn time(
+    bundle: &Bundle,
+    runtime: &mut Runtime,
+    size: SizeId,
+    query: &Input,
+) -> anyhow::Result<f64> {
     const ROUNDS: std::ops::Range<usize> = 9..500;
     const ENOUGH: Duration = Duration::from_secs(1);
 
-    let size = bundle.best_size(bundle.group_size()).context("it has no parity model")?;
-    let parity = bundle.encode(size, &vec![query.clone(); bundle.group_size()]);
+    let parity = bundle.encode(size, &vec![query.clone(); bundle.sizes()[size.index()].members]);
     let mut time = |role, input: &Input| {
         let start = Instant::now();
         runtime.run(role, &input.data).map(|_| start.elapsed())
@@ -128,13 +135,13 @@ fn parity_cost(bundle: &Bundle, runtime: &mut Runtime, query: Input) -> anyhow::
         if round >= ROUNDS.start && start.elapsed() > ENOUGH {
             break;
         }
-        base_times.push(time(Role::Model, &query)?);
+        base_times.push(time(Role::Model, query)?);
         parity_times.push(time(Role::Parity(size), &parity)?);
     }
-    Ok(median(parity_times).div_duration_f64(median(base_times)))
+    Ok(lower_quartile(parity_times).div_duration_f64(lower_quartile(base_times)))
 }
 
-fn median(mut times: Vec<Duration>) -> Duration {
+fn lower_quartile(mut times: Vec<Duration>) -> Duration {
     times.sort();
-    times[times.len() / 2]
+    times[times.len() / 4]
 }

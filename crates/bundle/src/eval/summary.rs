@@ -3,11 +3,14 @@
 use std::fmt;
 
 use serde::Serialize;
+use tailcut_core::Code;
 
 use super::worker::{Counts, Tally};
+use crate::manifest::SizeSpec;
 use crate::{Bundle, CodeName, Dataset};
 
 /// Shares are from 0 to 1. *Agreement* is how often a reconstruction has the model's own label.
+/// Apart from `sizes`, each figure is for the best size that a group of its members has.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Summary {
     pub model: String,
@@ -23,6 +26,8 @@ pub struct Summary {
     pub rebuilt_top1: Option<f64>,
     /// In random full groups.
     pub agreement: f64,
+    /// In groups of one.
+    pub agreement_alone: f64,
     /// The worst of groups with 1 to k-1 members.
     pub agreement_partial: f64,
     /// In random groups of 1, 2, ... k members.
@@ -31,7 +36,23 @@ pub struct Summary {
     pub agreement_one_class: Option<f64>,
     /// The expected calibration error of `confidence` against agreement, in random full groups.
     pub calibration_error: f64,
-    /// One parity inference's time over one base inference's.
+    /// One parity inference's time over one base inference's, for a full group.
+    pub parity_cost: f64,
+    /// The same for a group of one.
+    pub parity_cost_alone: f64,
+    /// In the manifest's order.
+    pub sizes: Vec<SizeSummary>,
+}
+
+/// One size, in random groups.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SizeSummary {
+    pub members: usize,
+    /// Each member's height and width in the parity query, unless that is a mosaic.
+    pub tile: Option<[usize; 2]>,
+    pub rebuilt_top1: Option<f64>,
+    pub agreement: f64,
+    pub calibration_error: f64,
     pub parity_cost: f64,
 }
 
@@ -42,17 +63,27 @@ impl Summary {
         data: &Dataset,
         random: &Tally,
         one_class: &Tally,
-        parity_cost: f64,
+        times: &[f64],
     ) -> Self {
         let manifest = bundle.manifest();
         let k = manifest.code.k;
         let agreement = |counts: &Counts| share(counts.agreed, counts.rebuilt);
-        let by_members: Vec<f64> = random.by_size.values().map(agreement).collect();
 
         let images = random.labels.len();
         let labelled = data.label(0).is_some();
         let right = random.labels.iter().filter(|&(&i, &label)| data.label(i) == Some(label));
-        let full = random.by_size[&k];
+        let size = |((spec, counts), &parity_cost): ((&SizeSpec, &Counts), _)| SizeSummary {
+            members: spec.members,
+            tile: spec.tile,
+            rebuilt_top1: labelled.then(|| share(counts.right, counts.rebuilt)),
+            agreement: agreement(counts),
+            calibration_error: counts.calibration.error(counts.rebuilt),
+            parity_cost,
+        };
+        let sizes = manifest.code.sizes.iter().zip(random.by_size.values()).zip(times);
+        let sizes: Vec<_> = sizes.map(size).collect();
+        let best = |members| &sizes[bundle.best_size(members).expect("each has a size").index()];
+        let by_members: Vec<f64> = (1..=k).map(|members| best(members).agreement).collect();
         Self {
             model: manifest.model.clone(),
             version: manifest.version.clone(),
@@ -61,13 +92,16 @@ impl Summary {
             images,
             skipped: data.len() - images,
             base_top1: labelled.then(|| share(right.count(), images)),
-            rebuilt_top1: labelled.then(|| share(full.right, full.rebuilt)),
-            agreement: agreement(&full),
+            rebuilt_top1: best(k).rebuilt_top1,
+            agreement: best(k).agreement,
+            agreement_alone: best(1).agreement,
             agreement_partial: by_members[..k - 1].iter().copied().fold(1.0, f64::min),
             agreement_by_members: by_members,
-            agreement_one_class: one_class.by_size.get(&k).map(agreement),
-            calibration_error: full.calibration.error(full.rebuilt),
-            parity_cost,
+            agreement_one_class: one_class.by_size.values().next().map(agreement),
+            calibration_error: best(k).calibration_error,
+            parity_cost: best(k).parity_cost,
+            parity_cost_alone: best(1).parity_cost,
+            sizes,
         }
     }
 }
@@ -94,6 +128,7 @@ impl fmt::Display for Summary {
 
         writeln!(f, "\nA reconstruction has the model's own label")?;
         row(f, "in full groups", Some(self.agreement))?;
+        row(f, "alone", Some(self.agreement_alone))?;
         row(f, "in partial groups, at worst", Some(self.agreement_partial))?;
         row(f, "in groups of one class", self.agreement_one_class)?;
 
@@ -102,7 +137,14 @@ impl fmt::Display for Summary {
             f,
             "A parity inference takes {:.2} times as long as the model's.",
             self.parity_cost
-        )
+        )?;
+
+        writeln!(f, "\nMembers     Tile   Time   Agreement")?;
+        for SizeSummary { members, tile, agreement, parity_cost, .. } in &self.sizes {
+            let tile = tile.map_or("mosaic".into(), |[height, width]| format!("{height}x{width}"));
+            writeln!(f, "{members:>7} {tile:>8} {parity_cost:>6.2} {:>10.1}%", 100.0 * agreement)?;
+        }
+        Ok(())
     }
 }
 

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Context;
 use anyhow::ensure;
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Role, SizeId};
 
 use super::calibration::Calibration;
 use crate::{Bundle, Dataset, Input, Output, Runtime, RuntimeError, top_class};
@@ -13,7 +12,7 @@ use crate::{Bundle, Dataset, Input, Output, Runtime, RuntimeError, top_class};
 pub struct Tally {
     /// The model's own label for each image that could be read.
     pub labels: BTreeMap<usize, usize>,
-    /// Reconstructions, by the number of members in their group.
+    /// Reconstructions, by the index of their size.
     pub by_size: BTreeMap<usize, Counts>,
 }
 
@@ -61,16 +60,16 @@ impl<'a> Worker<'a> {
         &mut self.runtime
     }
 
-    /// Measures each group of images whole, and also split into smaller groups of every size down
-    /// to `fewest_members`, so that an image is read once for all sizes.
-    pub fn measure(&mut self, groups: &[&[usize]], fewest_members: usize) -> anyhow::Result<Tally> {
+    /// Measures each of `sizes` on each group of images, split into as many members as that size
+    /// is for, so that an image is read once for all.
+    pub fn measure(&mut self, groups: &[&[usize]], sizes: &[SizeId]) -> anyhow::Result<Tally> {
         let mut tally = Tally::default();
         for images in groups {
             let members = self.run_members(images)?;
             tally.labels.extend(members.iter().map(|m| (m.image, top_class(&m.output))));
-            for size in fewest_members..=members.len() {
-                for group in members.chunks_exact(size) {
-                    self.rebuild_each(group, tally.by_size.entry(size).or_default())?;
+            for &size in sizes {
+                for group in members.chunks_exact(self.bundle.sizes()[size.index()].members) {
+                    self.rebuild_each(size, group, tally.by_size.entry(size.index()).or_default())?;
                 }
             }
         }
@@ -91,9 +90,13 @@ impl<'a> Worker<'a> {
         Ok(members)
     }
 
-    fn rebuild_each(&mut self, group: &[Member], counts: &mut Counts) -> anyhow::Result<()> {
+    fn rebuild_each(
+        &mut self,
+        size: SizeId,
+        group: &[Member],
+        counts: &mut Counts,
+    ) -> anyhow::Result<()> {
         let inputs: Vec<Input> = group.iter().map(|member| member.input.clone()).collect();
-        let size = self.bundle.best_size(group.len()).context("it has no parity model")?;
         let parity = self.run(Role::Parity(size), &self.bundle.encode(size, &inputs).data)?;
         for (slot, lost) in group.iter().enumerate() {
             let mut outputs: Vec<_> = group.iter().map(|m| Some(m.output.clone())).collect();

@@ -186,7 +186,9 @@ fn confidence_follows_the_curve_for_the_size_of_the_group() {
     let bundle = learned("slots", 3).open().unwrap();
     let confidence = |top: f32, members| {
         let parity = [1.0 - top, top, 0.0, 0.0].repeat(3).into();
-        bundle.decode(FULL, 0, &parity, &vec![None; members]).confidence
+        bundle
+            .decode(bundle.best_size(members).unwrap(), 0, &parity, &vec![None; members])
+            .confidence
     };
     for (top, members, expected) in [(0.5, 3, 0.5), (0.75, 3, 0.7), (1.0, 3, 0.9), (1.0, 1, 0.1)] {
         assert!((confidence(top, members) - expected).abs() < 1e-6);

@@ -49,8 +49,11 @@ fn a_model_swapped_after_opening_is_not_run() {
 fn an_evaluation_does_not_depend_on_its_threads() {
     let bundle = Bundle::open(demo("bundles/1")).unwrap();
     let data = Dataset::open(demo("images"), &bundle, Split::Test).unwrap();
-    let with =
-        |threads| Summary { parity_cost: 0.0, ..evaluate(&bundle, &data, 7, threads).unwrap() };
+    let with = |threads| {
+        let mut summary = evaluate(&bundle, &data, 7, threads).unwrap();
+        summary.sizes.iter_mut().for_each(|size| size.parity_cost = 0.0);
+        Summary { parity_cost: 0.0, parity_cost_alone: 0.0, ..summary }
+    };
     assert_eq!(with(2), with(7));
 }
 

@@ -33,9 +33,15 @@ fn input(bundle: &Bundle, role: Role, round: u64) -> Vec<u8> {
     let manifest = bundle.manifest();
     let mut random = Pcg64::seed_from_u64(round);
     let stripes = std::iter::repeat_with(|| std::iter::repeat_n(random.random::<u8>(), 1 << round));
-    let pixels = stripes.flatten().take(manifest.input.size().values());
+    let pixels = stripes.flatten().take(match role {
+        Role::Model => manifest.input.size().values(),
+        Role::Parity(size) => bundle.parity_inputs(size)[0].bytes(),
+    });
     match (role, manifest.input.datatype) {
-        (Role::Parity(_), _) => pixels.chain(std::iter::repeat_n(1, manifest.code.k)).collect(),
+        // Where flags follow the pixels, they say that every slot is filled.
+        (Role::Parity(_), _) => {
+            pixels.chain(std::iter::repeat(1)).take(bundle.input_bytes(role)).collect()
+        }
         (Role::Model, Datatype::Uint8) => pixels.collect(),
         (Role::Model, Datatype::Fp32) => {
             let (mean, std) = (manifest.input.mean[0], manifest.input.std[0]);

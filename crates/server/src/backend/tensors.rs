@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tailcut_bundle::{Bundle, Datatype, PARITY_INPUT, PRESENT_INPUT};
+use tailcut_bundle::{Bundle, Datatype};
 use tailcut_core::Role;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,14 +47,13 @@ pub fn of_job<'a>(
     let spec = &bundle.manifest().input;
     let inputs = match role {
         Role::Model => vec![Tensor::new(&spec.name, spec.datatype, &spec.shape, input)],
-        Role::Parity(_) => {
-            let size = spec.size();
-            let image = [size.channels, size.height, size.width];
-            let (pixels, present) = input.split_at(size.values());
-            vec![
-                Tensor::new(PARITY_INPUT, Datatype::Uint8, &image, pixels),
-                Tensor::new(PRESENT_INPUT, Datatype::Uint8, &[present.len()], present),
-            ]
+        Role::Parity(size) => {
+            let mut rest = input;
+            let tensors = bundle.parity_inputs(size).iter().map(|tensor| {
+                let data = rest.split_off(..tensor.bytes()).expect("the length was checked");
+                Tensor::new(tensor.name, Datatype::Uint8, &tensor.shape, data)
+            });
+            tensors.collect()
         }
     };
     Ok((inputs, bundle.output_name(role)))
