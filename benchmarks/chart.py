@@ -1,86 +1,123 @@
 #!/usr/bin/env python3
-"""Draws the README's chart: the share of slice.toml that each policy and each peer missed.
+"""Draws the README's chart: misses against servers, for each policy and each peer.
 
-.venv/bin/python benchmarks/chart.py
+benchmarks/matrix.py run lean --servers 18,20,24,30,36,48 --seeds 11,12,13 --out runs/servers.jsonl
+.venv/bin/python benchmarks/chart.py runs/servers.jsonl
 """
 
 import argparse
 import statistics
+import sys
+import tomllib
+from collections import defaultdict
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 import matrix
-from matplotlib.ticker import FuncFormatter
+from matplotlib.ticker import FuncFormatter, MaxNLocator
 
-RESULTS = matrix.ROOT / "benchmarks/results"
 HEDGING = "envoy:hedge_ms=20:budget=10"
-ROWS = {
-    "envoy": "Envoy, least request",
-    HEDGING: "Envoy, hedging",
-    f"{HEDGING}:check_ms=5:silence_ms=5:shared=4": "Envoy, best tuned",
-    "ray": "Ray Serve",
-    "plain": "plain: no redundancy",
-    "hedge": "hedge: copy slow queries",
-    "resend": "resend: detect stalls",
-    "parm": "parm: the ParM paper",
-    "coded": "coded: parity always on",
-    "auto": "auto: tailcut's default",
-    "replicate": "replicate: send twice",
+# Each line's name and colour. Peers are dashed, and any other that ran is grey.
+LINES = {
+    "envoy": ("Envoy, least request", "#8c939d"),
+    HEDGING: ("Envoy, hedging", "#8d6e63"),
+    f"{HEDGING}:check_ms=5:silence_ms=5:shared=4": ("Envoy, best tuned", "#8064a2"),
+    "ray": ("Ray Serve", "#57606a"),
+    "plain": ("plain: no redundancy", "#7fa6cf"),
+    "hedge": ("hedge: copy slow queries", "#d99a2b"),
+    "resend": ("resend: detect stalls", "#2a6fb0"),
+    "parm": ("parm: the ParM paper", "#9aa844"),
+    "coded": ("coded: parity always on", "#e39aa5"),
+    "replicate": ("replicate: send twice", "#2f9477"),
+    "auto": ("auto: tailcut's default", "#d1495b"),
 }
-# In percent. A run that missed nothing is drawn here, since a log scale has no zero.
-FLOOR = 0.0001
-GREY, BLUE, RED = "#a5abb3", "#7fa6cf", "#d1495b"
+# In percent. A run that missed nothing is drawn at the floor, since a log scale has no zero.
+FLOOR, CEILING = 0.0001, 100
+# The least ratio between the heights of two labels.
+LABEL_GAP = 2
 
 
-def draw_row(axes, y, policy, runs):
-    shares = [100 * run["missed"] for run in runs]
-    median = statistics.median(shares)
-    colour = RED if policy == "auto" else BLUE if policy in matrix.POLICIES else GREY
-    axes.barh(y, max(median, FLOOR) - FLOOR, left=FLOOR, height=0.66, color=colour)
-    dots = [max(share, FLOOR) for share in shares]
-    axes.plot(dots, [y] * len(dots), "o", color="#24292f", markersize=2.5, clip_on=False)
-    style = {"va": "center", "ha": "right", "weight": "bold" if policy == "auto" else "normal"}
-    for x, text in [(-0.02, ROWS[policy]), (1.14, f"{median:.2g}%"), (1.28, runs[0]["servers"])]:
-        axes.text(x, y, text, transform=axes.get_yaxis_transform(), **style)
+def draw_line(axes, policy, runs) -> tuple:
+    """Returns where the line ends, with its name and colour."""
+    name, colour = LINES.get(policy, (policy, "#8c939d"))
+    shares = defaultdict(list)
+    for run in sorted(runs, key=lambda run: run["servers"]):
+        shares[run["servers"]].append(max(100 * run["missed"], FLOOR))
+    medians = [statistics.median(found) for found in shares.values()]
+    style = {"color": colour, "clip_on": False, "zorder": 3 + (policy == "auto")}
+    dashes = "-" if policy in matrix.POLICIES else "--"
+    width = 3 if policy == "auto" else 1.5
+    axes.plot(list(shares), medians, dashes, marker="o", markersize=4, linewidth=width, **style)
+    lows, highs = ([pick(found) for found in shares.values()] for pick in (min, max))
+    axes.vlines(list(shares), lows, highs, linewidth=1, alpha=0.6, **style)
+    return medians[-1], name, colour
+
+
+def label_lines(axes, ends):
+    height = 0
+    for end, name, colour in sorted(ends):
+        height = max(end, height * LABEL_GAP)
+        style = {"color": colour, "weight": "bold" if name.startswith("auto") else "normal"}
+        axes.text(1.02, height, name, transform=axes.get_yaxis_transform(), va="center", **style)
+
+
+def caption(results, workload) -> str:
+    machines = " and ".join(sorted({run["machine"].split(",")[0] for run in results}))
+    how = "Simulated" if results[0]["mode"] == "sim" else f"Real processes ({machines})"
+    qps = max(rate for _, rate in workload["traffic"]["qps"])
+    stalls = [fault["share"] for fault in workload.get("faults", []) if fault["kind"] == "stalls"]
+    frozen = f", each server frozen {stalls[0]:.0%} of the time" if stalls else ""
+    median_ms = workload["service"]["median_ms"]
+    model = f"a {median_ms} ms model" if median_ms else "real inference"
+    return (
+        f"{results[0]['workload']}.toml: {qps:,} queries a second, {model}{frozen}.\n"
+        f"{how}. Dots are medians, and the bars span all runs."
+    )
 
 
 def draw(results, path):
-    runs = {policy: [run for run in results if run["policy"] == policy] for policy in ROWS}
-    runs = {policy: found for policy, found in runs.items() if found}
-    figure, axes = plt.subplots(figsize=(8.6, 4.6))
-    figure.subplots_adjust(left=0.25, right=0.82, top=0.86, bottom=0.19)
-    for y, (policy, found) in enumerate(runs.items()):
-        draw_row(axes, y, policy, found)
-    for x, heading in [(1.14, "missed"), (1.28, "servers")]:
-        axes.text(x, -0.8, heading, transform=axes.get_yaxis_transform(), ha="right", color="#555")
+    workload = tomllib.loads(matrix.workload_path(results[0]["workload"]).read_text())
+    runs = defaultdict(list)
+    for run in results:
+        runs[run["policy"]].append(run)
+    figure, axes = plt.subplots(figsize=(8.6, 5))
+    figure.subplots_adjust(left=0.1, right=0.75, top=0.88, bottom=0.21)
+    label_lines(axes, [draw_line(axes, policy, found) for policy, found in runs.items()])
 
-    axes.set(xscale="log", xlim=(FLOOR, 10), ylim=(len(runs) - 0.4, -0.6), yticks=[])
-    axes.xaxis.set_major_formatter(FuncFormatter(lambda share, _: f"{share:g}%"))
-    axes.grid(axis="x", color="#e6e8eb")
-    axes.set_axisbelow(True)
-    axes.spines[["top", "right", "left"]].set_visible(False)
+    axes.set(yscale="log", ylim=(FLOOR, CEILING), xlabel="model servers, spares included")
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.yaxis.set_major_formatter(FuncFormatter(lambda share, _: f"{share:g}%"))
+    axes.minorticks_off()
+    axes.grid(color="#e6e8eb")
+    axes.spines[["top", "right"]].set_visible(False)
 
-    machines = {run["machine"].split(",")[0] for found in runs.values() for run in found}
-    title = "Queries with no answer within 60 ms (log scale; lower is better)"
-    caption = (
-        "Real processes: 4,800 queries a second for a minute, a 32 ms model, each server frozen 1% "
-        "of the time.\nBars are medians of three runs, dots the runs. "
-        f"32-core virtual machines ({' and '.join(sorted(machines))})."
-    )
+    title = f"Queries with no answer within {workload['deadline_ms']} ms (lower is better)"
     figure.text(0.02, 0.94, title, size=12, weight="bold")
-    figure.text(0.02, 0.03, caption, size=9, color="#555", linespacing=1.5)
+    figure.text(0.02, 0.03, caption(results, workload), size=9, color="#555", linespacing=1.5)
     figure.savefig(path, metadata={"Date": None})
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ours", type=Path, default=RESULTS / "policies.jsonl")
-    parser.add_argument("--peers", type=Path, default=RESULTS / "peers.jsonl")
+    raw = argparse.RawDescriptionHelpFormatter
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=raw)
+    parser.add_argument("files", nargs="+", help="results of matrix.py")
+    parser.add_argument("--workload", help="a name in workloads/, if the files have several")
+    parser.add_argument("--policies", type=matrix.listed(), help="default: all that ran")
     parser.add_argument("--out", type=Path, default=matrix.ROOT / "docs/img/missed.svg")
     args = parser.parse_args()
-    peers = [run for run in matrix.load([args.peers]) if run["policy"] not in matrix.POLICIES]
-    results = matrix.load([args.ours]) + peers
-    draw([run for run in results if run["workload"] == "slice"], args.out)
+    results = [
+        run
+        for run in matrix.load(args.files)
+        if args.workload in (None, run["workload"])
+        and (not args.policies or run["policy"] in args.policies)
+    ]
+    kinds = sorted({f"{run['workload']} ({run['mode']})" for run in results})
+    if len(kinds) != 1:
+        sys.exit(
+            f"error: found runs of {', '.join(kinds) or 'nothing'}\n"
+            "hint: give runs of one workload, all real or all simulated; `--workload` picks one"
+        )
+    draw(results, args.out)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,9 @@
 """Runs workloads x policies x seeds, keeps one JSON line per run, and makes tables of them.
 
     benchmarks/matrix.py run slice storm --policies auto,hedge --seeds 11,12,13 --out FILE
+    benchmarks/matrix.py run unkind --policies auto,resend --seeds 11,12,13 --mode sim --jobs 6
+    benchmarks/matrix.py run lean --servers 18,20,24,30 --seeds 11,12,13
+    benchmarks/matrix.py run photos --options="--bundle DIR --data DIR" --seeds 11,12,13
     benchmarks/matrix.py table FILE...
 
 It needs only Python itself. Run it from the root of the repository.
@@ -26,6 +29,12 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 POLICIES = ["plain", "hedge", "resend", "parm", "coded", "auto", "replicate"]
+# Names that stand for several workloads. The last needs many machines, or `--mode sim`.
+SUITES = {
+    "usual": ["slice", "storm", "calm", "night", "uneven", "fast-model", "rack-loss", "rollout"],
+    "unkind": ["lean", "no-spares", "costly-parity", "crowded", "batches", "frontend-stalls"],
+    "full-size": ["kestrel", "kestrel-uneven", "kestrel-lean", "kestrel-everything-stalls"],
+}
 PEERS = ["envoy", "ray"]
 PEERS_PYTHON = ROOT / ".venv/peers/bin/python"
 PEERS_PROGRAM = ROOT / "benchmarks/peers/main.py"
@@ -152,17 +161,30 @@ def policy_option(policy):
     return "--external=" + shlex.join(map(str, [PEERS_PYTHON, PEERS_PROGRAM, policy]))
 
 
+def fleet_options(workload, policy, servers):
+    """A fleet of `servers` in all, as in `tailcut plan`: any beyond the file's are spare."""
+    if servers is None:
+        return []
+    fleet = tomllib.loads(workload_path(workload).read_text())["fleet"]
+    own = (servers + 1) // 2 if policy == "replicate" else min(servers, fleet["servers"])
+    keys = {"servers": own, "spare": (servers - own) / own, "racks": min(servers, fleet["racks"])}
+    return [f"--set=fleet.{key}={value}" for key, value in keys.items()]
+
+
 def run(args):
     version = args.commit or commit()
 
     def play(run, cores):
-        seed, workload, policy = run
-        options = [policy_option(policy), *shlex.split(args.options)]
+        seed, workload, servers, policy = run
+        fleet = fleet_options(workload, policy, servers)
+        options = [policy_option(policy), *fleet, *shlex.split(args.options)]
         result = run_once(args.binary, args.mode, workload, seed, options, cores)
+        result |= {"options": args.options} if args.options else {}
         return {"commit": version, "machine": machine(len(cores)), "policy": policy, **result}
 
     # Seeds go outermost, so that a noisy spell on the machine falls on all policies alike.
-    runs = itertools.product(args.seeds, args.workloads, args.policies)
+    workloads = [name for given in args.workloads for name in SUITES.get(given, [given])]
+    runs = itertools.product(args.seeds, workloads, args.servers, args.policies)
     failed = False
     for future in side_by_side(play, runs, args.jobs):
         if error := future.exception():
@@ -172,8 +194,11 @@ def run(args):
         result = future.result()
         append(args.out, result)
         failed |= result["violations"] > 0
-        line = "{workload} {policy} seed {seed}: missed {missed:.4%}, {violations} violations"
-        print(line.format(**result), file=sys.stderr)
+        run = "{workload} {policy} on {servers}, seed {seed}"
+        print(
+            (run + ": missed {missed:.4%}, {violations} violations").format(**result),
+            file=sys.stderr,
+        )
     sys.exit(failed)
 
 
@@ -205,6 +230,7 @@ COLUMNS = {
     "p99": ("p99 ms", latency("p99_ms"), 1),
     "p999": ("p99.9 ms", latency("p999_ms"), 1),
     "work": ("work", optional("work"), 2),
+    "cost": ("cost", optional("cost"), 2),
     "worst_second": ("worst second %", percent("worst_second_missed"), 2),
     "worst_frontend": ("worst frontend %", percent("worst_frontend_missed"), 3),
     "surge": ("least answers/s in the surge", optional("surge_least_answers"), 0),
@@ -213,11 +239,12 @@ COLUMNS = {
     "recovery": ("seconds until normal", optional("seconds_until_normal"), 0),
     "frontend_cpu": ("frontend CPU us", optional("frontend_cpu_us"), 0),
     "server_cpu": ("server CPU us", optional("server_cpu_us"), 0),
+    "bytes": ("bytes a query", optional("bytes_per_query"), 0),
     "lag": ("generator lag, p99.9 ms", optional("generator_lag_p999_ms"), 1),
     "wall": ("simulator's wall time, s", optional("wall_s"), 0),
     "memory": ("simulator's peak MB", optional("peak_mb"), 0),
 }
-USUAL = ["servers", "missed", "good", "reconstructed", "p50", "p999", "work"]
+USUAL = ["servers", "missed", "good", "reconstructed", "p50", "p999", "work", "cost"]
 SURGE = ["servers", "surge", "refusal_p50", "refusal_p99", "recovery", "late", "work"]
 
 
@@ -232,20 +259,20 @@ def cell(values, places):
 
 
 def table(results, columns=None):
-    """One workload's table: a row for each policy, and for each commit if there are several."""
+    """One workload's table: a row for each policy, on each fleet and commit that it ran with."""
     columns = columns or (SURGE if "surge_least_answers" in results[0] else USUAL)
     commits = list(dict.fromkeys(result["commit"] for result in results))
     rows = defaultdict(list)
     for result in results:
         policy = result["policy"]
         rank = POLICIES.index(policy) if policy in POLICIES else -1
-        rows[commits.index(result["commit"]), rank, policy].append(result)
+        rows[commits.index(result["commit"]), rank, policy, result["servers"]].append(result)
 
     lines = [
         ["policy", *(COLUMNS[name][0] for name in columns), "violations", "runs"],
         ["---", *["--:"] * (len(columns) + 2)],
     ]
-    for (at, _, policy), runs in sorted(rows.items()):
+    for (at, _, policy, _), runs in sorted(rows.items()):
         name = f"`{policy}`" + (f" at {commits[at]}" if len(commits) > 1 else "")
         cells = [cell(map(get, runs), places) for _, get, places in map(COLUMNS.get, columns)]
         lines.append([name, *cells, str(sum(run["violations"] for run in runs)), str(len(runs))])
@@ -258,9 +285,10 @@ def tables(args):
     groups = defaultdict(list)
     for result in load(args.files):
         if not args.workloads or result["workload"] in args.workloads:
-            groups[result["workload"], result["mode"]].append(result)
-    for (workload, mode), results in groups.items():
+            groups[result["workload"], result["mode"], result.get("options")].append(result)
+    for (workload, mode, options), results in groups.items():
         kind = "simulated" if mode == "sim" else "real processes"
+        kind += f", with `{options}`" if options else ""
         print(f"### {workload} ({kind})\n\n{table(results, args.columns)}\n")
 
 
@@ -275,7 +303,10 @@ def main():
 
     runner = commands.add_parser("run", help="play every combination and append the results")
     runner.set_defaults(command=run)
-    runner.add_argument("workloads", nargs="+", help="names in workloads/, or TOML files")
+    names = f"names in workloads/, TOML files, or the suites {', '.join(SUITES)}"
+    runner.add_argument("workloads", nargs="+", help=names)
+    sizes = "fleets to try, spares included, such as 20,24,30 (default: the workload's)"
+    runner.add_argument("--servers", type=listed(int), default=[None], help=sizes)
     runner.add_argument("--policies", type=listed(), default=POLICIES, help="or peers")
     runner.add_argument("--seeds", type=listed(int), required=True, help="such as 11,12,13")
     runner.add_argument("--mode", choices=["bench", "sim"], default="bench")

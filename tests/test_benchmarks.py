@@ -51,6 +51,19 @@ def test_the_matrix_keeps_each_run_and_makes_a_table(tmp_path):
     assert all(row.endswith("| 0 | 2 |") for row in rows)
 
 
+def test_misses_are_drawn_against_servers(tmp_path):
+    results, chart = tmp_path / "results.jsonl", tmp_path / "chart.svg"
+    options = ["--mode=sim", "--policies=auto,replicate", "--seeds=1", f"--binary={TAILCUT}"]
+    short = "--options=--set duration_s=1 --set warmup_s=1"
+    matrix("run", "lean", "--servers=18,26", short, *options, f"--out={results}")
+    runs = map(json.loads, results.read_text().splitlines())
+    assert sorted(run["servers"] for run in runs) == [18, 18, 26, 26]
+
+    command = [sys.executable, ROOT / "benchmarks/chart.py", results, f"--out={chart}"]
+    subprocess.run(command, check=True)
+    assert "Simulated" in chart.read_text()
+
+
 def test_a_random_workload_can_be_written_out_and_played_again(tmp_path):
     small = ["sim-random", "--queries=2000", "--set=duration_s=2"]
     contests = json.loads(tailcut(*small, "--seed=5", "--count=2", "--json").stdout)["workloads"]
