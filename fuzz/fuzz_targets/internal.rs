@@ -125,6 +125,7 @@ fn query(now: Time) -> Query<Bundle, ()> {
         deadline: now + 20 * STEP,
         exact_only: false,
         min_confidence: 0.0,
+        claim: None,
     }
 }
 

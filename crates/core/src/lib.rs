@@ -2,14 +2,17 @@
 //!
 //! Nothing here owns a socket, a clock or a thread. The real processes and the simulator are two
 //! drivers of the same [`frontend::Frontend`] and [`server::Server`], which talk to each other in
-//! the messages of [`protocol`].
+//! the messages of [`protocol`]. The same goes for the [`client::Client`] that runs beside a caller.
 
+pub mod client;
+mod clock;
 mod code;
 pub mod frontend;
 pub mod protocol;
 pub mod server;
 mod time;
 
+pub use clock::PeerClock;
 pub use code::{Code, ParitySize, Rebuilt};
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;

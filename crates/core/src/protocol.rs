@@ -75,6 +75,12 @@ pub struct Output {
     pub others: Option<Arc<[u8]>>,
 }
 
+impl Output {
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.scores) + self.others.as_ref().map_or(0, |others| others.len())
+    }
+}
+
 impl Deref for Output {
     type Target = [f32];
 
@@ -93,6 +99,19 @@ impl<S: Into<Arc<[f32]>>> From<S> for Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
+/// Names one query's output, for a frontend that has only its client's receipt. It is a hash of the
+/// receipt's secret, the tenant, the bundle and the input, so it cannot be guessed, and is of no use
+/// for any other query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tag(pub [u8; 16]);
+
+/// Asks the server to keep a job's output for [`ToServer::Collect`], besides sending it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keep {
+    pub tag: Tag,
+    pub until: Time,
+}
+
 /// One inference for a server to run. Its times are on the frontend's clock.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Job<I> {
@@ -109,12 +128,14 @@ pub struct Job<I> {
     pub extra: bool,
     /// While it holds this job, the server stays silent for no longer than this.
     pub pulse: Option<Duration>,
+    pub keep: Option<Keep>,
 }
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, pulse } = self;
-        Job { id, bundle, role, input: map(input), sent_at, start_by, patience, extra, pulse }
+        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep } =
+            self;
+        Job { id, bundle, role, input: map(input), sent_at, start_by, patience, extra, pulse, keep }
     }
 }
 
@@ -123,6 +144,9 @@ pub enum ToServer<I> {
     Run(Job<I>),
     /// Drops the job if it is still queued. Started work cannot be cancelled.
     Cancel(JobId),
+    /// Asks for the output of another frontend's job. The answer is [`News::Collected`], or a
+    /// heartbeat now and that when the job ends.
+    Collect(Tag),
 }
 
 /// Every message from a server carries its load, so that routing needs no traffic of its own.
@@ -162,6 +186,11 @@ pub enum News<O> {
     Dropped {
         job: JobId,
         why: DropReason,
+    },
+    /// With the bundle that really ran, or `None` if there is no such output and will be none.
+    Collected {
+        tag: Tag,
+        found: Option<(Digest, O)>,
     },
     /// Nothing has finished, but the server is alive.
     Pulse,

@@ -87,7 +87,8 @@ impl Driver {
         work_log: Option<WorkLog>,
     ) -> Self {
         Self {
-            core: if batches { Server::with_batches(lanes) } else { Server::new(lanes) },
+            core: (if batches { Server::with_batches(lanes) } else { Server::new(lanes) })
+                .measuring_outputs(Output::bytes),
             links,
             commands,
             models: Vec::new(),
@@ -184,6 +185,7 @@ impl Driver {
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
+            ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
                 ToServer::Run(job.map_input(|input| Work { model, input }))

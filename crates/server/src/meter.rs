@@ -35,7 +35,7 @@ impl Meter {
                 News::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
                 News::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
                 News::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
-                News::Serving { .. } | News::Pulse => {}
+                News::Serving { .. } | News::Collected { .. } | News::Pulse => {}
             },
         }
     }

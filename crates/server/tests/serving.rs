@@ -124,6 +124,7 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         extra: false,
         patience: Duration::from_secs(3600),
         pulse: None,
+        keep: None,
     }
 }
 

@@ -6,6 +6,7 @@ use rand::Rng;
 use tailcut_core::frontend::{Answer, Refusal};
 use tailcut_workload::{Arrivals, Ending, Tally, Workload};
 
+use crate::frontends::Accepted;
 use crate::symbols::{Symbol, SymbolCode, digest_of};
 use crate::world::{Event, START, World};
 
@@ -20,10 +21,11 @@ pub struct Clients {
     pub violation_examples: Vec<String>,
 }
 
+#[derive(Clone, Copy)]
 pub struct Request {
     /// The frontend that the client belongs to, which may not be the one that it reached.
-    home: usize,
-    due: Duration,
+    pub home: usize,
+    pub due: Duration,
     /// Random, so it also names the query.
     pub input: u64,
 }
@@ -51,6 +53,10 @@ impl World<'_> {
     /// Like a load balancer, this passes over frontends that are dead, silent or not yet ready.
     pub fn send_query(&mut self, home: usize) {
         let request = Request { home, due: self.elapsed(), input: self.rng.random() };
+        if !self.proxies.is_empty() {
+            self.call_proxy(request);
+            return self.schedule_next_query(home);
+        }
         let count = self.frontends.len();
         let ready = |index: &usize| {
             let node = &self.frontends[*index];
@@ -68,14 +74,20 @@ impl World<'_> {
         input: u64,
         outcome: Result<Answer<SymbolCode>, Refusal>,
     ) {
-        let Some((request, version)) = self.frontends[frontend].accepted.remove(&input) else {
+        let Some(Accepted { request, version, escort }) =
+            self.frontends[frontend].accepted.remove(&input)
+        else {
             return self.violation(frontend, "answered a query twice");
         };
         let condition = &self.frontends[frontend].condition;
         let (cut, excused) = (condition.cut, condition.last_held_up >= START + request.due);
-        if !excused && self.latency(&request) > self.workload.deadline() + 2 * HOP {
+        if !excused
+            && escort.is_none()
+            && self.latency(&request) > self.workload.deadline() + 2 * HOP
+        {
             self.violation(frontend, "responded after the deadline");
         }
+        let refusal = outcome.as_ref().err().copied();
         let ending = outcome.map_or(Ending::Refused, |answer| {
             if answer.output != Symbol::One(input).infer(digest_of(version)) {
                 self.violation(frontend, "gave an output that is not its query's and version's");
@@ -92,7 +104,10 @@ impl World<'_> {
             }
             Ending::Reconstructed { good: size.agreement.into() }
         });
-        self.record(&request, if cut { Ending::Unanswered } else { ending });
+        match escort {
+            Some(escort) => self.respond_to_proxy(&escort, ending, refusal),
+            None => self.record(&request, if cut { Ending::Unanswered } else { ending }),
+        }
     }
 
     pub fn record(&mut self, request: &Request, ending: Ending) {
@@ -106,11 +121,16 @@ impl World<'_> {
             let held_up_lately = node.condition.paused
                 || self.now - node.condition.last_held_up <= self.workload.deadline();
             let backlog = std::mem::take(&mut node.condition.backlog);
-            for (_, (request, _)) in std::mem::take(&mut node.accepted) {
+            for (_, Accepted { request, escort, .. }) in std::mem::take(&mut node.accepted) {
                 if !held_up_lately {
                     self.violation(frontend, "dropped a query");
                 }
-                self.record(&request, Ending::Unanswered);
+                if escort.is_none() {
+                    self.record(&request, Ending::Unanswered);
+                }
+            }
+            if self.proxies.get(frontend).is_some_and(|proxy| !proxy.core.is_idle()) {
+                self.violation(frontend, "has a proxy that dropped a query");
             }
             for event in backlog {
                 if let Event::Request { request, .. } = event {
@@ -124,7 +144,7 @@ impl World<'_> {
         self.elapsed() + HOP - request.due
     }
 
-    fn violation(&mut self, frontend: usize, what: &str) {
+    pub fn violation(&mut self, frontend: usize, what: &str) {
         self.clients.violations += 1;
         if self.clients.violation_examples.len() < EXAMPLES {
             let example = format!("at {:.3?} frontend-{frontend} {what}", self.elapsed());

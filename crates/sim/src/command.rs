@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::{Job, Workload, WorkloadArgs, table};
+use tailcut_workload::{Client, Job, Workload, WorkloadArgs, table};
 
 use crate::{Settings, simulate};
 
@@ -35,6 +35,9 @@ pub struct Scenario {
 /// What a workload leaves open.
 #[derive(clap::Args)]
 pub struct Assumptions {
+    /// Who sends the queries.
+    #[arg(long, value_enum, default_value_t)]
+    client: Client,
     /// The bundle whose sizes of parity query, with their times and agreement, to assume [default: the demo's].
     #[arg(long, value_name = "DIR")]
     bundle: Option<PathBuf>,
@@ -78,6 +81,7 @@ impl Assumptions {
         let jobs = parity.map(|role| Job::Parity { size: bundle.work(role).into(), measured_cost });
         Ok(Settings {
             policy,
+            client: self.client,
             group_size: bundle.group_size(),
             losses_covered: bundle.losses_covered(),
             agreement: bundle.measured_agreement().into(),

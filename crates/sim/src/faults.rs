@@ -52,10 +52,15 @@ impl World<'_> {
             Event::Request { frontend, .. } => {
                 ([Some(Node::Frontend(frontend)), None], Node::Frontend(frontend))
             }
+            Event::Relayed { channel, ref message } => {
+                let node = Node::Frontend(self.channels[channel].frontend);
+                let (is_inbound, condition) = (message.is_for_frontend(), self.condition(node));
+                return (condition.cut || (condition.paused && is_inbound)).then_some(node);
+            }
             Event::Rollout(node) => ([Some(node), None], node),
             Event::Finished { server, .. } => ([None; 2], Node::Server(server)),
             Event::Tick(node) | Event::Boot(node) => ([None; 2], node),
-            Event::Due(_) | Event::Fault(..) => return None,
+            Event::Due(_) | Event::ProxyTick(_) | Event::Fault(..) => return None,
         };
         let cut = crosses.into_iter().flatten().find(|&node| self.condition(node).cut);
         cut.or_else(|| self.condition(reaches).paused.then_some(reaches))

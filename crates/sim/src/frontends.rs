@@ -4,11 +4,13 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use tailcut_core::Time;
 use tailcut_core::frontend::{Action, Config, Event, Frontend, LinkId, Query};
+use tailcut_core::protocol::{Job, ToServer};
 use tailcut_workload::{Ending, Node};
 
 use crate::clients::Request;
 use crate::faults::Condition;
 use crate::network::{Connection, Packet};
+use crate::proxies::Escort;
 use crate::symbols::{Symbol, SymbolCode};
 use crate::world::World;
 
@@ -20,8 +22,14 @@ pub struct FrontendNode {
     pub connections: FxHashMap<LinkId, usize>,
     /// The version that new queries get.
     pub version: usize,
-    /// The queries that it has taken and not responded to, and their versions.
-    pub accepted: FxHashMap<u64, (Request, usize)>,
+    /// The queries that it has taken and not responded to.
+    pub accepted: FxHashMap<u64, Accepted>,
+}
+
+pub struct Accepted {
+    pub request: Request,
+    pub version: usize,
+    pub escort: Option<Escort>,
 }
 
 impl World<'_> {
@@ -43,27 +51,41 @@ impl World<'_> {
         for (_, connection) in std::mem::take(&mut self.frontends[index].connections) {
             self.hang_up(connection);
         }
-        for (_, (request, _)) in std::mem::take(&mut self.frontends[index].accepted) {
-            self.record(&request, Ending::Broken);
+        self.close_channels_of(index);
+        let accepted = std::mem::take(&mut self.frontends[index].accepted);
+        for lost in accepted.into_values().filter(|accepted| accepted.escort.is_none()) {
+            self.record(&lost.request, Ending::Broken);
         }
     }
 
     pub fn take_request(&mut self, index: usize, request: Request) -> Option<Node> {
-        let node = &mut self.frontends[index];
-        if node.core.is_none() {
+        if self.frontends[index].core.is_none() {
             self.record(&request, Ending::Broken);
             return None;
         }
+        self.submit(index, request, None)
+    }
+
+    pub fn submit(
+        &mut self,
+        index: usize,
+        request: Request,
+        escort: Option<Escort>,
+    ) -> Option<Node> {
+        let node = &mut self.frontends[index];
+        let (version, arrived) =
+            escort.as_ref().map_or((node.version, self.now), |it| (it.receipt.version, it.arrived));
         let query = Query {
             client: request.input,
-            code: self.codes[node.version].clone(),
+            code: self.codes[version].clone(),
             input: Symbol::One(request.input),
-            deadline: self.now + self.workload.deadline(),
+            claim: escort.as_ref().map(|escort| escort.claim(request.input)),
+            deadline: arrived + self.workload.deadline(),
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
         };
-        node.accepted.insert(request.input, (request, node.version));
+        node.accepted.insert(request.input, Accepted { request, version, escort });
         self.tell_frontend(index, Event::Query(query))
     }
 
@@ -92,6 +114,9 @@ impl World<'_> {
                 }
                 Action::Send { link, message } => {
                     if let Some(&connection) = connections.get(&link) {
+                        if let ToServer::Run(Job { keep: Some(keep), .. }) = message {
+                            self.send_receipt(index, keep.tag, self.connections[connection].server);
+                        }
                         self.transmit(connection, Packet::ToServer(message));
                     }
                 }

@@ -10,6 +10,7 @@ mod faults;
 mod frontends;
 mod network;
 pub mod plan;
+mod proxies;
 pub mod random;
 mod rollout;
 mod servers;
@@ -21,12 +22,13 @@ use std::time::Duration;
 use serde::Serialize;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::{Job, Summary, Workload};
+use tailcut_workload::{Client, Job, Summary, Workload};
 
 /// Everything about a run that its workload leaves open.
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub policy: Policy,
+    pub client: Client,
     pub group_size: usize,
     pub losses_covered: usize,
     /// The share of reconstructions that have the model's own label.
@@ -49,6 +51,11 @@ pub struct Report {
     pub health_messages: f64,
     /// All messages between frontends and servers, per query offered.
     pub messages: f64,
+    /// With tailcut's client: its pings, and the calls that it sent again with a receipt and
+    /// without one, per query offered.
+    pub pings: f64,
+    pub collected: f64,
+    pub resent: f64,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
     /// The first few broken promises, in words.

@@ -52,12 +52,16 @@ impl World<'_> {
             self.counters.messages += 1;
             self.counters.pulses += u64::from(pulse);
         }
-        let jitter_ns = self.settings.jitter.as_nanos() as f64 * self.rng.sample::<f64, _>(Exp1);
-        let delay = self.settings.round_trip / 2 + Duration::from_nanos(jitter_ns as u64);
+        let delay = self.network_delay();
         let arrival =
             &mut self.connections[connection].last_arrival[usize::from(packet.is_for_server())];
         *arrival = (self.now + delay).max(*arrival);
         self.agenda.add(*arrival, Event::Packet { connection, packet });
+    }
+
+    pub fn network_delay(&mut self) -> Duration {
+        let jitter_ns = self.settings.jitter.as_nanos() as f64 * self.rng.sample::<f64, _>(Exp1);
+        self.settings.round_trip / 2 + Duration::from_nanos(jitter_ns as u64)
     }
 
     pub fn receive(&mut self, index: usize, packet: Packet) -> Option<Node> {

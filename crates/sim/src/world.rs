@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use tailcut_core::client::Stats;
 use tailcut_core::frontend::{Ring, ServerInfo};
 use tailcut_core::{Digest, Time};
-use tailcut_workload::{Change, Node, Spent, Workload};
+use tailcut_workload::{Change, Client, Node, Spent, Workload};
 
 use crate::agenda::Agenda;
 use crate::clients::{Clients, Request};
 use crate::faults::Condition;
 use crate::frontends::FrontendNode;
 use crate::network::{Connection, Packet};
+use crate::proxies::{Channel, Proxy, Relayed};
 use crate::servers::ServerNode;
 use crate::symbols::{Symbol, SymbolCode};
 use crate::{Report, Settings};
@@ -29,6 +31,11 @@ pub enum Event {
         connection: usize,
         packet: Packet,
     },
+    Relayed {
+        channel: usize,
+        message: Relayed,
+    },
+    ProxyTick(usize),
     /// `job` tells this inference from a later one on its lane, after an abort or a restart.
     Finished {
         server: usize,
@@ -65,6 +72,9 @@ pub struct World<'a> {
     pub frontends: Vec<FrontendNode>,
     pub servers: Vec<ServerNode>,
     pub connections: Vec<Connection>,
+    /// Empty with stock clients.
+    pub proxies: Vec<Proxy>,
+    pub channels: Vec<Channel>,
     pub counters: Counters,
 }
 
@@ -91,6 +101,8 @@ impl<'a> World<'a> {
             frontends: (0..fleet.frontends).map(|_| FrontendNode::default()).collect(),
             servers: (0..servers).map(|_| ServerNode::default()).collect(),
             connections: Vec::new(),
+            proxies: Vec::new(),
+            channels: Vec::new(),
             counters: Counters::default(),
         }
     }
@@ -103,6 +115,9 @@ impl<'a> World<'a> {
         }
         for fault in self.workload.fault_schedule(self.servers.len(), 0) {
             self.agenda.add(START + fault.at, Event::Fault(fault.node, fault.change));
+        }
+        if self.settings.client == Client::Tailcut {
+            self.start_proxies();
         }
         (0..self.frontends.len()).for_each(|frontend| self.schedule_next_query(frontend));
 
@@ -126,6 +141,8 @@ impl<'a> World<'a> {
             Event::Due(frontend) => self.send_query(frontend),
             Event::Request { frontend, request } => return self.take_request(frontend, request),
             Event::Packet { connection, packet } => return self.receive(connection, packet),
+            Event::Relayed { channel, message } => return self.receive_relayed(channel, message),
+            Event::ProxyTick(proxy) => self.tick_proxy(proxy),
             Event::Finished { server, lane, job, result } => {
                 return self.finish_inference(server, lane, job, result);
             }
@@ -185,7 +202,15 @@ impl<'a> World<'a> {
         let mut summary = self.clients.tally.summary(self.counters.spent, self.servers.len());
         summary.violations = self.clients.violations;
         summary.rollouts_finished = self.rollouts_finished();
+        let per_call = |count: fn(Stats) -> u64| {
+            let all = || self.proxies.iter().map(|proxy| proxy.core.stats());
+            all().map(count).sum::<u64>() as f64
+                / all().map(|it| it.calls).sum::<u64>().max(1) as f64
+        };
         Report {
+            pings: per_call(|stats| stats.pings),
+            collected: per_call(|stats| stats.collected),
+            resent: per_call(|stats| stats.resent),
             health_messages: summary.counts.per_query(self.counters.pulses as f64),
             messages: summary.counts.per_query(self.counters.messages as f64),
             most_frontend_links: self.counters.most_frontend_links,

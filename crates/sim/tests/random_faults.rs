@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
 use tailcut_sim::{Report, Settings, simulate};
-use tailcut_workload::Job;
+use tailcut_workload::{Client, Job};
 
 const SCHEDULES: u64 = 400;
 /// Faults and rollouts are over by 6 s, and by the last second the fleet must have recovered.
@@ -71,13 +71,14 @@ fn scenario(seed: u64) -> (String, Settings) {
         round_trip: Duration::from_micros(pick(rng, &[0, 200, 2300])),
         jitter: Duration::from_micros(pick(rng, &[0, 50, 500])),
         abortable: rng.random_bool(0.2),
+        client: Client::Stock,
     };
     (text, settings)
 }
 
-fn play(seed: u64) -> Report {
+fn play(seed: u64, client: Client) -> Report {
     let (text, settings) = scenario(seed);
-    simulate(&text.parse().unwrap(), &settings)
+    simulate(&text.parse().unwrap(), &Settings { client, ..settings })
 }
 
 fn complaint(report: &Report) -> Option<String> {
@@ -93,12 +94,23 @@ fn complaint(report: &Report) -> Option<String> {
 
 #[test]
 fn the_promises_hold_and_the_fleet_recovers() {
+    check_every_schedule(Client::Stock);
+}
+
+#[test]
+fn the_promises_hold_across_frontends() {
+    check_every_schedule(Client::Tailcut);
+}
+
+fn check_every_schedule(client: Client) {
     let replay = std::env::var("TAILCUT_SEED").ok().map(|seed| seed.parse().unwrap());
     let seeds = replay.map_or(0..SCHEDULES, |seed| seed..seed + 1);
     let failure = |seed| {
         let panicked = |_| Some("it panicked".to_owned());
-        let why = std::panic::catch_unwind(|| complaint(&play(seed))).unwrap_or_else(panicked)?;
+        let why =
+            std::panic::catch_unwind(|| complaint(&play(seed, client))).unwrap_or_else(panicked)?;
         let (text, settings) = scenario(seed);
+        let settings = Settings { client, ..settings };
         Some(format!("replay with TAILCUT_SEED={seed}: {why}\n{settings:?}\n{text}"))
     };
     let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
@@ -107,5 +119,7 @@ fn the_promises_hold_and_the_fleet_recovers() {
 
 #[test]
 fn a_seed_always_gives_the_same_run() {
-    (0..8).into_par_iter().for_each(|seed| assert_eq!(play(seed), play(seed)));
+    for client in [Client::Stock, Client::Tailcut] {
+        (0..8).into_par_iter().for_each(|seed| assert_eq!(play(seed, client), play(seed, client)));
+    }
 }

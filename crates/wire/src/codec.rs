@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{
+    DropReason, Job, JobId, Keep, Load, News, Tag, ToFrontend, ToServer, Version,
+};
 use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
 use crate::LinkError;
@@ -38,10 +40,19 @@ const SERVING: u8 = 3;
 const DONE: u8 = 4;
 const DROPPED: u8 = 5;
 const PULSE: u8 = 6;
+const COLLECT: u8 = 20;
+const COLLECTED: u8 = 21;
 /// Only bundles of format 2 have other outputs, so a peer that predates this is never sent one.
 const DONE_WITH_OTHERS: u8 = 15;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
+    fn since(&self) -> Version {
+        match self {
+            Self::Run(_) | Self::Cancel(_) => Version::OLDEST,
+            Self::Collect(_) => Version::V3,
+        }
+    }
+
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
@@ -62,7 +73,18 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 if let Some(pulse) = job.pulse {
                     put_duration(out, pulse);
                 }
+                if version >= Version::V3 {
+                    out.put_u8(job.keep.is_some().into());
+                    if let Some(Keep { tag, until }) = job.keep {
+                        out.put_slice(&tag.0);
+                        out.put_u64_le(until.as_nanos());
+                    }
+                }
                 out.put_slice(job.input.as_ref());
+            }
+            Self::Collect(tag) => {
+                out.put_u8(COLLECT);
+                out.put_slice(&tag.0);
             }
             Self::Cancel(job) => {
                 out.put_u8(CANCEL);
@@ -92,8 +114,15 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 pulse: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
+                keep: if version >= Version::V3 && get_flag(rest)? {
+                    let tag = get_tag(rest)?;
+                    Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })
+                } else {
+                    None
+                },
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
+            COLLECT if version >= Version::V3 => Self::Collect(get_tag(rest)?),
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };
@@ -118,11 +147,18 @@ impl Encode for ToFrontend<Output> {
                 out.put_slice(&bundle.0);
                 put_duration(out, *queued);
                 put_duration(out, *ran);
-                if let Some(others) = &output.others {
-                    out.put_u32_le(others.len() as u32);
-                    out.put_slice(others);
+                put_output(out, output);
+            }
+            // It only ever answers a `Collect`, so the peer knows it.
+            News::Collected { tag, found } => {
+                out.put_u8(COLLECTED);
+                out.put_slice(&tag.0);
+                out.put_u8(found.is_some().into());
+                if let Some((bundle, output)) = found {
+                    out.put_slice(&bundle.0);
+                    out.put_u8(output.others.is_some().into());
+                    put_output(out, output);
                 }
-                out.extend(output.iter().flat_map(|score| score.to_le_bytes()));
             }
             News::Dropped { job, why } => {
                 out.put_u8(DROPPED);
@@ -161,9 +197,14 @@ impl Decode for ToFrontend<Output> {
                 bundle: get_digest(rest)?,
                 queued: get_duration(rest)?,
                 ran: get_duration(rest)?,
-                output: Output {
-                    others: (tag == DONE_WITH_OTHERS).then(|| get_counted(rest)).transpose()?,
-                    scores: get_chunks(rest).map(f32::from_le_bytes).collect(),
+                output: get_output(tag == DONE_WITH_OTHERS, rest)?,
+            },
+            COLLECTED if version >= Version::V3 => News::Collected {
+                tag: get_tag(rest)?,
+                found: if get_flag(rest)? {
+                    Some((get_digest(rest)?, get_output(get_flag(rest)?, rest)?))
+                } else {
+                    None
                 },
             },
             DROPPED => News::Dropped {
@@ -181,6 +222,23 @@ impl Decode for ToFrontend<Output> {
         };
         if rest.is_empty() { Ok(Self { load, news }) } else { Err(LinkError::Malformed) }
     }
+}
+
+fn put_output(out: &mut Vec<u8>, output: &Output) {
+    if let Some(others) = &output.others {
+        out.put_u32_le(others.len() as u32);
+        out.put_slice(others);
+    }
+    out.extend(output.iter().flat_map(|score| score.to_le_bytes()));
+}
+
+fn get_output(has_others: bool, rest: &mut &[u8]) -> Result<Output, LinkError> {
+    let others = has_others.then(|| get_counted(rest)).transpose()?;
+    Ok(Output { others, scores: get_chunks(rest).map(f32::from_le_bytes).collect() })
+}
+
+fn get_tag(rest: &mut &[u8]) -> Result<Tag, LinkError> {
+    Ok(Tag(rest.try_get_u128_le()?.to_le_bytes()))
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {

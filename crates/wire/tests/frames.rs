@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{
+    DropReason, Job, JobId, Keep, Load, News, Tag, ToFrontend, ToServer, Version,
+};
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
 
@@ -65,13 +67,19 @@ fn output() -> impl Strategy<Value = Output> {
     })
 }
 
+fn tag() -> impl Strategy<Value = Tag> {
+    any::<[u8; 16]>().prop_map(Tag)
+}
+
 fn duration() -> impl Strategy<Value = Duration> {
     any::<u64>().prop_map(Duration::from_nanos)
 }
 
 fn request() -> impl Strategy<Value = Request> {
     let job = (any::<([u64; 3], [u8; 32], bool, bool, Vec<u8>)>(), prop::option::of(duration()));
-    let run = job.prop_map(|(([id, sent_at, start_by], bundle, parity, extra, input), pulse)| {
+    let keep = prop::option::of((tag(), any::<u64>()));
+    let run = (job, keep).prop_map(|((fields, pulse), keep)| {
+        let ([id, sent_at, start_by], bundle, parity, extra, input) = fields;
         ToServer::Run(Job {
             id: JobId(id),
             bundle: Digest(bundle),
@@ -82,9 +90,14 @@ fn request() -> impl Strategy<Value = Request> {
             extra,
             patience: pulse.unwrap_or_default(),
             pulse,
+            keep: keep.map(|(tag, until)| Keep { tag, until: Time::from_nanos(until) }),
         })
     });
-    prop_oneof![run, any::<u64>().prop_map(|id| ToServer::Cancel(JobId(id)))]
+    prop_oneof![
+        run,
+        tag().prop_map(ToServer::Collect),
+        any::<u64>().prop_map(|id| ToServer::Cancel(JobId(id)))
+    ]
 }
 
 fn reply() -> impl Strategy<Value = Reply> {
@@ -102,6 +115,8 @@ fn reply() -> impl Strategy<Value = Reply> {
         ),
         (job(), prop::sample::select(vec![Busy, Cancelled, NotServing, Failed]))
             .prop_map(|(job, why)| News::Dropped { job, why }),
+        (tag(), prop::option::of((digest(), output())))
+            .prop_map(|(tag, found)| News::Collected { tag, found }),
         Just(News::Pulse),
     ];
     (any::<(u16, u8, u8)>(), news).prop_map(|((others, busy_percent, extra_percent), news)| {

@@ -8,6 +8,7 @@
 
 mod args;
 mod arrivals;
+mod client;
 mod file;
 mod histogram;
 mod schedule;
@@ -19,6 +20,7 @@ mod work_log;
 
 pub use args::WorkloadArgs;
 pub use arrivals::{Arrival, Arrivals};
+pub use client::Client;
 pub use file::{Count, Fault, FaultKind, Fleet, Rollout, Target, Traffic, Workload, WorkloadError};
 pub use histogram::Histogram;
 pub use schedule::{Change, FaultEvent, Node};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Ring, Tenant, VersionStatus};
+use super::{Claim, Ring, Tenant, VersionStatus};
 use crate::protocol::{ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
 
@@ -25,6 +25,8 @@ pub struct Query<C: Code, T> {
     pub deadline: Time,
     pub exact_only: bool,
     pub min_confidence: f32,
+    /// For a client that takes receipts.
+    pub claim: Option<Claim>,
 }
 
 pub enum Event<C: Code, T> {

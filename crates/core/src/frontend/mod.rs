@@ -10,6 +10,7 @@
 mod agreement;
 mod api;
 mod budget;
+mod collection;
 mod groups;
 mod latency;
 mod policy;
@@ -26,6 +27,8 @@ use std::time::Duration;
 
 pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
 use budget::Budget;
+use collection::Collection;
+pub use collection::{Claim, ServerId};
 use groups::{Group, GroupId, Groups};
 use latency::Schedule;
 pub use policy::{Policy, UnknownPolicy};
@@ -66,6 +69,12 @@ pub struct Config {
 
 impl Config {
     pub const DEFAULT_MARGIN: Duration = Duration::from_micros(2500);
+
+    /// A client with a long deadline can spare more of it against hiccups on the way back.
+    fn expiry(&self, deadline: Time, now: Time) -> Time {
+        let allowed = deadline - now;
+        deadline - self.margin.clamp(allowed / 32, allowed / 4)
+    }
 }
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
@@ -78,6 +87,7 @@ pub struct Frontend<C: Code, T> {
     versions: Versions<C>,
     tasks: Tasks<C, T>,
     groups: Groups<C>,
+    collection: Collection<C, T>,
     timers: Timers,
     budget: Budget,
     stats: Stats,
@@ -93,6 +103,7 @@ impl<C: Code, T> Frontend<C, T> {
             versions: Versions::new(),
             tasks: Tasks::new(),
             groups: Groups::new(),
+            collection: Collection::new(),
             timers: Timers::default(),
             budget: Budget::new(config.policy, config.spare),
             stats: Stats::default(),
@@ -105,17 +116,31 @@ impl<C: Code, T> Frontend<C, T> {
     /// Applies one event. `now` must never go backwards.
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
         match event {
-            Event::Query(query) => self.admit(query, now),
+            Event::Query(query) => {
+                let expires = self.config.expiry(query.deadline, now);
+                self.collection.begin(query, expires, now, &mut self.actions);
+            }
             Event::ClientsGone(is_gone) => {
                 self.tasks.abandon(is_gone).into_iter().for_each(|id| self.abandon(id, now));
             }
+            Event::Message { link, message } if self.collection.owns(link) => {
+                self.collection.hear(link, message.news, now, &mut self.actions);
+            }
+            Event::LinkDown(link) if self.collection.owns(link) => self.collection.link_down(link),
             Event::Message { link, message } => self.hear(link, message, now),
             Event::LinkDown(link) => self.link_down(link, now),
             Event::Fleet(ring) => {
+                self.collection.follow(&ring);
                 self.servers.set_ring(ring);
                 self.upkeep(now);
             }
-            Event::Tick => self.tick(now),
+            Event::Tick => {
+                self.collection.tick(now, &mut self.actions);
+                self.tick(now);
+            }
+        }
+        while let Some(query) = self.collection.poll_to_run() {
+            self.admit(query, now);
         }
         self.skip_stale_timers();
     }
@@ -127,12 +152,15 @@ impl<C: Code, T> Frontend<C, T> {
     /// When to deliver [`Event::Tick`]. The time may already have passed.
     pub fn next_tick(&self) -> Option<Time> {
         let timer = self.timers.first().map(|(at, _)| at);
-        [timer, self.servers.next_alarm(), self.servers.next_upkeep()].into_iter().flatten().min()
+        [timer, self.servers.next_alarm(), self.servers.next_upkeep(), self.collection.next_tick()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether every query has had its response.
     pub fn is_idle(&self) -> bool {
-        self.tasks.is_empty() && self.actions.is_empty()
+        self.tasks.is_empty() && self.collection.is_idle() && self.actions.is_empty()
     }
 
     /// Whether some connected server holds this bundle.
@@ -154,7 +182,11 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn status(&self) -> Status<C> {
         let versions = self.versions.iter().map(|it| it.status(self.config.agreement_floor));
         Status {
-            stats: Stats { suspicions: self.servers.suspicions(), ..self.stats.clone() },
+            stats: Stats {
+                suspicions: self.servers.suspicions(),
+                collected: self.collection.collected(),
+                ..self.stats.clone()
+            },
             cover: self.budget.cover(),
             servers: self.servers.health(),
             versions: versions.collect(),
@@ -165,10 +197,9 @@ impl<C: Code, T> Frontend<C, T> {
 /// A query's way to a server.
 impl<C: Code, T> Frontend<C, T> {
     fn admit(&mut self, query: Query<C, T>, now: Time) {
-        let Query { client, code, input, tenant, deadline, exact_only, min_confidence } = query;
-        // A client with a long deadline can spare more of it against hiccups on the way back.
-        let allowed = deadline - now;
-        let expires = deadline - self.config.margin.clamp(allowed / 32, allowed / 4);
+        let Query { client, code, input, tenant, deadline, exact_only, min_confidence, claim } =
+            query;
+        let expires = self.config.expiry(deadline, now);
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
         let affordable = self.rng.random::<f32>() < self.budget.cover();
@@ -187,7 +218,7 @@ impl<C: Code, T> Frontend<C, T> {
         let group =
             plan.parity.then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
         let hold_until = if self.config.policy.rebuilds_at_once() { now } else { expires };
-        let waiting = Some(Waiting::new(client, deadline, min_confidence, hold_until));
+        let waiting = Some(Waiting::new(client, deadline, min_confidence, hold_until, claim));
         let (role, tried) = (Role::Model, SmallVec::new());
         let id = self.add_task(Task { code, role, input, schedule, group, waiting, tried });
 
@@ -310,7 +341,8 @@ impl<C: Code, T> Frontend<C, T> {
         let (sent_at, start_by) = (now, last_start);
         let flight = Flight { job: id, bundle, role, sent_at, expires, watch, written_off: false };
         self.servers.launch(link, flight);
-        let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse };
+        let keep = task.keep();
+        let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
 
@@ -420,7 +452,7 @@ impl<C: Code, T> Frontend<C, T> {
                 self.take_output(job, output, now);
             }
             News::Dropped { job, why } => self.job_dropped(link, job, why, now),
-            News::Pulse => {}
+            News::Pulse | News::Collected { .. } => {}
         }
     }
 

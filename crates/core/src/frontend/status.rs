@@ -22,6 +22,9 @@ pub struct Stats {
     pub reroutes: u64,
     /// Times that a server fell silent, let a job go overdue or kept failing jobs.
     pub suspicions: u64,
+    /// Queries answered with the output of another frontend's job.
+    #[serde(default)]
+    pub collected: u64,
 }
 
 impl Stats {

@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 
 use super::groups::GroupId;
 use super::latency::Schedule;
-use super::{Action, Answer, LinkId, Refusal};
-use crate::protocol::JobId;
+use super::{Action, Answer, Claim, LinkId, Refusal};
+use crate::protocol::{JobId, Keep, Tag};
 use crate::{Code, Role, Time};
 
 /// A task's id is that of its jobs, as it never has two on one connection.
@@ -24,18 +24,33 @@ pub struct Task<C: Code, T> {
     pub waiting: Option<Waiting<T>>,
 }
 
+impl<C: Code, T> Task<C, T> {
+    /// What its servers should keep, in case we fall silent.
+    pub fn keep(&self) -> Option<Keep> {
+        let waiting = self.waiting.as_ref().filter(|_| self.role == Role::Model)?;
+        Some(Keep { tag: waiting.tag?, until: waiting.deadline })
+    }
+}
+
 /// A client that has had no response yet.
 pub struct Waiting<T> {
     client: T,
     deadline: Time,
+    tag: Option<Tag>,
     pub min_confidence: f32,
     /// A reconstruction is held back until then. It is the last moment, unless a job is in trouble.
     pub hold_until: Time,
 }
 
 impl<T> Waiting<T> {
-    pub fn new(client: T, deadline: Time, min_confidence: f32, hold_until: Time) -> Self {
-        Self { client, deadline, min_confidence, hold_until }
+    pub fn new(
+        client: T,
+        deadline: Time,
+        min_confidence: f32,
+        hold_until: Time,
+        claim: Option<Claim>,
+    ) -> Self {
+        Self { client, deadline, tag: claim.map(|claim| claim.tag), min_confidence, hold_until }
     }
 
     pub fn client(&self) -> &T {

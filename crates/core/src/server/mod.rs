@@ -1,8 +1,8 @@
 //! A model server's decisions: what to queue, start and drop, and when to say that it is alive.
 
 mod api;
-mod clock;
 mod lanes;
+mod retained;
 #[cfg(test)]
 mod tests;
 
@@ -10,11 +10,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, Event, PeerId};
-use clock::PeerClock;
 use lanes::Lanes;
+use retained::Retained;
 
-use crate::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
-use crate::{Digest, Role, Time};
+use crate::protocol::{
+    DropReason, Job, JobId, Keep, Load, News, Tag, ToFrontend, ToServer, Version,
+};
+use crate::{Digest, PeerClock, Role, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
 const QUEUED_PER_LANE: usize = 256;
@@ -31,6 +33,7 @@ pub struct Server<I, O> {
     peers: Vec<Peer>,
     queue: VecDeque<Queued<I>>,
     lanes: Lanes,
+    retained: Retained<O>,
     outbox: VecDeque<Action<I, O>>,
 }
 
@@ -62,6 +65,8 @@ struct Held {
     received: Time,
     extra: bool,
     pulse: Option<Duration>,
+    /// On our own clock.
+    keep: Option<Keep>,
 }
 
 struct Queued<I> {
@@ -79,7 +84,7 @@ impl<I> Queued<I> {
     }
 }
 
-impl<I, O> Server<I, O> {
+impl<I, O: Clone> Server<I, O> {
     /// Each lane takes a job as soon as it is free.
     pub fn new(lanes: u16) -> Self {
         Self::on(Lanes::new(lanes.max(1), false))
@@ -97,8 +102,15 @@ impl<I, O> Server<I, O> {
             peers: Vec::new(),
             queue: VecDeque::new(),
             lanes,
+            retained: Retained::new(),
             outbox: VecDeque::new(),
         }
+    }
+
+    /// Says how to measure an output that lives on the heap, for the bound on those that are kept.
+    pub fn measuring_outputs(mut self, bytes_of: fn(&O) -> usize) -> Self {
+        self.retained.bytes_of = bytes_of;
+        self
     }
 
     /// `now` must never go backwards.
@@ -111,12 +123,17 @@ impl<I, O> Server<I, O> {
             }
             Event::Disconnected(id) => {
                 self.peers.retain(|peer| peer.id != id);
-                self.queue.retain(|queued| queued.job.peer != id);
+                self.retained.forget(id);
+                // If it has died, another frontend is about to ask for what can be collected.
+                self.queue.retain(|queued| queued.job.peer != id || queued.job.keep.is_some());
             }
             Event::Message { peer, message: ToServer::Run(job) } => self.accept(peer, job, now),
             Event::Message { peer, message: ToServer::Cancel(id) } => {
                 let cancelled = |queued: &Queued<I>| (queued.job.peer, queued.job.id) == (peer, id);
                 self.drop_queued(cancelled, DropReason::Cancelled, now);
+            }
+            Event::Message { peer, message: ToServer::Collect(tag) } => {
+                self.collect(peer, tag, now)
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
             Event::Serving(bundles) => {
@@ -141,12 +158,17 @@ impl<I, O> Server<I, O> {
     pub fn next_tick(&self) -> Option<Time> {
         let pulses = self.peers.iter().filter_map(|peer| Some(peer.pulse?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
-        pulses.chain(expiries).min()
+        pulses.chain(expiries).chain(self.retained.next_sweep()).min()
     }
 
     /// Whether it holds no job and has nothing left to say.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
+    }
+
+    /// The outputs that are kept for collection.
+    pub fn retained_bytes(&self) -> usize {
+        self.retained.bytes()
     }
 
     /// Where a job is running, for a driver whose inference can be aborted.
@@ -156,8 +178,10 @@ impl<I, O> Server<I, O> {
 
     fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
-        let start_by = peer.clock.prompt_arrival(job.sent_at, now) + (job.start_by - job.sent_at);
-        let start_by = start_by.min(now + job.patience.max(LEAST_PATIENCE));
+        let arrival = peer.clock.prompt_arrival(job.sent_at, now);
+        let on_our_clock = |time: Time| arrival + (time - job.sent_at);
+        let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
+        let start_by = on_our_clock(job.start_by).min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
                 from,
@@ -173,7 +197,7 @@ impl<I, O> Server<I, O> {
         }
         let pulse = job.pulse.map(|pulse| pulse.max(SHORTEST_PULSE));
         peer.pulse = peer.pulse.into_iter().chain(pulse.map(|it| Pulse::within(it, now))).min();
-        let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse };
+        let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse, keep };
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
     }
@@ -199,6 +223,7 @@ impl<I, O> Server<I, O> {
         if result.is_some() {
             self.lanes.learn(now - running.started);
         }
+        self.pass_on(&running.job, result.as_ref(), now);
         let job = running.job.id;
         let news = match result {
             Some((bundle, output)) => {
@@ -210,7 +235,28 @@ impl<I, O> Server<I, O> {
         self.tell(running.job.peer, news, now);
     }
 
+    fn collect(&mut self, peer: PeerId, tag: Tag, now: Time) {
+        let found = self.retained.take(tag, now);
+        let mut held = self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
+        let is_coming = found.is_none()
+            && held.any(|job| job.keep.is_some_and(|keep| keep.tag == tag))
+            && self.retained.reserve(tag, peer);
+        drop(held);
+        self.tell(peer, if is_coming { News::Pulse } else { News::Collected { tag, found } }, now);
+    }
+
+    /// A job has ended. Its output goes to the frontend that came for it, or is kept in case one does.
+    fn pass_on(&mut self, job: &Held, result: Option<&(Digest, O)>, now: Time) {
+        let Some(keep @ Keep { tag, until }) = job.keep else { return };
+        match (self.retained.take_collector(tag), result.filter(|_| now <= until).cloned()) {
+            (Some(peer), found) => self.tell(peer, News::Collected { tag, found }, now),
+            (None, Some((bundle, output))) => self.retained.keep(keep, bundle, output),
+            (None, None) => {}
+        }
+    }
+
     fn tick(&mut self, now: Time) {
+        self.retained.sweep(now);
         self.drop_expired(now);
         for index in 0..self.peers.len() {
             if self.peers[index].pulse.is_some_and(|pulse| pulse.earliest <= now) {
@@ -227,6 +273,7 @@ impl<I, O> Server<I, O> {
         while let Some(Queued { job, .. }) =
             self.queue.iter().position(&unwanted).and_then(|index| self.queue.remove(index))
         {
+            self.pass_on(&job, None, now);
             self.tell(job.peer, News::Dropped { job: job.id, why }, now);
         }
     }

@@ -32,6 +32,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         patience: Duration::MAX,
         extra: false,
         pulse: Some(Duration::from_millis(50)),
+        keep: None,
     };
     Event::Message { peer: PEER, message: ToServer::Run(job) }
 }
@@ -47,6 +48,8 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             News::Serving { .. } => "serving".into(),
             News::Done { job, .. } => format!("done {}", job.0),
             News::Dropped { job, why } => format!("{why:?} {}", job.0),
+            News::Collected { found: Some(_), .. } => "collected".into(),
+            News::Collected { found: None, .. } => "not found".into(),
             News::Pulse => "pulse".into(),
         },
     };
@@ -166,4 +169,71 @@ fn one_freeze_after_another_does_not_pass_for_a_clock_that_stood_still() {
         server.handle(run(id, sent, sent + 20), at(woke));
         assert_eq!(drain(&mut server, woke), [format!("Busy {id}")]);
     }
+}
+
+/// A job whose output is to be kept until `until_ms`.
+fn run_kept(id: u64, sent_ms: u64, until_ms: u64) -> Event<u64, ()> {
+    let Event::Message { peer, message: ToServer::Run(job) } = run(id, sent_ms, until_ms) else {
+        unreachable!()
+    };
+    let keep = Some(Keep { tag: tag(id), until: at(SKEW_MS + until_ms) });
+    Event::Message { peer, message: ToServer::Run(Job { keep, pulse: None, ..job }) }
+}
+
+fn tag(id: u64) -> Tag {
+    Tag(u128::from(id).to_le_bytes())
+}
+
+fn collect(server: &mut Server<u64, ()>, peer: u64, id: u64, ms: u64) -> Vec<String> {
+    let message = ToServer::Collect(tag(id));
+    server.handle(Event::Message { peer: PeerId(peer), message }, at(ms));
+    drain(server, ms)
+}
+
+#[test]
+fn a_kept_output_is_handed_out_once_to_its_own_tag_and_not_after_its_deadline() {
+    let mut server = server(1);
+    for id in [1, 2] {
+        server.handle(run_kept(id, 0, 60), at(0));
+        drain(&mut server, 0);
+        server.handle(finished(), at(0));
+        drain(&mut server, 0);
+    }
+    assert_eq!(collect(&mut server, 0, 3, 50), ["not found"]);
+    assert_eq!(collect(&mut server, 0, 1, 50), ["collected"]);
+    assert_eq!(collect(&mut server, 0, 1, 50), ["not found"]);
+    assert_eq!(collect(&mut server, 0, 2, 61), ["not found"]);
+}
+
+#[test]
+fn a_dead_frontends_jobs_run_on_for_the_first_that_comes_for_them() {
+    let mut server = server(1);
+    [1, 2].into_iter().for_each(|peer| server.handle(Event::Connected(PeerId(peer)), at(0)));
+    [1, 2].into_iter().for_each(|id| server.handle(run_kept(id, 0, 60), at(0)));
+    drain(&mut server, 0);
+    server.handle(Event::Disconnected(PEER), at(1));
+    assert_eq!(collect(&mut server, 1, 1, 2), ["pulse"]);
+    assert_eq!(collect(&mut server, 2, 1, 2), ["not found"]);
+    server.handle(finished(), at(20));
+    assert_eq!(drain(&mut server, 20), ["start 2", "collected"]);
+    assert_eq!(server.retained_bytes(), 0);
+}
+
+#[test]
+fn what_is_kept_is_bounded_in_bytes_and_freed_after_the_deadline() {
+    let mut server = server(1).measuring_outputs(|()| 1 << 20);
+    for id in 0..100 {
+        server.handle(run_kept(id, 0, 60), at(0));
+        drain(&mut server, 0);
+        server.handle(finished(), at(0));
+        drain(&mut server, 0);
+        assert!(server.retained_bytes() <= retained::MOST_BYTES);
+    }
+    assert_eq!(collect(&mut server, 0, 0, 1), ["not found"]);
+    assert_eq!(collect(&mut server, 0, 99, 1), ["collected"]);
+    while let Some(tick) = server.next_tick() {
+        assert!(tick <= at(200));
+        server.handle(Event::Tick, tick);
+    }
+    assert_eq!(server.retained_bytes(), 0);
 }

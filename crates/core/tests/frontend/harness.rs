@@ -82,6 +82,7 @@ pub struct Harness {
     servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
     pub cancelled: Vec<JobId>,
+    pub asked_to_collect: Vec<LinkId>,
     /// What every server reports of itself.
     pub load: Load,
     pub disconnected: Vec<(LinkId, Disconnect)>,
@@ -108,6 +109,7 @@ impl Harness {
             servers: BTreeMap::new(),
             sent: Vec::new(),
             cancelled: Vec::new(),
+            asked_to_collect: Vec::new(),
             load: Load::default(),
             disconnected: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -135,6 +137,7 @@ impl Harness {
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
+            claim: None,
         };
         adjust(&mut query);
         self.handle(Event::Query(query));
@@ -224,6 +227,9 @@ impl Harness {
                     self.sent.push(Sent { link, server: self.servers[&link], job });
                 }
                 Action::Send { message: ToServer::Cancel(job), .. } => self.cancelled.push(job),
+                Action::Send { link, message: ToServer::Collect(_) } => {
+                    self.asked_to_collect.push(link)
+                }
                 Action::CrossedFloor(_) => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {

@@ -2,6 +2,7 @@
 //! `recovery` plays random ones.
 
 mod coding;
+mod collection;
 mod harness;
 mod recovery;
 mod rescue;

@@ -97,6 +97,7 @@ impl Dispatcher {
             deadline: tailcut_wire::time_of(deadline),
             exact_only,
             min_confidence,
+            claim: None,
         }));
         async move {
             let (outcome, written) = response.await.map_err(|_| Refusal::Unavailable)?;

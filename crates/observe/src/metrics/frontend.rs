@@ -118,6 +118,11 @@ impl FrontendSnapshot {
             .with(&[("kind", "resend")], self.stats.resends);
         text.counter("tailcut_reroutes_total", "Jobs sent on because a server had no room.")
             .value(self.stats.reroutes);
+        text.counter(
+            "tailcut_collected_total",
+            "Queries finished for a frontend that fell silent.",
+        )
+        .value(self.stats.collected);
         text.gauge("tailcut_cover_ratio", "The share of queries that get parity or a copy.")
             .value(self.cover);
     }

@@ -57,6 +57,10 @@ impl Ring {
         if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools }
     }
 
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.servers.iter().map(|server| &server.address)
+    }
+
     /// How many servers each frontend must use for every server to have two frontends.
     pub(super) fn covering_size(&self) -> usize {
         (2 * self.servers.len()).div_ceil(self.frontends.len().max(1))

@@ -10,7 +10,7 @@ const JITTER: Duration = Duration::from_millis(5);
 /// machine that is suspended or migrated does not count the time that it was away.
 const LASTING: Duration = Duration::from_millis(200);
 
-/// Turns one frontend's times into ours, with no need for synchronised clocks.
+/// Turns one peer's times into ours, with no need for synchronised clocks.
 ///
 /// "You have 20 ms" would not do: a frozen server wakes to a socket full of such jobs, and all of
 /// them look fresh. So jobs carry the frontend's clock, and the quickest recent delivery tells us

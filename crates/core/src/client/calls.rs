@@ -1,0 +1,87 @@
+//! The calls that have had no outcome yet, and when each is next looked at.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::{CallId, Cargo, Reply};
+use crate::Time;
+use crate::frontend::LinkId;
+
+pub struct Call<C: Cargo> {
+    pub caller: C::Caller,
+    pub request: C::Request,
+    pub arrived: Time,
+    /// The caller's own, or else the one from a receipt.
+    pub timeout: Option<Duration>,
+    pub receipt: Option<C::Receipt>,
+    /// Whether the frontend that we count on has sent one.
+    pub acknowledged: bool,
+    /// Every connection that it has been sent on.
+    pub tried: SmallVec<[LinkId; 2]>,
+    /// Those that may yet answer. The last is the one that we count on.
+    pub open: SmallVec<[LinkId; 2]>,
+    /// The outcome, unless something better comes.
+    pub refusal: Option<Reply<C>>,
+}
+
+impl<C: Cargo> Call<C> {
+    pub fn new(
+        caller: C::Caller,
+        request: C::Request,
+        arrived: Time,
+        timeout: Option<Duration>,
+    ) -> Self {
+        let (tried, open) = (SmallVec::new(), SmallVec::new());
+        let (receipt, acknowledged, refusal) = (None, false, None);
+        Self { caller, request, arrived, timeout, receipt, acknowledged, tried, open, refusal }
+    }
+}
+
+pub struct Calls<C: Cargo> {
+    calls: BTreeMap<CallId, (Call<C>, Time)>,
+    checks: BTreeSet<(Time, CallId)>,
+}
+
+impl<C: Cargo> Calls<C> {
+    pub fn new() -> Self {
+        Self { calls: BTreeMap::new(), checks: BTreeSet::new() }
+    }
+
+    pub fn add(&mut self, id: CallId, call: Call<C>) {
+        self.calls.insert(id, (call, Time::ZERO));
+    }
+
+    pub fn get_mut(&mut self, id: CallId) -> Option<&mut Call<C>> {
+        self.calls.get_mut(&id).map(|(call, _)| call)
+    }
+
+    pub fn remove(&mut self, id: CallId) -> Option<Call<C>> {
+        let (call, check_at) = self.calls.remove(&id)?;
+        self.checks.remove(&(check_at, id));
+        Some(call)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// Those that a connection may yet answer, oldest first.
+    pub fn open_on(&self, link: LinkId) -> Vec<CallId> {
+        let on_link = self.calls.iter().filter(|(_, (call, _))| call.open.contains(&link));
+        on_link.map(|(&id, _)| id).collect()
+    }
+
+    /// Replaces the time of the call's next check.
+    pub fn check_at(&mut self, id: CallId, at: Time) {
+        if let Some((_, check_at)) = self.calls.get_mut(&id) {
+            self.checks.remove(&(std::mem::replace(check_at, at), id));
+            self.checks.insert((at, id));
+        }
+    }
+
+    pub fn next_check(&self) -> Option<(Time, CallId)> {
+        self.checks.first().copied()
+    }
+}

@@ -1,0 +1,232 @@
+//! The frontends that a client keeps connections to, their health, and the choice among them.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg32;
+use rustc_hash::FxSeededState;
+
+use super::{Action, Cargo, FromClient};
+use crate::Time;
+use crate::frontend::LinkId;
+
+/// Each client draws this many at random. With fewer, some frontends would be drawn far more often
+/// than others. An idle connection carries nothing, so more cost only descriptors.
+const MOST_CONNECTIONS: usize = 64;
+const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+/// A new connection is quicker than TCP's backed-off retransmission, once a partition has healed.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const SLOWEST_RETRY: Duration = Duration::from_millis(800);
+/// A frontend that was silent is avoided for as long again, up to this. It has a backlog to work
+/// off, or a path that will drop the next packet too.
+const LONGEST_REST: Duration = Duration::from_millis(500);
+
+/// Best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Good,
+    Resting,
+    /// It answers pings, but drains, has no model yet, or is no longer listed.
+    NotReady,
+    Connecting,
+    Silent,
+    Down,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Connecting,
+    Up { ready: bool },
+    Silent,
+    Down { retry_at: Time },
+}
+
+pub struct Frontend {
+    pub link: LinkId,
+    pub address: Arc<str>,
+    /// Calls that it may yet answer.
+    pub open_calls: usize,
+    pub last_heard: Time,
+    /// When the ping left that it has not answered.
+    pub pinged_at: Option<Time>,
+    /// The quickest recent answer.
+    round_trip: Duration,
+    state: State,
+    wanted: bool,
+    failures: u32,
+    rests_until: Time,
+}
+
+impl Frontend {
+    pub fn health(&self, now: Time) -> Health {
+        match self.state {
+            State::Up { ready } if !(ready && self.wanted) => Health::NotReady,
+            State::Up { .. } if now < self.rests_until => Health::Resting,
+            State::Up { .. } => Health::Good,
+            State::Connecting => Health::Connecting,
+            State::Silent => Health::Silent,
+            State::Down { .. } => Health::Down,
+        }
+    }
+
+    pub fn ping<C: Cargo>(&mut self, now: Time) -> Action<C> {
+        self.pinged_at = Some(now);
+        Action::Send { link: self.link, message: FromClient::Ping { sent_at: now } }
+    }
+
+    pub fn is_alive(&mut self, ready: bool, now: Time) {
+        if let Some(took) = self.pinged_at.take().map(|at| now - at) {
+            if self.state == State::Silent {
+                self.rests_until = now + took.min(LONGEST_REST);
+            }
+            // One stall must not pass for distance.
+            self.round_trip = took.min(self.round_trip * 3 / 2 + Duration::from_micros(100));
+        }
+        (self.state, self.failures) = (State::Up { ready }, 0);
+    }
+
+    /// It has answered within this time.
+    pub fn took(&mut self, at_most: Duration) {
+        self.round_trip = self.round_trip.min(at_most);
+    }
+
+    /// The part of a silence that is only distance. Whatever has misled the estimate, it can cost
+    /// a call no more than its `patience`.
+    pub fn round_trip(&self, patience: Duration) -> Duration {
+        self.round_trip.min(patience)
+    }
+
+    /// Returns whether that is news.
+    pub fn fall_silent(&mut self) -> bool {
+        std::mem::replace(&mut self.state, State::Silent) != State::Silent
+    }
+
+    fn is_settled(&self) -> bool {
+        self.wanted && self.state == State::Up { ready: true }
+    }
+}
+
+pub struct Frontends {
+    connected: Vec<Frontend>,
+    /// Every address, in this client's own order of preference.
+    listed: Vec<Arc<str>>,
+    order: FxSeededState,
+    last_link: u64,
+    next_upkeep: Time,
+    rng: Pcg32,
+}
+
+impl Frontends {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = Pcg32::seed_from_u64(seed);
+        Self {
+            connected: Vec::new(),
+            listed: Vec::new(),
+            order: FxSeededState::with_seed(rng.random::<u64>() as usize),
+            last_link: 0,
+            next_upkeep: Time::ZERO,
+            rng,
+        }
+    }
+
+    /// An address keeps its place in the order, so a new list moves few connections.
+    pub fn list(&mut self, mut addresses: Vec<Arc<str>>) {
+        let place =
+            |address: &Arc<str>| Pcg32::seed_from_u64(self.order.hash_one(address)).random();
+        addresses.sort_by_cached_key::<u64, _>(place);
+        addresses.dedup();
+        self.listed = addresses;
+    }
+
+    pub fn get_mut(&mut self, link: LinkId) -> Option<&mut Frontend> {
+        self.connected.iter_mut().find(|frontend| frontend.link == link)
+    }
+
+    pub fn healths(&self, now: Time) -> impl Iterator<Item = Health> {
+        self.connected.iter().map(move |frontend| frontend.health(now))
+    }
+
+    /// Among the healthiest that are no worse than `worst`, the less busy of two. That spreads the
+    /// load, without all clients choosing alike.
+    pub fn choose(&mut self, tried: &[LinkId], worst: Health, now: Time) -> Option<&mut Frontend> {
+        let untried = self.connected.iter().enumerate().filter(|(_, it)| !tried.contains(&it.link));
+        let best = untried.clone().map(|(_, it)| it.health(now)).min().filter(|&it| it <= worst)?;
+        let choices = untried.filter(|(_, frontend)| frontend.health(now) == best);
+        let count = choices.clone().count();
+        let two = [(); 2].map(|()| choices.clone().nth(self.rng.random_range(0..count)));
+        let (index, _) = two.into_iter().flatten().min_by_key(|(_, it)| it.open_calls)?;
+        Some(&mut self.connected[index])
+    }
+
+    pub fn link_down(&mut self, link: LinkId, now: Time) {
+        self.last_link += 1;
+        let fresh = LinkId(self.last_link);
+        let Some(frontend) = self.get_mut(link) else { return };
+        let wait = (FIRST_RETRY * (1 << frontend.failures.min(8))).min(SLOWEST_RETRY);
+        frontend.state = State::Down { retry_at: now + wait };
+        frontend.failures = frontend.failures.saturating_add(1);
+        (frontend.link, frontend.open_calls, frontend.pinged_at) = (fresh, 0, None);
+    }
+
+    /// A client whose frontends are all well never wakes for them.
+    pub fn next_upkeep(&self) -> Option<Time> {
+        (!self.connected.iter().all(Frontend::is_settled)).then_some(self.next_upkeep)
+    }
+
+    /// Opens, retries and closes connections to follow the list. Returns those that are stuck.
+    pub fn upkeep<C: Cargo>(&mut self, now: Time, out: &mut VecDeque<Action<C>>) -> Vec<LinkId> {
+        self.next_upkeep = now + UPKEEP_EVERY;
+        self.mark_wanted(now);
+        for frontend in self.connected.extract_if(.., |it| !it.wanted && it.open_calls == 0) {
+            out.push_back(Action::Disconnect(frontend.link));
+        }
+        let mut stuck = Vec::new();
+        for frontend in &mut self.connected {
+            match (frontend.state, frontend.pinged_at) {
+                (State::Down { retry_at }, _) if now >= retry_at => {
+                    frontend.state = State::Connecting;
+                    let (link, address) = (frontend.link, frontend.address.clone());
+                    out.extend([Action::Connect { link, address }, frontend.ping(now)]);
+                }
+                (State::Up { ready: false }, None) => out.push_back(frontend.ping(now)),
+                (_, Some(at)) if now - at >= GIVE_UP_AFTER => stuck.push(frontend.link),
+                _ => {}
+            }
+        }
+        stuck
+    }
+
+    /// The first on the list are wanted, with a stand-in for each one that cannot be reached.
+    fn mark_wanted(&mut self, now: Time) {
+        self.connected.iter_mut().for_each(|frontend| frontend.wanted = false);
+        let mut needed = MOST_CONNECTIONS;
+        for address in self.listed.iter().take(2 * MOST_CONNECTIONS) {
+            let known = self.connected.iter().position(|frontend| frontend.address == *address);
+            let index = known.unwrap_or_else(|| {
+                self.last_link += 1;
+                self.connected.push(Frontend {
+                    link: LinkId(self.last_link),
+                    address: address.clone(),
+                    open_calls: 0,
+                    last_heard: now,
+                    pinged_at: None,
+                    round_trip: Duration::ZERO,
+                    state: State::Down { retry_at: now },
+                    wanted: true,
+                    failures: 0,
+                    rests_until: now,
+                });
+                self.connected.len() - 1
+            });
+            self.connected[index].wanted = true;
+            needed -= usize::from(self.connected[index].failures == 0);
+            if needed == 0 {
+                break;
+            }
+        }
+    }
+}

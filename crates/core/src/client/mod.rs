@@ -1,0 +1,329 @@
+//! A client's decisions: which frontend gets a call, and when another must take over.
+//!
+//! A frontend owes a call two things: a receipt at once, and the response in good time. When either
+//! is overdue the frontend is pinged, and if it lets that go unanswered too, its calls move. One
+//! that has a receipt is not run again: the next frontend collects the output from its server.
+//! While all is well there are no pings at all.
+
+mod api;
+mod budget;
+mod calls;
+mod frontends;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub use api::{Action, CallId, Cargo, Event, FromClient, FromFrontend, Reply, Stats};
+use budget::Budget;
+use calls::{Call, Calls};
+use frontends::{Frontends, Health};
+
+use crate::Time;
+use crate::frontend::{LinkId, Refusal};
+
+/// A call goes to no more frontends than this.
+const MOST_TRIES: usize = 4;
+/// Any less, and the scheduler's hiccups would pass for stalls.
+const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+const MOST_PATIENCE: Duration = Duration::from_millis(250);
+/// With a receipt in hand there is no hurry, so a response is overdue only after this many
+/// patiences. That must leave time for one ping, and for a collector that is frozen too.
+const RESPONSE_DUE: u32 = 10;
+const KEPT_FOR_COLLECTING: u32 = 5;
+/// A tick that comes this late shows that we were paused, so a silence may be of our own making.
+const LATE_TICK: Duration = Duration::from_millis(2);
+/// How long before its deadline a call is given up, so that the caller hears of it in time.
+const MARGIN: Duration = Duration::from_millis(1);
+/// A stuck connection is kept while a call on it has this long to go.
+const WORTH_WAITING: Duration = Duration::from_secs(1);
+/// Stands in for the frontends' usual timeout until one of them has spoken.
+const GUESSED_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The share of a call's time for which a frontend may leave a ping unanswered. With `None`,
+    /// a frontend is left only when its connection ends or a call on it runs out of time.
+    pub patience: Option<f32>,
+    pub seed: u64,
+}
+
+impl Config {
+    pub const DEFAULT_PATIENCE: f32 = 1.0 / 15.0;
+}
+
+/// One client. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and sleep
+/// until the next event or [`next_tick`](Self::next_tick).
+pub struct Client<C: Cargo> {
+    patience: Option<f32>,
+    usual_timeout: Duration,
+    frontends: Frontends,
+    calls: Calls<C>,
+    budget: Budget,
+    stats: Stats,
+    actions: VecDeque<Action<C>>,
+}
+
+/// The moments that matter in a call's life.
+#[derive(Clone, Copy)]
+struct Schedule {
+    patience: Duration,
+    response_due: Time,
+    /// `None` while only its frontend knows.
+    expires: Option<Time>,
+    /// When to stop waiting for a frontend that is silent.
+    last_hope: Time,
+}
+
+impl<C: Cargo> Client<C> {
+    pub fn new(config: Config) -> Self {
+        Self {
+            patience: config.patience,
+            usual_timeout: GUESSED_TIMEOUT,
+            frontends: Frontends::new(config.seed),
+            calls: Calls::new(),
+            budget: Budget::new(),
+            stats: Stats::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Applies one event. `now` must never go backwards.
+    pub fn handle(&mut self, event: Event<C>, now: Time) {
+        match event {
+            Event::Call { id, caller, request, arrived, timeout } => {
+                self.calls.add(id, Call::new(caller, request, arrived, timeout));
+                self.stats.calls += 1;
+                self.budget.earn();
+                self.move_on(id, now);
+            }
+            Event::HungUp(id) => _ = self.withdraw(id),
+            Event::Message { link, message } => self.hear(link, message, now),
+            Event::LinkDown(link) => self.link_down(link, now),
+            Event::Frontends(addresses) => {
+                self.frontends.list(addresses);
+                self.upkeep(now);
+            }
+            Event::Tick => self.tick(now),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action<C>> {
+        self.actions.pop_front()
+    }
+
+    /// When to deliver [`Event::Tick`]. The time may already have passed.
+    pub fn next_tick(&self) -> Option<Time> {
+        let check = self.calls.next_check().map(|(at, _)| at);
+        check.into_iter().chain(self.frontends.next_upkeep()).min()
+    }
+
+    /// Whether every call has had its outcome.
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty() && self.actions.is_empty()
+    }
+
+    /// Whether some frontend has said that it is ready, and has not failed since.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.frontends.healths(now).any(|health| health <= Health::Resting)
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    fn hear(&mut self, link: LinkId, message: FromFrontend<C>, now: Time) {
+        let Some(frontend) = self.frontends.get_mut(link) else { return };
+        frontend.last_heard = now;
+        match message {
+            FromFrontend::Alive { ready, usual_timeout } => {
+                frontend.is_alive(ready, now);
+                self.usual_timeout = usual_timeout;
+            }
+            FromFrontend::Receipt { id, receipt, timeout } => {
+                let call = self.calls.get_mut(id).filter(|call| call.open.last() == Some(&link));
+                let Some(call) = call else { return };
+                call.receipt = Some(receipt);
+                call.timeout.get_or_insert(timeout);
+                call.acknowledged = true;
+                frontend.took(now - call.arrived);
+                self.check(id, now, now);
+            }
+            FromFrontend::Response { id, response, refusal } => {
+                let reply = Reply { frontend: frontend.address.clone(), response };
+                let Some(call) = self.calls.get_mut(id) else { return };
+                let Some(index) = call.open.iter().position(|&open| open == link) else { return };
+                call.open.remove(index);
+                frontend.open_calls -= 1;
+                let Some(refusal) = refusal else { return self.finish(id, Ok(reply), now) };
+                call.refusal = Some(reply);
+                self.refused(id, refusal, now);
+            }
+        }
+    }
+
+    /// One other frontend may have room, or the model. It cannot have more time.
+    fn refused(&mut self, id: CallId, refusal: Refusal, now: Time) {
+        let is_rare = self.budget.refusal_is_rare();
+        let call = self.calls.get_mut(id).expect("it is open");
+        if !call.open.is_empty() {
+            return;
+        }
+        call.receipt = None;
+        let is_worth_it = call.tried.len() == 1 && is_rare && refusal != Refusal::Deadline;
+        if !(is_worth_it && self.send(id, Health::Resting, now)) {
+            self.finish(id, Err(refusal), now);
+        }
+    }
+
+    fn link_down(&mut self, link: LinkId, now: Time) {
+        self.frontends.link_down(link, now);
+        for id in self.calls.open_on(link) {
+            let open = &mut self.calls.get_mut(id).expect("just listed").open;
+            let was_counted_on = open.last() == Some(&link);
+            open.retain(|open| *open != link);
+            if was_counted_on {
+                self.move_on(id, now);
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        while let Some((due, id)) = self.calls.next_check().filter(|&(due, _)| due <= now) {
+            self.check(id, due, now);
+        }
+        if self.frontends.next_upkeep().is_some_and(|due| due <= now) {
+            self.upkeep(now);
+        }
+    }
+
+    fn upkeep(&mut self, now: Time) {
+        for link in self.frontends.upkeep(now, &mut self.actions) {
+            // It may be all that a call with a long deadline has.
+            let mut calls = self.calls.open_on(link).into_iter();
+            if calls.all(|id| self.schedule(id).last_hope <= now + WORTH_WAITING) {
+                self.actions.push_back(Action::Disconnect(link));
+                self.link_down(link, now);
+            }
+        }
+    }
+
+    /// Looks at a call and its frontend, as was `due`. It ends the call, or sets its next check.
+    fn check(&mut self, id: CallId, due: Time, now: Time) {
+        let Schedule { patience, response_due, expires, .. } = self.schedule(id);
+        let call = self.calls.get_mut(id).expect("only open calls are checked");
+        let link = *call.open.last().expect("a call with no frontend has ended");
+        let frontend = self.frontends.get_mut(link).expect("it has an open call");
+        if expires.is_some_and(|expires| now >= expires) {
+            // It should have refused the call by now, if nothing else.
+            if frontend.last_heard <= response_due && frontend.pinged_at.is_none() {
+                self.actions.push_back(frontend.ping(now));
+                frontend.fall_silent();
+            }
+            return self.finish(id, Err(Refusal::Deadline), now);
+        }
+        if frontend.health(now) == Health::Silent {
+            return self.move_on(id, now);
+        }
+        let patience = patience + frontend.round_trip(patience);
+        let news_due = response_due.max(frontend.last_heard + patience);
+        let next = match frontend.pinged_at {
+            _ if call.acknowledged && now < news_due => news_due,
+            None => {
+                self.stats.pings += 1;
+                self.actions.push_back(frontend.ping(now));
+                now + patience
+            }
+            Some(pinged_at) if now < pinged_at + patience => pinged_at + patience,
+            Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
+            Some(_) => {
+                self.stats.silences += u64::from(frontend.fall_silent());
+                return self
+                    .calls
+                    .open_on(link)
+                    .into_iter()
+                    .for_each(|id| self.check(id, now, now));
+            }
+        };
+        self.calls.check_at(id, expires.map_or(next, |expires| next.min(expires)));
+    }
+
+    /// Finds a frontend for a call that has none to count on. Silent ones may still answer first.
+    fn move_on(&mut self, id: CallId, now: Time) {
+        let Schedule { patience, expires, last_hope, .. } = self.schedule(id);
+        let call = self.calls.get_mut(id).expect("it is open");
+        let has_none = call.open.is_empty();
+        let has_hope = call.refusal.is_none() && expires.is_none_or(|expires| now < expires);
+        let worst = if has_none { Health::Silent } else { Health::Resting };
+        if has_hope && self.send(id, worst, now) {
+            return;
+        }
+        if now >= last_hope {
+            self.finish(id, Err(Refusal::Deadline), now);
+        } else if has_none {
+            self.finish(id, Err(Refusal::Unavailable), now);
+        } else {
+            self.calls.check_at(id, last_hope.min(now + patience));
+        }
+    }
+
+    /// Returns whether there was a frontend for it, and the budget.
+    fn send(&mut self, id: CallId, worst: Health, now: Time) -> bool {
+        let Schedule { patience, last_hope, expires, .. } = self.schedule(id);
+        let call = self.calls.get_mut(id).expect("it is open");
+        let Some(frontend) = self.frontends.choose(&call.tried, worst, now) else { return false };
+        if !call.tried.is_empty() {
+            if call.tried.len() >= MOST_TRIES || !self.budget.spend() {
+                return false;
+            }
+            let Stats { collected, resent, .. } = &mut self.stats;
+            *if call.receipt.is_some() { collected } else { resent } += 1;
+        }
+        frontend.open_calls += 1;
+        call.tried.push(frontend.link);
+        call.open.push(frontend.link);
+        call.acknowledged = false;
+        let (request, receipt) = (call.request.clone(), call.receipt.clone());
+        // The way there and back is taken out of the frontend's time.
+        let arrived = call.arrived - frontend.round_trip(patience);
+        let message = FromClient::Call { id, request, receipt, arrived, sent_at: now };
+        self.actions.push_back(Action::Send { link: frontend.link, message });
+        let receipt_due = now + patience / 2 + frontend.round_trip(patience);
+        self.calls.check_at(id, expires.map_or(receipt_due, |_| receipt_due.min(last_hope)));
+        true
+    }
+
+    fn schedule(&mut self, id: CallId) -> Schedule {
+        let call = self.calls.get_mut(id).expect("it is open");
+        let timeout = call.timeout.unwrap_or(self.usual_timeout);
+        let last_hope = call.arrived + timeout - MARGIN.min(timeout / 8);
+        let expires = call.timeout.map(|_| last_hope);
+        let Some(share) = self.patience else {
+            let response_due = call.arrived + timeout / 2;
+            return Schedule { patience: 2 * timeout, response_due, expires, last_hope };
+        };
+        let patience = timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        let latest = timeout.saturating_sub(patience * KEPT_FOR_COLLECTING);
+        let response_due = call.arrived + latest.min(patience * RESPONSE_DUE);
+        Schedule { patience, response_due, expires, last_hope }
+    }
+
+    /// The only way for a call to leave the table. A frontend that wakes finds the cancellation
+    /// right behind the call.
+    fn withdraw(&mut self, id: CallId) -> Option<Call<C>> {
+        let call = self.calls.remove(id)?;
+        for &link in &call.open {
+            self.frontends.get_mut(link).expect("it has an open call").open_calls -= 1;
+            self.actions.push_back(Action::Send { link, message: FromClient::Cancel(id) });
+        }
+        Some(call)
+    }
+
+    fn finish(&mut self, id: CallId, outcome: Result<Reply<C>, Refusal>, now: Time) {
+        let Some(call) = self.withdraw(id) else { return };
+        // If we were paused ourselves, an answer may be waiting that is no longer wanted.
+        let is_late = call.timeout.is_some_and(|timeout| now > call.arrived + timeout);
+        let outcome = if is_late { Err(Refusal::Deadline) } else { outcome };
+        let outcome = outcome.or_else(|ours| call.refusal.ok_or(ours));
+        self.actions.push_back(Action::Respond { caller: call.caller, outcome });
+    }
+}

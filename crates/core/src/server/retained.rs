@@ -1,0 +1,97 @@
+//! Outputs that are kept after they were sent, in case their frontend never passes them on.
+//!
+//! Each is handed out once, to whoever names its tag, and not after its query's deadline.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::PeerId;
+use crate::protocol::{Keep, Tag};
+use crate::{Digest, Time};
+
+/// Thousands of outputs, where a 60 ms deadline needs tens. Beyond it the oldest go first, so a
+/// client with long deadlines cannot crowd out another's fresh outputs.
+pub const MOST_BYTES: usize = 8 << 20;
+/// What an output counts as at least, which keeps the search for a tag short.
+const LEAST_BYTES: usize = 1 << 10;
+/// An expired output can no longer be collected. This is how soon it is freed as well.
+const SWEEP_EVERY: Duration = Duration::from_millis(100);
+
+struct Kept<O> {
+    keep: Keep,
+    bundle: Digest,
+    output: O,
+    bytes: usize,
+}
+
+pub struct Retained<O> {
+    /// Oldest first.
+    outputs: VecDeque<Kept<O>>,
+    bytes: usize,
+    pub bytes_of: fn(&O) -> usize,
+    /// Those who have asked for a job that has not ended yet.
+    collectors: Vec<(Tag, PeerId)>,
+    next_sweep: Time,
+}
+
+impl<O> Retained<O> {
+    pub fn new() -> Self {
+        Self {
+            outputs: VecDeque::new(),
+            bytes: 0,
+            bytes_of: size_of_val,
+            collectors: Vec::new(),
+            next_sweep: Time::ZERO,
+        }
+    }
+
+    pub fn keep(&mut self, keep: Keep, bundle: Digest, output: O) {
+        let bytes = (self.bytes_of)(&output).max(LEAST_BYTES);
+        self.outputs.push_back(Kept { keep, bundle, output, bytes });
+        self.bytes += bytes;
+        while self.bytes > MOST_BYTES {
+            self.bytes -= self.outputs.pop_front().expect("something has those bytes").bytes;
+        }
+    }
+
+    pub fn take(&mut self, tag: Tag, now: Time) -> Option<(Digest, O)> {
+        let index = self.outputs.iter().rposition(|kept| kept.keep.tag == tag)?;
+        let kept = self.outputs.remove(index)?;
+        self.bytes -= kept.bytes;
+        (now <= kept.keep.until).then_some((kept.bundle, kept.output))
+    }
+
+    /// Returns whether `peer` is the one that gets the job's output: it was the first to ask.
+    pub fn reserve(&mut self, tag: Tag, peer: PeerId) -> bool {
+        let first = self.collectors.iter().find(|(wanted, _)| *wanted == tag).map(|&(_, it)| it);
+        if first.is_none() {
+            self.collectors.push((tag, peer));
+        }
+        first.is_none_or(|first| first == peer)
+    }
+
+    pub fn take_collector(&mut self, tag: Tag) -> Option<PeerId> {
+        let index = self.collectors.iter().position(|(wanted, _)| *wanted == tag)?;
+        Some(self.collectors.swap_remove(index).1)
+    }
+
+    pub fn forget(&mut self, gone: PeerId) {
+        self.collectors.retain(|&(_, peer)| peer != gone);
+    }
+
+    pub fn next_sweep(&self) -> Option<Time> {
+        (!self.outputs.is_empty()).then_some(self.next_sweep)
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.outputs.retain(|kept| now <= kept.keep.until);
+            self.bytes = self.outputs.iter().map(|kept| kept.bytes).sum();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}

@@ -1,0 +1,254 @@
+//! The client's decisions, against frontends that are played by hand.
+
+use std::time::Duration;
+
+use tailcut_core::Time;
+use tailcut_core::client::{
+    Action, CallId, Cargo, Client, Config, Event, FromClient, FromFrontend,
+};
+use tailcut_core::frontend::{LinkId, Refusal};
+
+const DEADLINE: Duration = Duration::from_millis(60);
+
+struct Words;
+
+impl Cargo for Words {
+    type Caller = u64;
+    type Request = ();
+    type Receipt = &'static str;
+    type Response = &'static str;
+}
+
+struct Sent {
+    link: LinkId,
+    id: CallId,
+    receipt: Option<&'static str>,
+}
+
+/// A client whose frontends answer pings at once, unless they are frozen.
+struct Scene {
+    client: Client<Words>,
+    now: Time,
+    frozen: Vec<LinkId>,
+    links: Vec<(LinkId, String)>,
+    sent: Vec<Sent>,
+    cancelled: Vec<LinkId>,
+    outcomes: Vec<Result<&'static str, Refusal>>,
+    calls: u64,
+}
+
+impl Scene {
+    fn new(frontends: usize) -> Self {
+        let config = Config { patience: Some(Config::DEFAULT_PATIENCE), seed: 1 };
+        let mut scene = Self {
+            client: Client::new(config),
+            now: Time::ZERO,
+            frozen: Vec::new(),
+            links: Vec::new(),
+            sent: Vec::new(),
+            cancelled: Vec::new(),
+            outcomes: Vec::new(),
+            calls: 0,
+        };
+        scene.list(0..frontends);
+        scene
+    }
+
+    fn list(&mut self, numbers: std::ops::Range<usize>) {
+        self.handle(Event::Frontends(numbers.map(|number| format!("f{number}").into()).collect()));
+    }
+
+    fn handle(&mut self, event: Event<Words>) {
+        self.client.handle(event, self.now);
+        while let Some(action) = self.client.poll_action() {
+            match action {
+                Action::Connect { link, address } => self.links.push((link, address.to_string())),
+                Action::Disconnect(gone) => self.links.retain(|(link, _)| *link != gone),
+                Action::Respond { outcome, .. } => {
+                    self.outcomes.push(outcome.map(|reply| reply.response));
+                }
+                Action::Send { link, message } => match message {
+                    FromClient::Call { id, receipt, .. } => {
+                        self.sent.push(Sent { link, id, receipt });
+                    }
+                    FromClient::Cancel(_) => self.cancelled.push(link),
+                    FromClient::Ping { .. } if self.frozen.contains(&link) => {}
+                    FromClient::Ping { .. } => self.alive(link, true),
+                },
+            }
+        }
+    }
+
+    fn alive(&mut self, link: LinkId, ready: bool) {
+        let message = FromFrontend::Alive { ready, usual_timeout: DEADLINE };
+        self.handle(Event::Message { link, message });
+    }
+
+    /// Returns where it went.
+    fn call(&mut self, timeout: Option<Duration>) -> LinkId {
+        self.calls += 1;
+        let (id, caller, arrived) = (CallId(self.calls), self.calls, self.now);
+        self.handle(Event::Call { id, caller, request: (), arrived, timeout });
+        self.sent.last().unwrap().link
+    }
+
+    fn acknowledge(&mut self, receipt: &'static str) {
+        let &Sent { link, id, .. } = self.sent.last().unwrap();
+        let message = FromFrontend::Receipt { id, receipt, timeout: DEADLINE };
+        self.handle(Event::Message { link, message });
+    }
+
+    fn respond(&mut self, to: usize, response: &'static str, refusal: Option<Refusal>) {
+        let Sent { link, id, .. } = self.sent[to];
+        let message = FromFrontend::Response { id, response, refusal };
+        self.handle(Event::Message { link, message });
+    }
+
+    fn wait_ms(&mut self, ms: u64) {
+        let until = self.now + Duration::from_millis(ms);
+        while let Some(tick) = self.client.next_tick().filter(|&tick| tick <= until) {
+            self.now = self.now.max(tick);
+            self.handle(Event::Tick);
+        }
+        self.now = until;
+    }
+}
+
+#[test]
+fn a_healthy_call_costs_no_ping() {
+    let mut scene = Scene::new(3);
+    scene.call(None);
+    scene.acknowledge("receipt");
+    scene.wait_ms(35);
+    scene.respond(0, "answer", None);
+    assert_eq!(scene.outcomes, [Ok("answer")]);
+    assert_eq!((scene.client.stats().pings, scene.client.next_tick()), (0, None));
+}
+
+#[test]
+fn a_call_without_a_receipt_moves_while_there_is_time_to_run_it() {
+    let mut scene = Scene::new(3);
+    let first = scene.call(None);
+    scene.frozen.push(first);
+    scene.wait_ms(7);
+    assert!(matches!(scene.sent[..], [_, Sent { link, receipt: None, .. }] if link != first));
+    assert!((0..20).all(|_| scene.call(None) != first));
+}
+
+#[test]
+fn a_slow_frontend_that_answers_pings_keeps_its_call() {
+    let mut scene = Scene::new(3);
+    scene.call(None);
+    // As for a large photo, whose decoding does not count against the usual deadline.
+    scene.wait_ms(500);
+    scene.respond(0, "answer", None);
+    assert_eq!((scene.sent.len(), &scene.outcomes[..]), (1, &[Ok("answer")][..]));
+}
+
+#[test]
+fn the_latest_receipt_moves_with_the_call_and_only_the_first_answer_counts() {
+    let mut scene = Scene::new(3);
+    let first = scene.call(None);
+    scene.acknowledge("one server");
+    scene.acknowledge("two servers");
+    scene.frozen.push(first);
+    scene.wait_ms(46);
+    assert_eq!(scene.sent[1].receipt, Some("two servers"));
+    scene.respond(1, "collected", None);
+    scene.respond(0, "from the frontend that woke", None);
+    assert_eq!((&scene.outcomes[..], &scene.cancelled[..]), (&[Ok("collected")][..], &[first][..]));
+}
+
+#[test]
+fn there_is_time_for_a_third_frontend_if_the_collector_is_frozen_too() {
+    let mut scene = Scene::new(3);
+    let first = scene.call(None);
+    scene.acknowledge("receipt");
+    scene.frozen.push(first);
+    scene.wait_ms(45);
+    scene.frozen.push(scene.sent[1].link);
+    scene.wait_ms(7);
+    assert_eq!(scene.sent[2].receipt, Some("receipt"));
+}
+
+#[test]
+fn a_lost_connection_moves_its_calls_at_once_and_is_opened_again() {
+    let mut scene = Scene::new(2);
+    let first = scene.call(None);
+    scene.acknowledge("receipt");
+    scene.handle(Event::LinkDown(first));
+    assert_eq!(scene.sent[1].receipt, Some("receipt"));
+    scene.wait_ms(200);
+    assert_eq!(scene.links.len(), 3);
+}
+
+#[test]
+fn our_own_pause_is_not_taken_for_a_frontends_silence() {
+    let mut scene = Scene::new(2);
+    let link = scene.call(Some(DEADLINE));
+    scene.frozen.push(link);
+    scene.wait_ms(3);
+    scene.now = scene.now + Duration::from_millis(20);
+    scene.handle(Event::Tick);
+    scene.alive(link, true);
+    assert_eq!(scene.sent.len(), 1);
+}
+
+#[test]
+fn the_deadline_holds_when_every_frontend_is_frozen() {
+    for timeout in [None, Some(DEADLINE)] {
+        let mut scene = Scene::new(8);
+        scene.frozen = scene.links.iter().map(|(link, _)| *link).collect();
+        scene.call(timeout);
+        scene.wait_ms(59);
+        assert_eq!((scene.sent.len(), &scene.outcomes[..]), (4, &[Err(Refusal::Deadline)][..]));
+    }
+}
+
+#[test]
+fn a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not() {
+    let mut scene = Scene::new(4);
+    let mut tries = Vec::new();
+    for _ in 0..2000 {
+        let (before, outcomes) = (scene.sent.len(), scene.outcomes.len());
+        scene.call(None);
+        while scene.outcomes.len() == outcomes {
+            scene.respond(scene.sent.len() - 1, "full", Some(Refusal::Overloaded));
+        }
+        tries.push(scene.sent.len() - before);
+    }
+    assert_eq!((tries[0], tries[100..].iter().max()), (2, Some(&1)));
+    assert!(scene.outcomes.iter().all(|outcome| *outcome == Ok("full")));
+}
+
+#[test]
+fn frontends_that_keep_falling_silent_get_a_tenth_more_calls_at_most() {
+    let mut scene = Scene::new(16);
+    for _ in 0..20_000 {
+        let link = scene.call(None);
+        scene.frozen = vec![link];
+        scene.wait_ms(20);
+        scene.respond(scene.sent.len() - 1, "answer", None);
+        scene.alive(link, true);
+    }
+    assert!((21_000..=22_512).contains(&scene.sent.len()), "{}", scene.sent.len());
+}
+
+#[test]
+fn it_follows_the_list_and_spreads_calls_over_those_that_are_ready() {
+    let mut scene = Scene::new(2);
+    scene.list(1..4);
+    let names: Vec<_> = scene.links.iter().map(|(_, name)| name.as_str()).collect();
+    assert!(names.len() == 3 && !names.contains(&"f0"));
+    let (draining, _) = scene.links[0];
+    scene.alive(draining, false);
+    let links: Vec<_> = (0..100).map(|_| scene.call(None)).collect();
+    let count = |wanted| links.iter().filter(|&&link| link == wanted).count();
+    assert_eq!(count(draining), 0);
+    assert!((45..=55).contains(&count(scene.links[1].0)));
+}
+
+#[test]
+fn it_keeps_to_a_subset_of_a_large_fleet() {
+    assert_eq!(Scene::new(2000).links.len(), 64);
+}

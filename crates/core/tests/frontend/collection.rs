@@ -1,0 +1,73 @@
+//! Queries that come with another frontend's receipt.
+
+use tailcut_core::Digest;
+use tailcut_core::frontend::{Claim, Event, Policy, Refusal, ServerId};
+use tailcut_core::protocol::{News, Tag};
+
+use crate::harness::{Harness, Outcome};
+
+const TAG: Tag = Tag([7; 16]);
+const VERSION: Digest = Digest([1; 32]);
+
+fn moved(servers: &[&str]) -> Harness {
+    let mut harness = Harness::new(Policy::Plain, 100, 10);
+    let servers = servers.iter().map(|address| ServerId::of(address)).collect();
+    harness.query_with(10, |query| query.claim = Some(Claim { tag: TAG, servers }));
+    harness
+}
+
+fn answer(harness: &mut Harness, asked: usize, found: Option<(Digest, i64)>) {
+    harness.tell(harness.asked_to_collect[asked], News::Collected { tag: TAG, found });
+}
+
+#[test]
+fn the_output_comes_from_whichever_server_has_it_and_nothing_runs() {
+    let mut harness = moved(&["50", "51"]);
+    answer(&mut harness, 0, None);
+    answer(&mut harness, 1, Some((VERSION, 10)));
+    assert_eq!((harness.outcome(10), harness.sent.len()), (Some(&Outcome::Exact(10)), 0));
+}
+
+#[test]
+fn a_missing_or_unsound_output_is_computed_anew_and_kept_in_turn() {
+    for found in [None, Some((Digest([2; 32]), 20)), Some((VERSION, -1))] {
+        let mut harness = moved(&["50"]);
+        answer(&mut harness, 0, found);
+        assert_eq!(harness.outcome(10), None);
+        assert_eq!(harness.jobs(10)[0].job.keep.map(|keep| keep.tag), Some(TAG));
+    }
+}
+
+#[test]
+fn a_receipt_cannot_make_us_dial_outside_the_fleet() {
+    let harness = moved(&["evil.example:22"]);
+    assert_eq!((harness.asked_to_collect.len(), harness.sent.len()), (0, 1));
+}
+
+#[test]
+fn a_server_that_is_frozen_or_dead_is_not_waited_for() {
+    let mut harness = moved(&["50"]);
+    let link = harness.asked_to_collect[0];
+    harness.run_until(31, &[link]);
+    assert_eq!(harness.jobs(10).len(), 1);
+
+    let mut harness = moved(&["50"]);
+    harness.handle(Event::LinkDown(harness.asked_to_collect[0]));
+    assert_eq!(harness.jobs(10).len(), 1);
+}
+
+#[test]
+fn a_job_that_still_runs_is_waited_for_until_the_deadline() {
+    let mut harness = moved(&["50"]);
+    harness.run_until(59, &[]);
+    let refused = Outcome::Refused(Refusal::Deadline);
+    assert_eq!((harness.outcome(10), harness.sent.len()), (Some(&refused), 0));
+    assert!(harness.frontend.is_idle());
+}
+
+#[test]
+fn nothing_is_kept_for_a_stock_client() {
+    let mut harness = Harness::new(Policy::Coded, 16, 8);
+    [1, 10, 100, 1000].into_iter().for_each(|input| harness.query(input));
+    assert!(harness.sent.iter().all(|sent| sent.job.keep.is_none()));
+}
