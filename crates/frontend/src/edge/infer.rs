@@ -101,7 +101,11 @@ impl Edge {
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(work) = work else { return job() };
-        let deadline = self.deadline(caller.arrived, glance());
+        let mut deadline = self.deadline(caller.arrived, glance());
+        // One that is too late already is still worth a few milliseconds, to count its rows.
+        if work == Work::Tensor && deadline <= Instant::now() + TIMER_SLACK {
+            deadline += self.settings.read_timeout();
+        }
         Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await
     }
 }
