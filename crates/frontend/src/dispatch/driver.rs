@@ -32,16 +32,20 @@ const CATCH_UP_ROUNDS: usize = 3;
 
 pub enum Command {
     Query(Query<Bundle, Client>),
+    /// Some client has closed its end of [`Client::reply`].
+    ClientGone,
     CanServe(Digest, oneshot::Sender<bool>),
     Fleet(Arc<Ring>),
     Snapshot(oneshot::Sender<FrontendSnapshot>),
     Trace(Exporter),
 }
 
+/// A query's outcome, and the line of the audit log that it must wait for.
+pub type Response = (Result<Prediction, Refusal>, Option<Written>);
+
 /// The right to answer one query.
 pub struct Client {
-    /// The response, and the line of the audit log that it must wait for.
-    pub reply: oneshot::Sender<(Result<Prediction, Refusal>, Option<Written>)>,
+    pub reply: oneshot::Sender<Response>,
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
 }
@@ -61,6 +65,8 @@ pub struct Driver {
     audit: Audit,
     reporter: Reporter,
     tracer: Option<Tracer>,
+    /// The core looks through all of its queries for them, so once a turn is enough.
+    clients_have_gone: bool,
 }
 
 impl Driver {
@@ -75,6 +81,7 @@ impl Driver {
             audit,
             reporter: Reporter::new(),
             tracer: None,
+            clients_have_gone: false,
         })
     }
 
@@ -107,6 +114,7 @@ impl Driver {
 
     fn obey(&mut self, command: Command) -> io::Result<()> {
         match command {
+            Command::Query(query) if query.client.reply.is_closed() => {}
             Command::Query(mut query) => {
                 let now = self.catch_up()?;
                 if let Some(tracer) = &mut self.tracer {
@@ -114,6 +122,7 @@ impl Driver {
                 }
                 self.handle(Event::Query(query), now);
             }
+            Command::ClientGone => self.clients_have_gone = true,
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
             Command::Trace(exporter) => self.tracer = Some(Tracer::new(exporter)),
@@ -123,6 +132,10 @@ impl Driver {
     }
 
     fn end_turn(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.clients_have_gone) {
+            let has_gone = |client: &Client| client.reply.is_closed();
+            self.handle(Event::ClientsGone(Box::new(has_gone)), now());
+        }
         if self.core.next_tick().is_some_and(|tick| tick <= now()) {
             let now = self.catch_up()?;
             self.handle(Event::Tick, now);

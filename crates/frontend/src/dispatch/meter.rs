@@ -16,7 +16,7 @@ use super::{Prediction, Refusal};
 
 const REFUSALS: [Refusal; 3] = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline];
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
-const ERRORS: [&str; 10] = [
+const ERRORS: [&str; 11] = [
     "overloaded",
     "unavailable",
     "deadline",
@@ -24,6 +24,7 @@ const ERRORS: [&str; 10] = [
     "bad_input",
     "too_large",
     "stalled",
+    "gone",
     "unknown_model",
     "unknown_version",
     "other",

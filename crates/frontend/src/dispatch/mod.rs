@@ -26,7 +26,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
 use self::audit::Audit;
-use self::driver::{Client, Command, Driver};
+use self::driver::{Client, Command, Driver, Response};
 pub use self::meter::Meter;
 use self::tracer::Ticket;
 
@@ -78,6 +78,7 @@ impl Dispatcher {
     }
 
     /// Queues the query at once, not at the first poll, so that a batch's rows go out together.
+    /// Dropping the future cancels it.
     pub fn submit(
         &self,
         request: Request,
@@ -99,8 +100,9 @@ impl Dispatcher {
             min_confidence,
             claim: None,
         }));
+        let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {
-            let (outcome, written) = response.await.map_err(|_| Refusal::Unavailable)?;
+            let (outcome, written) = awaited.response().await?;
             let prediction = outcome?;
             // Whoever asks for an audit log relies on every reconstruction being in it.
             if let Some(written) = written
@@ -148,5 +150,26 @@ impl Dispatcher {
     fn send(&self, command: Command) {
         // If the task has failed, this drops the command's reply, which its caller sees.
         let _ = self.commands.send(command);
+    }
+}
+
+/// Tells the task if it is dropped before its response has come.
+struct Awaited {
+    response: oneshot::Receiver<Response>,
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl Awaited {
+    async fn response(&mut self) -> Result<Response, Refusal> {
+        (&mut self.response).await.map_err(|_| Refusal::Unavailable)
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            self.response.close();
+            _ = self.commands.send(Command::ClientGone);
+        }
     }
 }

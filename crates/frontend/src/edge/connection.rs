@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::activity::{Activity, Observer, State, Watched};
 use super::error::{Error, Reason};
+use super::hangup::SharedSocket;
 use super::{Edge, grpc, http};
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
@@ -184,11 +185,13 @@ impl Acceptor {
 
     async fn serve_http(&self, socket: &mut impl Socket) {
         let activity = Arc::new(Activity::default());
+        let shared = &SharedSocket::new(socket);
+        let mut socket = shared;
         let service = service_fn(|request| {
             let (arrived, busy) = (Instant::now(), activity.start_request());
             async move {
                 let _busy = busy;
-                let mut response = http::handle(&self.edge, request, arrived).await;
+                let mut response = http::handle(&self.edge, request, arrived, shared.gone()).await;
                 if self.edge.draining.load(Relaxed) {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
@@ -199,7 +202,10 @@ impl Acceptor {
             .half_close(true)
             .auto_date_header(false)
             .max_buf_size(READ_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(Watched { socket, activity: &activity }), service);
+            .serve_connection(
+                TokioIo::new(Watched { socket: &mut socket, activity: &activity }),
+                service,
+            );
         let ending = self.supervise(connection, |c| c.graceful_shutdown(), &activity).await;
         if let Ending::StalledHead = ending {
             let advice = format!(
@@ -207,7 +213,7 @@ impl Acceptor {
                  with an empty line",
                 self.edge.settings.read_timeout_ms
             );
-            send_last_words(socket, &Error::new(Reason::Stalled, advice)).await;
+            send_last_words(&mut socket, &Error::new(Reason::Stalled, advice)).await;
         }
     }
 

@@ -23,6 +23,8 @@ pub enum Reason {
     BadInput,
     TooLarge,
     Stalled,
+    /// Nobody is left to read this one.
+    Gone,
     UnknownModel,
     UnknownVersion,
     UnknownPath,
@@ -39,6 +41,7 @@ impl Reason {
             Self::BadInput => "bad_input",
             Self::TooLarge => "too_large",
             Self::Stalled => "stalled",
+            Self::Gone => "gone",
             Self::UnknownModel => "unknown_model",
             Self::UnknownVersion => "unknown_version",
             Self::UnknownPath => "unknown_path",
@@ -59,7 +62,7 @@ impl Reason {
             Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
             // Not `ResourceExhausted`, which would invite a retry that cannot succeed.
             Self::TooLarge => (Http::PAYLOAD_TOO_LARGE, Code::OutOfRange),
-            Self::Stalled => (Http::REQUEST_TIMEOUT, Code::Aborted),
+            Self::Stalled | Self::Gone => (Http::REQUEST_TIMEOUT, Code::Aborted),
             Self::UnknownModel | Self::UnknownVersion => (Http::NOT_FOUND, Code::NotFound),
             Self::UnknownPath => (Http::NOT_FOUND, Code::Unimplemented),
             Self::WrongMethod => (Http::METHOD_NOT_ALLOWED, Code::Unimplemented),

@@ -10,6 +10,9 @@
 //! 4. [`batch`] and [`options`] check it against the model. Bad input gets no further, so it can
 //!    never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`].
+//!
+//! When a client goes, its request's future is dropped, which cancels its work wherever it has got
+//! to. Hyper does that for gRPC, and [`hangup`] for HTTP.
 
 mod access;
 mod activity;
@@ -18,6 +21,7 @@ mod body;
 mod connection;
 mod error;
 mod grpc;
+mod hangup;
 mod http;
 mod infer;
 mod memory;

@@ -111,12 +111,14 @@ impl<'a> Route<'a> {
     }
 }
 
+/// `gone` ends if the client goes. It is polled only once the body has been read.
 pub async fn handle(
     edge: &Edge,
     request: hyper::Request<impl Body<Data = Bytes>>,
     arrived: Instant,
+    gone: impl Future<Output = ()>,
 ) -> Response {
-    respond(edge, request, arrived).await.unwrap_or_else(|error| error_response(edge, &error))
+    respond(edge, request, arrived, gone).await.unwrap_or_else(|error| error_response(edge, &error))
 }
 
 fn error_response(edge: &Edge, error: &Error) -> Response {
@@ -133,6 +135,7 @@ async fn respond(
     edge: &Edge,
     request: hyper::Request<impl Body<Data = Bytes>>,
     arrived: Instant,
+    gone: impl Future<Output = ()>,
 ) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
     let tenant = edge.access.tenant(&head.headers).or_else(|stranger| match route(&head) {
@@ -150,7 +153,16 @@ async fn respond(
             return Ok(response);
         }
     };
-    let (action, bundle) = match route(&head)? {
+    let request = Received { head, body, caller: Caller { tenant, arrived } };
+    tokio::select! {
+        biased;
+        response = answer(edge, request) => response,
+        () = gone => Err(Error::new(Reason::Gone, "the client closed its connection")),
+    }
+}
+
+async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
+    let (action, bundle) = match route(&request.head)? {
         Route::Live => return Ok(ok(&json!({ "live": true }))),
         Route::Ready => return Ok(readiness(edge.is_ready().await)),
         Route::ServerMetadata => return Ok(ok(&metadata::server())),
@@ -163,7 +175,6 @@ async fn respond(
         Route::Classify => (Action::Classify, photo::only_model(edge)?),
         Route::Model { name, version, action } => (action, edge.catalog.resolve(name, version)?),
     };
-    let request = Received { head, body, caller: Caller { tenant, arrived } };
     match action {
         Action::Infer => infer(edge, bundle, request).await,
         Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
