@@ -21,8 +21,8 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
             answer = triton.infer(random.choice(images, ROWS), parameters={"allow_partial": True})
         return answer.parameters["row_kinds"].split(",")
 
-    def kinds_under_a_freeze(images) -> set[str]:
-        return set(while_freezing(fleet.pids("servers")[:1], lambda: send(images)))
+    def kinds_under_a_freeze(images, servers=1) -> set[str]:
+        return set(while_freezing(fleet.pids("servers")[:servers], lambda: send(images)))
 
     def read(name):
         return metric(fleet.http, f"tailcut_{name}", model="fashion", version="1")
@@ -38,7 +38,9 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
     stopped = logged("stopped serving reconstructions")[0]
     assert (stopped["level"], stopped["model"], stopped["version"]) == ("WARN", "fashion", "1")
     assert stopped["agreement"] <= stopped["floor"]
-    assert kinds_under_a_freeze(shifted) == {"exact", "refused"}
+    # The spare lanes go to exact copies instead, so it takes two frozen servers to lose a row.
+    assert "reconstructed" not in kinds_under_a_freeze(shifted)
+    assert kinds_under_a_freeze(shifted, servers=2) == {"exact", "refused"}
 
     wait_until(lambda: send(images) and not read("reconstructions_withheld"), "them to resume")
     assert logged("resumed serving reconstructions")

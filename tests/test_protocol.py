@@ -148,3 +148,11 @@ def test_a_camera_sized_photo_as_curl_sends_it(fleet, path):
     answers = [request(fleet, path, photo, headers) for photo in (small.read_bytes(), large)]
     assert [status for status, _ in answers] == [200, 200]
     assert len({body["labels"][0] for _, body in answers}) == 1
+
+
+def test_a_new_fleet_takes_a_large_first_request(start_fleet, images, oracle):
+    # The deadline is long only so that a busy machine meets it: the guess grew with it.
+    fleet = start_fleet(deadline_ms=1000, median_ms=0, servers=1, racks=1, lanes=1)
+    with Triton(fleet, "http") as triton:
+        answer = triton.infer(images[:64], parameters={"exact_only": True})
+    oracle.check_exact(images[:64], answer.scores)

@@ -10,8 +10,9 @@ const WINDOW: usize = 512;
 const ENOUGH: usize = 16;
 /// The 90th percentile of a normal distribution, in standard deviations.
 const Z_90: f32 = 1.2816;
-/// A long deadline says little about the model, and no query should be refused on so weak a guess.
-const LONGEST_GUESSED_TURN: Duration = Duration::from_millis(500);
+/// A deadline says little about the model, and no query should be refused on so weak a guess. Until
+/// we have measured, every queue is taken to be short.
+const GUESSED_TURN: Duration = Duration::from_micros(1);
 /// What we allow for the scheduler and the network on top of what has been measured.
 const LEAST_GRACE: Duration = Duration::from_millis(2);
 
@@ -21,6 +22,7 @@ const LEAST_GRACE: Duration = Duration::from_millis(2);
 /// lognormal. The measured tail would be the stalls themselves, which are what we must recognise.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
+    pub measured: bool,
     /// One job in ten is quicker.
     quick: Duration,
     pub median: Duration,
@@ -41,6 +43,7 @@ impl Timing {
         let at = |z: f32| median.mul_f32((sigma.clamp(0.03, 1.0) * z).exp());
         let grace = LEAST_GRACE + 2 * network;
         Self {
+            measured: true,
             quick: at(-Z_90),
             median,
             turn: median,
@@ -138,7 +141,8 @@ impl Stopwatch {
     /// Until there are samples, we guess that inference takes half of the time allowed.
     pub fn timing(&self, allowed: Duration) -> Timing {
         self.fitted.unwrap_or_else(|| Timing {
-            turn: (allowed / 2).min(LONGEST_GUESSED_TURN),
+            measured: false,
+            turn: GUESSED_TURN,
             ..Timing::lognormal(allowed / 2, 0.15, Duration::ZERO)
         })
     }

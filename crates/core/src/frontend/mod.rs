@@ -25,6 +25,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use agreement::Stance;
 pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
 use budget::Budget;
 use collection::Collection;
@@ -61,14 +62,16 @@ pub struct Config {
     /// How long before its deadline a response must leave, to reach the client in time. Each query
     /// gets no less than a 32nd of its time, and no more than a quarter.
     pub margin: Duration,
-    /// A version's reconstructions are withheld while its live agreement is below this. The default
-    /// is four fifths of what was measured in training.
+    /// While its agreement, held out or live, is below this, a version gets no parity. The default
+    /// is [`Self::DEFAULT_AGREEMENT_FLOOR`], or four fifths of what training measured if that is more.
     pub agreement_floor: Option<f32>,
     pub seed: u64,
 }
 
 impl Config {
     pub const DEFAULT_MARGIN: Duration = Duration::from_micros(2500);
+    /// Below this a reconstruction is more of a guess than an answer.
+    pub const DEFAULT_AGREEMENT_FLOOR: f32 = 0.6;
 
     /// A client with a long deadline can spare more of it against hiccups on the way back.
     fn expiry(&self, deadline: Time, now: Time) -> Time {
@@ -100,7 +103,7 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn new(config: Config) -> Self {
         Self {
             servers: Servers::new(config.name.clone()),
-            versions: Versions::new(),
+            versions: Versions::new(config.agreement_floor),
             tasks: Tasks::new(),
             groups: Groups::new(),
             collection: Collection::new(),
@@ -180,7 +183,7 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     pub fn status(&self) -> Status<C> {
-        let versions = self.versions.iter().map(|it| it.status(self.config.agreement_floor));
+        let versions = self.versions.iter().map(|it| it.status());
         Status {
             stats: Stats {
                 suspicions: self.servers.suspicions(),
@@ -203,7 +206,8 @@ impl<C: Code, T> Frontend<C, T> {
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
         let affordable = self.rng.random::<f32>() < self.budget.cover();
-        let exact_only = exact_only || code.sizes().is_empty();
+        let withheld = version.tenants.get(tenant).stance(now) == Stance::Withhold;
+        let exact_only = exact_only || withheld || code.sizes().is_empty();
         let plan = self.config.policy.plan(&schedule, exact_only, affordable, now);
         let filling = self.groups.filling(code.digest(), tenant).filter(|_| plan.parity);
 
@@ -336,6 +340,8 @@ impl<C: Code, T> Frontend<C, T> {
             longest_silence: pulse + timing.grace,
             overdue_at: now + patience + timing.overdue + timing.grace,
         });
+        // With no idea of the queues, it is as well off in this one as in any other.
+        let patience = if timing.measured { patience } else { last_start - now };
 
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
         let (sent_at, start_by) = (now, last_start);
@@ -518,7 +524,7 @@ impl<C: Code, T> Frontend<C, T> {
         let member = group.members()[slot];
         let waiting = self.tasks.get(member)?.waiting.as_ref()?;
         if now < waiting.hold_until
-            || self.versions.get(group.code().digest())?.tenants.is_withheld(group.tenant())
+            || self.versions.get(group.code().digest())?.tenants.get(group.tenant()).is_too_low()
         {
             return None;
         }
@@ -550,7 +556,7 @@ impl<C: Code, T> Frontend<C, T> {
         if let Some(group) = task.group.and_then(|group| self.groups.leave(group)) {
             self.stats.count_losses(group.lost());
             let version = self.versions.get_or_add(&task.code);
-            let crossed = version.sample(group, self.config.agreement_floor);
+            let crossed = version.sample(group, now);
             self.actions.extend(crossed.map(Action::CrossedFloor));
         }
     }

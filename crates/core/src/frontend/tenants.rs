@@ -18,44 +18,44 @@ pub struct Tenant(pub u64);
 /// The tenants of one version.
 pub struct Tenants {
     states: FxHashMap<Tenant, Agreement>,
-    measured_agreement: f32,
+    /// What a tenant starts from.
+    trained: Agreement,
 }
 
 impl Tenants {
-    pub fn new(measured_agreement: f32) -> Self {
-        Self { states: FxHashMap::default(), measured_agreement }
+    pub fn new(trained: Agreement) -> Self {
+        Self { states: FxHashMap::default(), trained }
     }
 
-    pub fn agreement_of(&mut self, tenant: Tenant) -> &mut Agreement {
+    pub fn get(&self, tenant: Tenant) -> &Agreement {
+        self.states.get(&tenant).unwrap_or(&self.trained)
+    }
+
+    pub fn get_mut(&mut self, tenant: Tenant) -> &mut Agreement {
         if self.states.len() >= REMEMBERED && !self.states.contains_key(&tenant) {
             self.states.clear();
         }
-        self.states.entry(tenant).or_insert_with(|| Agreement::new(self.measured_agreement))
+        self.states.entry(tenant).or_insert_with(|| self.trained.clone())
     }
 
-    /// Whether this tenant's agreement is too low for it to get reconstructions.
-    pub fn is_withheld(&self, tenant: Tenant) -> bool {
-        self.states.get(&tenant).is_some_and(Agreement::is_too_low)
+    pub fn floor(&self) -> f32 {
+        self.trained.floor()
     }
 
     pub fn any_withheld(&self) -> bool {
-        self.agreements().any(Agreement::is_too_low)
+        self.states.values().chain([&self.trained]).any(Agreement::is_too_low)
     }
 
     pub fn checks(&self) -> u64 {
-        self.agreements().map(Agreement::checks).sum()
+        self.states.values().map(Agreement::checks).sum()
     }
 
     /// Each tenant counts by how often it has been checked.
     pub fn agreement(&self) -> f32 {
-        let weighted = self.agreements().map(|it| it.average() * it.checks() as f32);
+        let weighted = self.states.values().map(|it| it.average() * it.checks() as f32);
         match self.checks() {
-            0 => self.measured_agreement,
+            0 => self.trained.average(),
             checks => weighted.sum::<f32>() / checks as f32,
         }
-    }
-
-    fn agreements(&self) -> impl Iterator<Item = &Agreement> {
-        self.states.values()
     }
 }

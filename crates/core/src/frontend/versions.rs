@@ -7,7 +7,7 @@ use super::agreement::Agreement;
 use super::groups::Group;
 use super::latency::Stopwatch;
 use super::tenants::Tenants;
-use crate::{Code, Digest};
+use crate::{Code, Digest, Time};
 
 pub struct Version<C> {
     pub code: Arc<C>,
@@ -17,40 +17,39 @@ pub struct Version<C> {
 
 impl<C: Code> Version<C> {
     /// Checks a group that has ended. Returns the news if its tenant has just crossed the floor.
-    pub fn sample(&mut self, group: Group<C>, floor: Option<f32>) -> Option<VersionStatus<C>> {
-        let tenant = self.tenants.agreement_of(group.tenant());
+    pub fn sample(&mut self, group: Group<C>, now: Time) -> Option<VersionStatus<C>> {
+        let tenant = self.tenants.get_mut(group.tenant());
         let was_too_low = tenant.is_too_low();
-        tenant.sample(group, Agreement::floor(&*self.code, floor));
+        tenant.sample(group, now);
         let (agreement, withheld) = (tenant.average(), tenant.is_too_low());
-        (withheld != was_too_low).then(|| VersionStatus {
-            agreement,
-            withheld,
-            ..self.status(floor)
-        })
+        (withheld != was_too_low).then(|| VersionStatus { agreement, withheld, ..self.status() })
     }
 
-    pub fn status(&self, chosen_floor: Option<f32>) -> VersionStatus<C> {
+    pub fn status(&self) -> VersionStatus<C> {
         VersionStatus {
             code: self.code.clone(),
             service_time: self.stopwatch.learned().map(|timing| timing.median),
             agreement: self.tenants.agreement(),
-            agreement_floor: Agreement::floor(&*self.code, chosen_floor),
+            agreement_floor: self.tenants.floor(),
             agreement_checks: self.tenants.checks(),
-            withheld: self.tenants.any_withheld(),
+            withheld: self.tenants.any_withheld() && !self.code.sizes().is_empty(),
         }
     }
 }
 
 /// A cluster has only a few versions live at once, so a list will do.
-pub struct Versions<C>(Vec<Version<C>>);
+pub struct Versions<C> {
+    list: Vec<Version<C>>,
+    chosen_floor: Option<f32>,
+}
 
 impl<C: Code> Versions<C> {
-    pub fn new() -> Self {
-        Self(Vec::new())
+    pub fn new(chosen_floor: Option<f32>) -> Self {
+        Self { list: Vec::new(), chosen_floor }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Version<C>> {
-        self.0.iter()
+        self.list.iter()
     }
 
     pub fn get(&self, bundle: Digest) -> Option<&Version<C>> {
@@ -58,24 +57,24 @@ impl<C: Code> Versions<C> {
     }
 
     pub fn get_mut(&mut self, bundle: Digest) -> Option<&mut Version<C>> {
-        self.0.iter_mut().find(|version| version.code.digest() == bundle)
+        self.list.iter_mut().find(|version| version.code.digest() == bundle)
     }
 
     pub fn get_or_add(&mut self, code: &Arc<C>) -> &mut Version<C> {
         let known = self.iter().position(|version| version.code.digest() == code.digest());
         let index = known.unwrap_or_else(|| {
-            self.0.push(Version {
+            self.list.push(Version {
                 code: code.clone(),
                 stopwatch: Stopwatch::default(),
-                tenants: Tenants::new(code.measured_agreement()),
+                tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
             });
-            self.0.len() - 1
+            self.list.len() - 1
         });
-        &mut self.0[index]
+        &mut self.list[index]
     }
 
     /// A version that nobody else refers to can get no more queries.
     pub fn forget_unused(&mut self) {
-        self.0.retain(|version| Arc::strong_count(&version.code) > 1);
+        self.list.retain(|version| Arc::strong_count(&version.code) > 1);
     }
 }

@@ -140,8 +140,9 @@ fn a_frontend_that_was_paused_refuses_instead_of_answering_late() {
 #[test]
 fn overload_and_an_empty_fleet_are_refused_at_admission() {
     let mut h = Harness::new(Policy::Auto, 2, 2);
+    let start = h.warm_up(32);
     (0..100).for_each(|input| h.query(input));
-    assert_eq!(h.outcomes[&99], (Outcome::Refused(Refusal::Overloaded), 0));
+    assert_eq!(h.outcomes[&99], (Outcome::Refused(Refusal::Overloaded), start));
     assert!(h.sent.len() < 4 * usize::from(LANES));
 
     let mut h = Harness::new(Policy::Auto, 0, 1);

@@ -14,7 +14,7 @@ pub const LANES: u16 = 10;
 /// The model multiplies by the version. Being linear, it is its own perfect parity model.
 pub struct Multiply {
     pub version: u8,
-    pub losses_covered: usize,
+    pub agreement: f32,
 }
 
 impl Code for Multiply {
@@ -37,11 +37,11 @@ impl Code for Multiply {
     }
 
     fn losses_covered(&self) -> usize {
-        self.losses_covered
+        1
     }
 
     fn measured_agreement(&self) -> f32 {
-        0.9
+        self.agreement
     }
 
     fn same_label(&self, a: &i64, b: &i64) -> bool {
@@ -104,7 +104,7 @@ impl Harness {
         };
         let mut harness = Self {
             frontend: Frontend::new(config),
-            versions: [1, 2].map(|version| Arc::new(Multiply { version, losses_covered: 1 })),
+            versions: [1, 2].map(|version| Arc::new(Multiply { version, agreement: 0.9 })),
             now: Time::ZERO,
             servers: BTreeMap::new(),
             sent: Vec::new(),

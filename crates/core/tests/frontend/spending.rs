@@ -1,10 +1,11 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Policy, Refusal};
 use tailcut_core::protocol::{Load, News, Version};
 
-use crate::harness::{DEADLINE_MS, Harness, Outcome};
+use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome};
 
 fn parity_jobs(h: &Harness) -> usize {
     h.sent.iter().filter(|sent| sent.job.role.is_parity()).count()
@@ -46,6 +47,26 @@ fn a_new_frontend_queues_a_patient_batch_on_one_server() {
         h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(20));
     }
     assert_eq!((h.sent.len(), h.outcomes.len()), (100, 0));
+}
+
+#[test]
+fn a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed() {
+    let mut h = Harness::new(Policy::Auto, 2, 2);
+    (0..64).for_each(|input| h.query(input));
+    assert!(h.outcomes.is_empty());
+    assert!(h.sent.iter().all(|sent| sent.job.patience > Duration::from_millis(20)));
+}
+
+#[test]
+fn a_version_that_was_below_the_floor_in_training_gets_no_parity() {
+    for policy in Policy::ALL {
+        let mut h = Harness::new(policy, 12, 6);
+        h.versions[0] = Arc::new(Multiply { version: 1, agreement: 0.59 });
+        (1..=8).for_each(|input| h.query(input));
+        h.run_until(DEADLINE_MS, &[]);
+        assert_eq!(parity_jobs(&h), 0, "{policy}");
+        assert!(h.frontend.status().versions[0].withheld);
+    }
 }
 
 #[test]
@@ -98,14 +119,17 @@ fn reconstructions_stop_while_live_agreement_is_low() {
     let mut h = Harness::new(Policy::Coded, 12, 6);
     let mut next = 0;
     let mut play_groups = |h: &mut Harness, parity_error: i64| {
+        let mut parities = 0;
         for _ in 0..800 {
             (next..next + 4).for_each(|input| h.query(input));
+            parities += parity_jobs(h);
             next += 4;
             for sent in std::mem::take(&mut h.sent) {
                 let error = if sent.job.role.is_parity() { parity_error } else { 0 };
                 h.reply(&sent, sent.job.bundle, sent.job.input + error);
             }
         }
+        parities
     };
     let lose_one = |h: &mut Harness, first: i64| {
         (first..first + 4).for_each(|input| h.query(input));
@@ -116,9 +140,15 @@ fn reconstructions_stop_while_live_agreement_is_low() {
 
     play_groups(&mut h, 1);
     assert!(h.frontend.status().versions[0].withheld);
+    assert_eq!(play_groups(&mut h, 1), 0);
     lose_one(&mut h, 100_000);
     assert_eq!(h.outcome(100_000), Some(&Outcome::Refused(Refusal::Deadline)));
 
+    h.pause(5000);
+    assert_eq!(play_groups(&mut h, 1), 128);
+    assert!(h.frontend.status().versions[0].withheld);
+
+    h.pause(10_000);
     play_groups(&mut h, 0);
     lose_one(&mut h, 200_000);
     assert_eq!(h.outcome(200_000), Some(&Outcome::Rebuilt(200_000)));
