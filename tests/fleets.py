@@ -36,6 +36,7 @@ racks = {racks}
 lanes = {lanes}
 median_ms = {median_ms}
 sigma = 0.01
+parity_cost = 1
 
 [traffic]
 qps = [[0, 10]]
