@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import uuid
@@ -140,8 +141,8 @@ def test_a_bad_workload_is_refused_by_its_key(tmp_path):
 def test_the_demo_ends_with_a_table_and_a_plot(tmp_path):
     result = tailcut("demo", workload(tmp_path, duration_s=1), cwd=tmp_path)
     assert result.returncode == 0, result.stderr
-    assert "without parity     with parity" in result.stdout
-    assert len(ElementTree.parse(tmp_path / "demo-latency.svg").findall("{*}polyline")) == 2
+    assert re.search("plain +re-sending +with parity", result.stdout)
+    assert len(ElementTree.parse(tmp_path / "demo-latency.svg").findall("{*}polyline")) == 3
 
 
 @contextmanager

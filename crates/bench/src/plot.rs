@@ -10,8 +10,8 @@ const TITLE: &str = "Queries still without an answer";
 const LEVELS: [&str; 5] = ["100%", "10%", "1%", "0.1%", "0.01%"];
 const DECADES: f64 = (LEVELS.len() - 1) as f64;
 const X_TICKS: u32 = 6;
-const MARKS: [char; 2] = ['o', '#'];
-const COLOURS: [&str; 2] = ["#d1602a", "#1f6fb5"];
+const MARKS: [char; 3] = ['o', '+', '#'];
+const COLOURS: [&str; 3] = ["#d1602a", "#6b6b6b", "#1f6fb5"];
 
 pub struct Curve<'a> {
     pub title: &'a str,
@@ -105,7 +105,7 @@ pub fn svg(curves: &[Curve], deadline: Duration) -> String {
         let style = format!(r#"fill="{colour}" font-size="15" font-weight="bold""#);
         parts.push(label(
             left + 16.0,
-            bottom - 42.0 + 22.0 * index as f64,
+            bottom - 64.0 + 22.0 * index as f64,
             &style,
             &curve.legend(deadline),
         ));

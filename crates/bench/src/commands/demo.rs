@@ -12,7 +12,8 @@ use crate::plot::{self, Curve};
 use crate::report::Report;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
-const RUNS: [(&str, &str); 2] = [("without parity", "plain"), ("with parity", "auto")];
+const RUNS: [(&str, &str); 3] =
+    [("plain", "plain"), ("re-sending", "resend"), ("with parity", "auto")];
 /// Twice the margin that a frontend keeps for the way to its client and back.
 const BUSY_LAG_MS: f64 = 5.0;
 const ROWS: [&str; 13] = [
@@ -33,7 +34,7 @@ const ROWS: [&str; 13] = [
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// Another workload to compare the two on [default: workloads/demo.toml].
+    /// Another workload to compare the policies on [default: workloads/demo.toml].
     workload: Option<PathBuf>,
     /// Where to save the latency plot.
     #[arg(long, value_name = "FILE", default_value = "demo-latency.svg")]
@@ -59,7 +60,8 @@ pub fn run(args: Args) -> Result<()> {
     let images = assets::images(&bundles[0], None, workload.seed)?;
     eprintln!(
         "Inference takes about {} ms, the deadline is {} ms, and servers freeze at random.\n\
-         The same servers get the same queries and the same freezes, twice.",
+         The same servers get the same queries and the same freezes, three times:\n\
+         with no redundancy, with stalled queries sent again, and with parity as well.",
         workload.service.median_ms, workload.deadline_ms
     );
 
@@ -103,7 +105,7 @@ pub fn run(args: Args) -> Result<()> {
     if lag_ms > BUSY_LAG_MS {
         eprintln!(
             "warning: this machine was busy, and held up even the sending of queries by up to \
-             {lag_ms:.0} ms. No policy can hide that, so both miss fewer on an idle one."
+             {lag_ms:.0} ms. No policy can hide that, so all miss fewer on an idle one."
         );
     }
     reports.iter().try_for_each(|(_, report)| report.conclude())
