@@ -1,5 +1,6 @@
 """The chart, rendered by Helm's own engine and held to Kubernetes' schemas. No cluster runs it."""
 
+import json
 import os
 import re
 import subprocess
@@ -17,19 +18,33 @@ from monitoring import get
 CHART = ROOT / "deploy/helm/tailcut"
 REQUIRED = {"image": {"repository": "example.com/tailcut"}, "store": "etcd://etcd:2379"}
 INSECURE = REQUIRED | {"security": {"insecure": True}}
-SECRETS = {f"{name}Secret": name for name in ["server", "frontend", "edge", "tokens"]}
-EVERYTHING = (
-    REQUIRED
-    | yaml.safe_load(CHART.with_name("triton.yaml").read_text())
-    | {
-        "security": SECRETS,
-        "rack": {"nodeLabel": "topology.kubernetes.io/zone"},
-        "bundleClaim": "bundles",
-        "env": {"AWS_REGION": "eu-west-1", "AWS_ALLOW_HTTP": True},
-        "envFrom": [{"secretRef": {"name": "s3"}}],
-        "frontend": {"flags": {"max-connections": 1_000_000}, "maxUnavailable": 0},
-    }
-)
+SECRETS = {f"{name}Secret": name for name in ["server", "frontend", "edge", "tokens", "operator"]}
+BUNDLE = {"volume": {"persistentVolumeClaim": {"claimName": "c"}}, "model": "fashion", "version": 2}
+TRITON = yaml.safe_load(CHART.with_name("triton.yaml").read_text())
+FAST = {"matchExpressions": [{"key": "fast", "operator": "Exists"}]}
+POD_EXTRAS = {
+    "affinity": {
+        "nodeAffinity": {
+            "requiredDuringSchedulingIgnoredDuringExecution": {"nodeSelectorTerms": [FAST]}
+        }
+    },
+    "priorityClassName": "serving",
+    "runtimeClassName": "nvidia",
+    "podAnnotations": {"team": "photos"},
+    "podLabels": {"team": "photos"},
+    "volumes": [{"name": "audit", "emptyDir": {}}],
+    "volumeMounts": [{"name": "audit", "mountPath": "/audit"}],
+}
+EVERYTHING = REQUIRED | {
+    "security": SECRETS,
+    "rack": {"nodeLabel": "topology.kubernetes.io/zone"},
+    "bundleClaim": "bundles",
+    "env": {"AWS_REGION": "eu-west-1", "AWS_ALLOW_HTTP": True},
+    "envFrom": [{"secretRef": {"name": "s3"}}],
+    "bundle": BUNDLE,
+    "server": TRITON["server"] | {"autoscaling": {"enabled": True}},
+    "frontend": {"flags": {"max-connections": 1_000_000}, "maxUnavailable": 0} | POD_EXTRAS,
+}
 
 
 def render(values: dict) -> list[dict]:
@@ -37,6 +52,11 @@ def render(values: dict) -> list[dict]:
         files = chart.render(values, name="photos", namespace="serving")
     texts = [text for name, text in files.items() if name.endswith(".yaml")]
     return [resource for text in texts for resource in yaml.safe_load_all(text) if resource]
+
+
+def only(values: dict, kind: str) -> dict:
+    [resource] = [resource for resource in render(values) if resource["kind"] == kind]
+    return resource
 
 
 def pod(values: dict, role: str) -> dict:
@@ -94,6 +114,67 @@ def test_pods_name_only_real_flags_and_volumes_and_no_cpu_limit(nodes, role):
         assert "cpu" not in container["resources"].get("limits", {})
 
 
+@pytest.mark.parametrize("role", ["server", "frontend"])
+def test_a_pod_takes_the_users_additions(role):
+    values = INSECURE | {role: POD_EXTRAS}
+    spec = pod(values, role)
+    for key in ["affinity", "priorityClassName", "runtimeClassName"]:
+        assert spec[key] == POD_EXTRAS[key]
+    assert POD_EXTRAS["volumes"][0] in spec["volumes"]
+    assert POD_EXTRAS["volumeMounts"][0] in spec["containers"][0]["volumeMounts"]
+    pods = [r["spec"]["template"]["metadata"] for r in render(values) if r["kind"] == "Deployment"]
+    [marked] = [it for it in pods if it["labels"].get("team") == "photos"]
+    assert marked["labels"]["app.kubernetes.io/component"] == role
+    assert {"team", "prometheus.io/port"} <= marked["annotations"].keys()
+
+
+def test_every_pod_meets_the_restricted_pod_security_standard():
+    allowed_volumes = {"configMap", "csi", "downwardAPI", "emptyDir", "ephemeral"}
+    allowed_volumes |= {"persistentVolumeClaim", "projected", "secret"}
+    names = set()
+    for owner in [r for r in render(EVERYTHING) if r["kind"] in ["Deployment", "Job"]]:
+        spec = owner["spec"]["template"]["spec"]
+        assert not {"hostNetwork", "hostPID", "hostIPC"} & spec.keys()
+        assert all(volume.keys() - allowed_volumes == {"name"} for volume in spec["volumes"])
+        for container in spec["containers"] + spec.get("initContainers", []):
+            names.add(container["name"])
+            context = spec["securityContext"] | container.get("securityContext", {})
+            assert context["runAsNonRoot"] and context["runAsUser"] != 0
+            assert context["seccompProfile"]["type"] == "RuntimeDefault"
+            assert context["allowPrivilegeEscalation"] is False
+            assert context["capabilities"] == {"drop": ["ALL"]}
+            assert not {"privileged", "procMount", "seLinuxOptions", "sysctls"} & context.keys()
+            assert not any("hostPort" in port for port in container.get("ports", []))
+    assert names >= {"server", "frontend", "backend", "rack", "deploy", "rollout"}
+
+
+def test_the_autoscaler_keeps_the_spare_and_alone_sets_the_number_of_servers():
+    scaler = only(EVERYTHING, "HorizontalPodAutoscaler")["spec"]
+    # Kestrel's traffic keeps 384 servers fully busy, and it has 750.
+    assert scaler["metrics"][0]["pods"]["target"]["averageValue"] == "520m"
+    unset = [r for r in render(EVERYTHING) if r["kind"] == "Deployment"]
+    unset = [r["metadata"]["name"] for r in unset if "replicas" not in r["spec"]]
+    assert unset == [scaler["scaleTargetRef"]["name"]]
+
+
+def test_the_job_deploys_a_first_version_and_then_rolls_out_another(nodes, tmp_path):
+    """Plays the kubelet, with folders for volumes."""
+
+    def run_job(version: int) -> str:
+        bundle = BUNDLE | {"path": str(version), "version": version, "store": f"{tmp_path}/s3"}
+        job = only(INSECURE | {"bundle": bundle | {"rolloutFlags": {"hold-s": 0}}}, "Job")
+        spec = job["spec"]["template"]["spec"]
+        for container in spec["initContainers"] + spec["containers"]:
+            nodes.run(*[it.replace("/source", str(DEMO_BUNDLE.parent)) for it in container["args"]])
+        [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
+        assert model["current"] == str(version)
+        return job["metadata"]["name"]
+
+    first = run_job(1)
+    nodes.server().ready()
+    assert run_job(2) != first == run_job(1)
+
+
 def test_a_frontend_has_time_to_drain():
     environment = variables(EVERYTHING, "frontend")
     grace_s = pod(EVERYTHING, "frontend")["terminationGracePeriodSeconds"]
@@ -106,6 +187,13 @@ def test_a_frontend_has_time_to_drain():
         (REQUIRED, "security.insecure"),
         (INSECURE | {"store": ""}, "set store"),
         (INSECURE | {"server": {"resources": {"limits": {"cpu": 2}}}}, "CPU limit"),
+        (INSECURE | {"sever": {"replicas": 30}}, "sever"),
+        (INSECURE | {"frontend": {"deadlineMS": 40}}, "deadlineMS"),
+        (INSECURE | {"server": {"resources": {"request": {"cpu": 2}}}}, "request"),
+        (INSECURE | {"server": {"backend": {"image": "triton", "comand": []}}}, "comand"),
+        (INSECURE | {"server": {"lanes": "many"}}, "lanes"),
+        (INSECURE | {"bundle": BUNDLE}, "bundle.store"),
+        (EVERYTHING | {"security": SECRETS | {"operatorSecret": ""}}, "operatorSecret"),
     ],
 )
 def test_a_harmful_value_is_refused(values, complaint):

@@ -91,6 +91,22 @@ def test_the_counts_are_what_clients_were_told(start_fleet, images):
     assert sum(ran) >= told["exact"]
 
 
+def test_demand_leaves_redundant_work_out(start_fleet, images):
+    fleet = start_fleet(policy="replicate", median_ms=50, lanes=8)
+    with Triton(fleet, "grpc") as triton:
+        for _ in range(10):
+            triton.infer(images[:4])
+
+    def total(name: str) -> float:
+        return sum(metric(server, name) for server in metrics_addresses(fleet, "server"))
+
+    # Each query ran twice, and its first copy held one of eight lanes for 50 ms or more.
+    wait_until(lambda: total("tailcut_server_run_seconds_count") > 60, "the copies to end")
+    wait_until(lambda: total("tailcut_server_demand_seconds_total") > 40 * 0.04 / 8, "the firsts")
+    lane_seconds = 8 * total("tailcut_server_demand_seconds_total")
+    assert lane_seconds < total("tailcut_server_run_seconds_sum") - 20 * 0.04
+
+
 def test_prometheus_finds_nodes_and_answers_the_dashboard(start_fleet, images, oracle, tmp_path):
     fleet = start_fleet(policy="coded")
     nodes = metrics_addresses(fleet, "frontend") + metrics_addresses(fleet, "server")

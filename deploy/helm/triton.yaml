@@ -15,6 +15,9 @@ server:
       # Whoever reaches Triton can replace a model, so only this pod may.
       - --http-address=127.0.0.1
       - --allow-grpc=false
+    # It runs as the pod's user, who has no home in its image.
+    env:
+      - { name: HOME, value: /tmp }
     resources:
       requests: { cpu: "2", memory: 8Gi }
       limits: { nvidia.com/gpu: 1 }

@@ -87,3 +87,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped"
+
+  - name: tailcut-capacity
+    rules:
+      # For a load of 0.65 and a spare of 0.25, which are the chart's defaults. Change them to yours.
+      - record: tailcut:servers_needed
+        expr: ceil(sum(rate(tailcut_server_demand_seconds_total[2m])) / 0.65 * 1.25)

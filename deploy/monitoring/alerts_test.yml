@@ -177,3 +177,15 @@ tests:
           - exp_labels: { severity: warning, job: tailcut, instance: a }
             exp_annotations:
               summary: a cannot be scraped
+
+  - name: Traffic that fills 384 servers needs 739 with their spares
+    interval: 1m
+    input_series:
+      - series: tailcut_server_demand_seconds_total{instance="a"}
+        values: 0+11520x10
+      - series: tailcut_server_demand_seconds_total{instance="b"}
+        values: 0+11520x10
+    promql_expr_test:
+      - expr: tailcut:servers_needed
+        eval_time: 10m
+        exp_samples: [{ labels: "tailcut:servers_needed", value: 739 }]

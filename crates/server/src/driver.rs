@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
@@ -72,6 +73,8 @@ pub struct Driver {
     work_log: Option<WorkLog>,
     meter: Meter,
     peers_seen: u64,
+    /// Set once any frontend has greeted us.
+    pub greeted: Arc<AtomicBool>,
     draining: bool,
     stopping: bool,
 }
@@ -98,6 +101,7 @@ impl Driver {
             work_log,
             meter: Meter::new(lanes),
             peers_seen: 0,
+            greeted: Arc::default(),
             draining: false,
             stopping: false,
         }
@@ -135,7 +139,10 @@ impl Driver {
         }
         while let Some(heard) = self.links.next_heard() {
             let event = match heard {
-                Heard::Greeted(peer) => Event::Connected(PeerId(peer)),
+                Heard::Greeted(peer) => {
+                    self.greeted.store(true, Ordering::Relaxed);
+                    Event::Connected(PeerId(peer))
+                }
                 Heard::Message(peer, message) => {
                     Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
                 }
@@ -162,7 +169,9 @@ impl Driver {
             Command::Ran(outcome) => self.delay.hold(outcome, now()),
             Command::Inject(fault) => self.delay.apply(fault, now()),
             Command::Snapshot(reply) => {
-                _ = reply.send(self.meter.snapshot(&self.models, self.draining))
+                let snapshot = self.meter.snapshot(&self.models, self.draining);
+                let demand_s = self.core.demand().as_secs_f64();
+                _ = reply.send(ServerSnapshot { demand_s, ..snapshot });
             }
             Command::Drain => {
                 self.draining = true;

@@ -16,12 +16,13 @@ serviceAccountAnnotations: {}
 # A claim that all nodes can read, mounted at /var/lib/tailcut/bundles, if you have no S3.
 bundleClaim: ""
 
-# The names of secrets; see docs/security.md. Set all four, or `insecure`.
+# The names of secrets; see docs/security.md. Set the first four, or `insecure`.
 security:
   serverSecret: "" # ca.crt, tls.crt and tls.key
   frontendSecret: "" # the same
   edgeSecret: "" # tls.crt and tls.key, which clients see
   tokensSecret: "" # the file `tokens`
+  operatorSecret: "" # only for `bundle`: ca.crt, tls.crt, tls.key and admin-token
   insecure: false
 
 # What fails together. A group's queries go to k+1 different racks, so have at least that many.
@@ -34,6 +35,15 @@ rack:
 server:
   # Those that the traffic needs, plus `frontend.spare`.
   replicas: 10
+  # Instead of `replicas`. It needs an adapter that gives Kubernetes the servers' metrics.
+  autoscaling:
+    enabled: false
+    minReplicas: 5
+    maxReplicas: 100
+    # How busy the traffic may keep the servers that it needs. `frontend.spare` comes on top.
+    load: 0.65
+    # What the adapter calls the rate of tailcut_server_demand_seconds_total.
+    metric: tailcut_server_demand
   # Queries that one server works on at once: its cores, or what its backend can hold.
   lanes: 2
   # Any other flags of `tailcut server`, as `inline-below-us: 0`.
@@ -47,9 +57,16 @@ server:
   maxSurge: 5%
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  priorityClassName: ""
+  runtimeClassName: ""
+  podAnnotations: {}
+  podLabels: {}
+  # More of the pod's volumes, and where tailcut's container mounts them.
+  volumes: []
+  volumeMounts: []
   # A container that runs inference, such as Triton. See ../triton.yaml and docs/backends.md.
   backend: {}
-  volumes: []
 
 frontend:
   replicas: 3
@@ -67,7 +84,33 @@ frontend:
   maxSurge: 25%
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  priorityClassName: ""
+  runtimeClassName: ""
+  podAnnotations: {}
+  podLabels: {}
+  # More of the pod's volumes, and where tailcut's container mounts them.
+  volumes: []
+  volumeMounts: []
   serviceType: ClusterIP
+  serviceAnnotations: {}
+
+# A bundle to deploy and roll out. A Job does that whenever these values change.
+bundle:
+  # Where it is, as a pod's volume: { persistentVolumeClaim: { claimName: models } }, for one.
+  volume: {}
+  # Its folder in that volume.
+  path: .
+  # As its manifest names them.
+  model: ""
+  version: ""
+  # Where nodes fetch it from, as s3://BUCKET/PREFIX. If empty, `bundleClaim`.
+  store: ""
+  # Any flags of `tailcut rollout start`, as `hold-s: 300`.
+  rolloutFlags: {}
+  # The Job writes to the bundle store, which nodes need only read.
+  serviceAccountAnnotations: {}
+  envFrom: []
 
 # For the Prometheus Operator. Pods carry prometheus.io/* annotations either way.
 podMonitor:

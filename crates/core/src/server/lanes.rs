@@ -15,6 +15,8 @@ pub struct Lanes {
     usual_run: Duration,
     busy: Usage,
     extra: Usage,
+    /// Spent on jobs that were not redundant.
+    demand: Duration,
 }
 
 pub struct Running {
@@ -30,6 +32,7 @@ impl Lanes {
             usual_run: Duration::ZERO,
             busy: Usage::default(),
             extra: Usage::default(),
+            demand: Duration::ZERO,
         }
     }
 
@@ -72,7 +75,14 @@ impl Lanes {
         let running = self.slots.get_mut(lane)?.take()?;
         self.busy.change(-1, now);
         self.extra.change(-isize::from(running.job.extra), now);
+        if !running.job.extra {
+            self.demand += now - running.started;
+        }
         Some(running)
+    }
+
+    pub fn demand(&self) -> Duration {
+        self.demand / self.count() as u32
     }
 
     pub fn learn(&mut self, ran: Duration) {

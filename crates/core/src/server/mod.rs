@@ -171,6 +171,11 @@ impl<I, O: Clone> Server<I, O> {
         self.retained.bytes()
     }
 
+    /// For how long the whole server would have been busy, had there been no redundant jobs.
+    pub fn demand(&self) -> Duration {
+        self.lanes.demand()
+    }
+
     /// Where a job is running, for a driver whose inference can be aborted.
     pub fn lane_of(&self, peer: PeerId, id: JobId) -> Option<usize> {
         self.lanes.find(|job| (job.peer, job.id) == (peer, id))

@@ -8,13 +8,16 @@ use super::{Histogram, Snapshot, Text};
 pub struct ServerSnapshot {
     pub uptime_s: f64,
     pub lanes: u16,
-    /// Frontends know of it.
+    /// Frontends know of it, and can talk to it.
     #[serde(default)]
     pub joined: bool,
     pub draining: bool,
     /// Each loaded bundle's model and version.
     pub versions: Vec<(String, String)>,
     pub jobs: JobCounts,
+    /// Lane time spent on jobs that were not redundant, over the number of lanes.
+    #[serde(default)]
+    pub demand_s: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +52,11 @@ impl Snapshot for ServerSnapshot {
             .buckets(&[], &jobs.queued);
         text.histogram("tailcut_server_run_seconds", "How long jobs held a lane.")
             .buckets(&[], &jobs.ran);
+        text.counter(
+            "tailcut_server_demand_seconds_total",
+            "Time on work that was not redundant. Its summed rate is the servers that traffic fills.",
+        )
+        .value(self.demand_s);
         text.gauge("tailcut_server_lanes", "How many jobs can run at once.").value(self.lanes);
         text.gauge("tailcut_server_draining", "1 once the server has been told to stop.")
             .value(u8::from(self.draining));

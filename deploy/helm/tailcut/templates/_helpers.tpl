@@ -19,6 +19,36 @@ labels:
   app.kubernetes.io/managed-by: {{ .top.Release.Service }}
 {{- end }}
 
+{{- define "tailcut.image" -}}
+image: {{ required "set image.repository to where you pushed `make image`" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+{{- end }}
+
+{{/* What every pod's spec has. */}}
+{{- define "tailcut.pod" -}}
+serviceAccountName: {{ include "tailcut.name" .top }}-{{ .role }}
+# A Service named tailcut-something would otherwise set TAILCUT_* variables.
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  seccompProfile: { type: RuntimeDefault }
+imagePullSecrets: {{ toJson .top.Values.image.pullSecrets }}
+{{- end }}
+
+{{/* A map of flags, as more items of a list of arguments. */}}
+{{- define "tailcut.flags" -}}
+{{- range $flag, $value := . }}
+{{- if not (kindIs "bool" $value) }}
+- {{ printf "--%s=%s" $flag (ternary $value (toJson $value) (kindIs "string" $value)) | quote }}
+{{- else if $value }}
+- --{{ $flag }}
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{/* A Deployment, as far as its pod's containers. */}}
 {{- define "tailcut.deployment" -}}
 {{- $values := get .top.Values .role -}}
@@ -27,7 +57,9 @@ kind: Deployment
 metadata:
   {{- include "tailcut.metadata" . | nindent 2 }}
 spec:
+  {{- if not ($values.autoscaling).enabled }}
   replicas: {{ $values.replicas }}
+  {{- end }}
   # Time for frontends to connect to a new pod before the next old one goes.
   minReadySeconds: 5
   strategy:
@@ -39,24 +71,15 @@ spec:
       {{- include "tailcut.selector" . | nindent 6 }}
   template:
     metadata:
-      labels:
-        {{- include "tailcut.selector" . | nindent 8 }}
-      annotations:
-        prometheus.io/scrape: "true"
-        prometheus.io/port: "9100"
+      labels: {{ merge (include "tailcut.selector" . | fromYaml) $values.podLabels | toJson }}
+      annotations: {{ merge (dict) $values.podAnnotations (dict "prometheus.io/scrape" "true" "prometheus.io/port" "9100") | toJson }}
     spec:
-      serviceAccountName: {{ include "tailcut.name" .top }}-{{ .role }}
-      # A Service named tailcut-something would otherwise set TAILCUT_* variables.
-      enableServiceLinks: false
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 65532
-        runAsGroup: 65532
-        fsGroup: 65532
-        seccompProfile: { type: RuntimeDefault }
-      imagePullSecrets: {{ toJson .top.Values.image.pullSecrets }}
-      nodeSelector: {{ toJson $values.nodeSelector }}
-      tolerations: {{ toJson $values.tolerations }}
+      {{- include "tailcut.pod" . | nindent 6 }}
+      {{- range $key := list "nodeSelector" "tolerations" "affinity" "priorityClassName" "runtimeClassName" }}
+      {{- with get $values $key }}
+      {{ $key }}: {{ toJson . }}
+      {{- end }}
+      {{- end }}
       topologySpreadConstraints:
         - topologyKey: {{ .top.Values.rack.nodeLabel | default "kubernetes.io/hostname" }}
           maxSkew: 1
@@ -77,17 +100,10 @@ capabilities: { drop: [ALL] }
 {{- $all := .top.Values }}
 {{- $values := get $all .role -}}
 name: {{ .role }}
-image: {{ required "set image.repository to where you pushed `make image`" $all.image.repository }}:{{ $all.image.tag | default .top.Chart.AppVersion }}
-imagePullPolicy: {{ $all.image.pullPolicy }}
+{{ include "tailcut.image" .top }}
 args:
   - {{ .role }}
-  {{- range $flag, $value := $values.flags }}
-  {{- if not (kindIs "bool" $value) }}
-  - {{ printf "--%s=%s" $flag (ternary $value (toJson $value) (kindIs "string" $value)) | quote }}
-  {{- else if $value }}
-  - --{{ $flag }}
-  {{- end }}
-  {{- end }}
+  {{- include "tailcut.flags" $values.flags | indent 2 }}
 securityContext:
   {{- include "tailcut.unprivileged" . | nindent 2 }}
 {{- include "tailcut.noCpuLimit" $values }}
@@ -131,6 +147,9 @@ env:
 - { name: {{ $flag }}, mountPath: /etc/tailcut/{{ $flag }}, readOnly: true }
 {{- end }}
 {{- end }}
+{{- range (get .top.Values .role).volumeMounts }}
+- {{ toJson . }}
+{{- end }}
 {{- end }}
 
 {{- define "tailcut.volumes" -}}
@@ -142,6 +161,9 @@ env:
 {{- if $secret }}
 - { name: {{ $flag }}, secret: { secretName: {{ $secret }} } }
 {{- end }}
+{{- end }}
+{{- range (get .top.Values .role).volumes }}
+- {{ toJson . }}
 {{- end }}
 {{- end }}
 

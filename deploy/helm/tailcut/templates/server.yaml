@@ -28,7 +28,8 @@
         {{- with .Values.server.backend }}
         {{- include "tailcut.noCpuLimit" . }}
         # A sidecar, so that it outlives the server's drain.
-        - {{ merge (dict "name" "backend" "restartPolicy" "Always") . | toJson }}
+        {{- $restricted := dict "securityContext" (omit (include "tailcut.unprivileged" . | fromYaml) "readOnlyRootFilesystem") }}
+        - {{ mergeOverwrite $restricted . (dict "name" "backend" "restartPolicy" "Always") | toJson }}
         {{- end }}
       {{- end }}
       containers:
@@ -56,7 +57,4 @@
         {{- include "tailcut.volumes" $node | nindent 8 }}
         {{- if $label }}
         - { name: rack, emptyDir: {} }
-        {{- end }}
-        {{- range .Values.server.volumes }}
-        - {{ toJson . }}
         {{- end }}

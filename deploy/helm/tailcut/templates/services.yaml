@@ -3,6 +3,7 @@ apiVersion: v1
 kind: Service
 metadata:
   {{- include "tailcut.metadata" $frontend | nindent 2 }}
+  annotations: {{ toJson .Values.frontend.serviceAnnotations }}
 spec:
   type: {{ .Values.frontend.serviceType }}
   selector:

@@ -1,0 +1,93 @@
+{{- define "tailcut.bundle.container" -}}
+{{- $all := .Values -}}
+{{ include "tailcut.image" . }}
+securityContext:
+  {{- include "tailcut.unprivileged" . | nindent 2 }}
+resources: { requests: { cpu: 100m, memory: 256Mi } }
+envFrom: {{ concat $all.envFrom $all.bundle.envFrom | toJson }}
+env:
+  - { name: TAILCUT_STORE, value: {{ $all.store | quote }} }
+  {{- range $name, $value := $all.env }}
+  - { name: {{ $name }}, value: {{ include "tailcut.text" $value }} }
+  {{- end }}
+  {{- with $all.security.operatorSecret }}
+  - { name: TAILCUT_CLUSTER_TLS, value: /etc/tailcut/cluster-tls }
+  - { name: TAILCUT_ADMIN_TOKEN, valueFrom: { secretKeyRef: { name: {{ . }}, key: admin-token } } }
+  {{- end }}
+volumeMounts:
+  - { name: cache, mountPath: /var/lib/tailcut/cache }
+  - { name: source, mountPath: /source, readOnly: true }
+  {{- if $all.bundleClaim }}
+  - { name: bundles, mountPath: /var/lib/tailcut/bundles }
+  {{- end }}
+  {{- if $all.security.operatorSecret }}
+  - { name: cluster-tls, mountPath: /etc/tailcut/cluster-tls, readOnly: true }
+  {{- end }}
+{{- end }}
+
+{{- define "tailcut.bundle.pod" -}}
+{{- $bundle := .Values.bundle }}
+{{- $store := $bundle.store | default (ternary "" "/var/lib/tailcut/bundles" (empty .Values.bundleClaim)) -}}
+{{ include "tailcut.pod" (dict "top" . "role" "bundle") }}
+automountServiceAccountToken: false
+restartPolicy: Never
+initContainers:
+  - name: deploy
+    args:
+      - deploy
+      - {{ printf "/source/%s" $bundle.path | clean | quote }}
+      - {{ required "set bundle.store to s3://BUCKET/PREFIX, or set bundleClaim" $store | printf "--bundle-store=%s" | quote }}
+    {{- include "tailcut.bundle.container" . | nindent 4 }}
+containers:
+  # A model's first version serves at once, and this then has nothing to do.
+  - name: rollout
+    args:
+      - rollout
+      - start
+      - {{ required "set bundle.version to the one in its manifest" $bundle.version | include "tailcut.text" }}
+      - {{ required "set bundle.model to the one in its manifest" $bundle.model | printf "--model=%s" | quote }}
+      {{- include "tailcut.flags" $bundle.rolloutFlags | indent 6 }}
+    {{- include "tailcut.bundle.container" . | nindent 4 }}
+volumes:
+  - { name: cache, emptyDir: {} }
+  - {{ merge (dict "name" "source") $bundle.volume | toJson }}
+  {{- with .Values.bundleClaim }}
+  - { name: bundles, persistentVolumeClaim: { claimName: {{ . }} } }
+  {{- end }}
+  {{- with .Values.security.operatorSecret }}
+  - { name: cluster-tls, secret: { secretName: {{ . }} } }
+  {{- end }}
+{{- end }}
+
+{{- if .Values.bundle.volume }}
+{{- if not (or .Values.security.operatorSecret .Values.security.insecure) }}
+{{- fail "set security.operatorSecret, without which the bundle cannot be deployed" }}
+{{- end }}
+{{- $job := dict "top" $ "role" "bundle" }}
+{{- $pod := include "tailcut.bundle.pod" . }}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  {{- include "tailcut.metadata" $job | nindent 2 }}
+  annotations: {{ toJson .Values.bundle.serviceAccountAnnotations }}
+---
+# Not a hook: `helm install --wait` runs those once the pods are ready, and they wait for a model.
+# A Job cannot be changed, so it is named after what it does.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  {{- include "tailcut.metadata" (merge (dict "suffix" (printf "bundle-%.5s" (sha256sum $pod))) $job) | nindent 2 }}
+spec:
+  # etcd may be starting too, but a version that was rolled back must not be tried again.
+  backoffLimit: 6
+  podFailurePolicy:
+    rules:
+      - action: FailJob
+        onExitCodes: { containerName: rollout, operator: NotIn, values: [0, 137, 143] }
+  template:
+    metadata:
+      labels:
+        {{- include "tailcut.selector" $job | nindent 8 }}
+    spec:
+      {{- $pod | nindent 6 }}
+{{- end }}
