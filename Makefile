@@ -3,7 +3,10 @@
 PYTHON ?= python3
 IMAGE ?= tailcut
 BIN := .venv/bin
+# Release 0.1.0, from which upgrades are tested.
+PREVIOUS := bc3ff6e
 UV_VERSION := 0.14.0
+DENY_VERSION := 0.22.3
 SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
 
 # Trust the certificates that cargo does, or installs fail behind a company's proxy.
@@ -13,17 +16,17 @@ export UV_TLS_CA_STORE ?= system
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
-# (Triton and MLServer) or `debian` (Prometheus and Chromium).
+# (Triton and MLServer), `debian` (Prometheus and Chromium) or `previous` (the release before this).
 export WITHOUT ?=
 
-.PHONY: help demo live build train-deps peer-deps test audit lint format wheel image lock clean
+.PHONY: help demo live build previous train-deps peer-deps test audit lint deny format wheel image lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
 
-demo: build ## Run a small fleet under stalls, with and without parity
+demo: build ## Run a small fleet under stalls: plain, re-sending and with parity
 	$(BIN)/tailcut demo
 
 live: build ## Run a fleet behind a web page where you can freeze its servers
@@ -31,11 +34,13 @@ live: build ## Run a fleet behind a web page where you can freeze its servers
 
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 
+previous: .venv/previous/$(PREVIOUS) ## Build the release before this one, at .venv/bin/tailcut-previous
+
 train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
 peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
 
-test: lint build $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed) ## Run formatting checks, lints and all tests
+test: lint build $(if $(filter previous,$(WITHOUT)),,previous) $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed) ## Run formatting checks, lints and all tests
 	cargo test --workspace --locked
 	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS)
 
@@ -48,12 +53,16 @@ lint: .venv/test.installed ## Run only the formatting checks and lints
 	$(BIN)/ruff check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
+deny: $(BIN)/cargo-deny ## Check the Rust dependencies' licences and sources
+	$(BIN)/cargo-deny --locked check licenses bans sources
+
 format: .venv/test.installed ## Format all code
 	cargo fmt --all
 	$(BIN)/ruff check --select I --fix
 	$(BIN)/ruff format
 
 wheel: .venv/demo.installed ## Build the wheel into dist/
+	rm -f dist/tailcut-*.whl
 	$(BIN)/maturin build --release --out dist
 
 image: build ## Build the container image, named tailcut unless IMAGE says otherwise
@@ -81,6 +90,9 @@ $(BIN)/uv:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --disable-pip-version-check uv==$(UV_VERSION)
 
+$(BIN)/cargo-deny:
+	cargo install --quiet --locked --no-track --root .venv cargo-deny@$(DENY_VERSION)
+
 .venv/%.installed: requirements/%.txt | $(BIN)/uv
 	$(BIN)/uv pip install --python $(BIN)/python --no-deps --requirements $<
 	@touch $@
@@ -89,6 +101,16 @@ $(BIN)/uv:
 .venv/%/installed: requirements/%.txt | $(BIN)/uv
 	$(BIN)/uv venv --quiet --allow-existing --python $(BIN)/python $(@D)
 	$(BIN)/uv pip install --python $(@D)/bin/python --no-deps --requirements $<
+	@touch $@
+
+# It shares target/ with this release, so that only its own crates are compiled.
+.venv/previous/$(PREVIOUS): | .venv/demo.installed
+	@git cat-file -e $(PREVIOUS) || \
+		{ echo "error: this needs git's history; run git fetch --unshallow, or pass WITHOUT=previous" >&2; exit 1; }
+	rm -rf $(@D) && mkdir $(@D)
+	git archive $(PREVIOUS) Cargo.toml Cargo.lock crates demo workloads | tar -xm -C $(@D)
+	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target
+	mv $(@D)/bin/tailcut $(BIN)/tailcut-previous
 	@touch $@
 
 # The Python package is installed as a link to python/, so edits there need no rebuild.

@@ -47,12 +47,12 @@ class Nodes(ExitStack):
         assert not (check and result.returncode), result.stderr
         return result
 
-    def start(self, *arguments, **environment) -> Node:
+    def start(self, *arguments, program=TAILCUT, **environment) -> Node:
         self.count += 1
         log = self.folder / f"node-{self.count}.log"
         with log.open("w") as errors, log.with_suffix(".out").open("w") as output:
             process = subprocess.Popen(
-                [TAILCUT, *arguments],
+                [program, *arguments],
                 env=self.environment | environment,
                 stdout=output,
                 stderr=errors,

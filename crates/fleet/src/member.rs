@@ -64,6 +64,33 @@ pub struct Report {
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,
+    /// A server that has joined, and that no frontend has got through to.
+    #[serde(default)]
+    pub unreached: bool,
+    #[serde(default)]
+    pub release: Release,
+}
+
+/// Which tailcut a node runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    pub name: String,
+    /// The newest format of bundle that it loads.
+    pub bundle_format: u32,
+}
+
+impl Release {
+    fn ours() -> Self {
+        let name = env!("CARGO_PKG_VERSION").to_owned();
+        Self { name, bundle_format: tailcut_bundle::manifest::FORMAT }
+    }
+}
+
+/// The one release that does not name itself.
+impl Default for Release {
+    fn default() -> Self {
+        Self { name: "0.1.0".to_owned(), bundle_format: 1 }
+    }
 }
 
 /// Why a node has not loaded a bundle. It keeps trying either way.
@@ -78,7 +105,15 @@ impl Report {
     /// Of a node that has only just started.
     pub fn new(member: Member) -> Self {
         let (epochs, loaded, problems) = Default::default();
-        Self { member, epochs, loaded, problems, joining: true }
+        Self {
+            member,
+            epochs,
+            loaded,
+            problems,
+            joining: true,
+            unreached: false,
+            release: Release::ours(),
+        }
     }
 
     /// The reports of the nodes that are in the fleet now.

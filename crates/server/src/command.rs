@@ -81,8 +81,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         };
         tokio::join!(server.accept(listener, doorman), shelf.tidy(), announce)
     };
-    let snapshot =
-        async || Some(ServerSnapshot { joined: node.has_joined(), ..server.snapshot().await? });
+    let joined = || node.has_joined() && (server.is_greeted() || !node.awaits_frontend());
+    let snapshot = async || Some(ServerSnapshot { joined: joined(), ..server.snapshot().await? });
     tokio::pin!(stopped);
     tokio::select! {
         result = &mut stopped => return result,

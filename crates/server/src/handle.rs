@@ -1,6 +1,7 @@
 //! Starting the serving loop, and steering it from other threads.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -74,11 +75,12 @@ pub fn start(
         delay,
         work_log.transpose()?,
     );
+    let greeted = Arc::clone(&driver.greeted);
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
     let inline_below = Duration::from_micros(settings.inline_below_us);
-    let handle = Handle { mailbox, threads, inline_below, backend };
+    let handle = Handle { mailbox, threads, inline_below, backend, greeted };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -88,6 +90,7 @@ pub struct Handle {
     threads: usize,
     inline_below: Duration,
     backend: Option<Arc<Backend>>,
+    greeted: Arc<AtomicBool>,
 }
 
 impl Handle {
@@ -104,6 +107,11 @@ impl Handle {
     /// Replaces the bundles served. Jobs already held keep their own.
     pub fn offer(&self, models: Vec<Arc<Model>>) {
         self.mailbox.post(Command::Serve(models));
+    }
+
+    /// Whether any frontend has yet got through.
+    pub fn is_greeted(&self) -> bool {
+        self.greeted.load(Ordering::Relaxed)
     }
 
     /// Takes frontends' connections until it is dropped.

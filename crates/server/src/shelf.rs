@@ -75,6 +75,10 @@ impl Host for Shelf {
         self.held.lock().unwrap().wanted = digests;
     }
 
+    fn is_greeted(&self) -> bool {
+        self.server.is_greeted()
+    }
+
     fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
         let lacks = |held: &Held| held.models.iter().all(|model| model.digest() != bundle.digest());
         if lacks(&self.held.lock().unwrap()) {

@@ -31,6 +31,10 @@ pub fn run(args: Args) -> Result<()> {
         super::block_on(deploy(&args.store.address(), &bundle, args.bundle_store.as_deref()))?;
     let (name, version) = (&model.name, &bundle.manifest().version);
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
+    let nodes = super::block_on(async { Report::list(&*args.store.address().open()?).await });
+    if let Some(warning) = warnings::too_old(bundle.manifest().format, &nodes.unwrap_or_default()) {
+        eprintln!("warning: {warning}");
+    }
     if model.current != *version {
         println!("to serve it, run `tailcut rollout start {version} --model {name}`");
     } else if let Err(error) = super::block_on(warn_of_trouble(&args.store.address(), &model)) {

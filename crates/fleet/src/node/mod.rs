@@ -3,6 +3,7 @@
 //! It runs on a thread of its own and only ever pushes to its [`Host`]. While the store is out of
 //! reach it pushes nothing, and the node serves on from its last view.
 
+mod contact;
 mod follower;
 mod loader;
 mod membership;
@@ -21,6 +22,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::store::StoreArgs;
 use crate::{Kind, Member};
+use contact::Contact;
 use follower::Follower;
 use loader::Loader;
 use registration::Standing;
@@ -47,7 +49,7 @@ impl NodeArgs {
     }
 }
 
-/// The server or frontend that a [`Node`] keeps up to date. A server needs the first two methods,
+/// The server or frontend that a [`Node`] keeps up to date. A server needs the first three methods,
 /// and a frontend the others.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that the fleet wants. None is loaded before it is listed here.
@@ -56,6 +58,11 @@ pub trait Host: Send + Sync + 'static {
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
     fn load(&self, _bundle: &Arc<Bundle>) -> Result<()> {
         Ok(())
+    }
+
+    /// Whether any frontend has yet connected, and agreed on a version of the wire.
+    fn is_greeted(&self) -> bool {
+        true
     }
 
     /// What to serve from now on: one entry for each model that has a loaded version. `missing`
@@ -80,6 +87,7 @@ pub struct Served {
 /// Dropping it stops the thread without a word to the store, as a crash would.
 pub struct Node {
     standing: watch::Receiver<Standing>,
+    contact: watch::Receiver<Contact>,
     leaving: watch::Sender<bool>,
     _stop: oneshot::Sender<()>,
 }
@@ -95,19 +103,28 @@ impl Node {
         let (leaving, is_leaving) = watch::channel(false);
         let (standing_sender, standing) = watch::channel(Standing::Joining);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
+        let (contact_sender, contact) = watch::channel(Contact::Awaited);
         let (stop, stopped) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
+            let joined = standing_sender.subscribe();
+            let contacts = contact_sender.subscribe();
+            tokio::spawn(contact::await_frontend(
+                store.clone(),
+                host.clone(),
+                joined,
+                contact_sender,
+            ));
             let (follower, states) = Follower::new(me.clone(), loader);
             if me.kind == Kind::Frontend {
                 tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states.clone()));
             }
             tokio::spawn(follower.run(store.clone(), waits_for_ring));
-            tokio::spawn(registration::keep(store, states, is_leaving, standing_sender));
+            tokio::spawn(registration::keep(store, states, contacts, is_leaving, standing_sender));
             let _ = stopped.await;
         };
         std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;
-        Ok(Self { standing, leaving, _stop: stop })
+        Ok(Self { standing, contact, leaving, _stop: stop })
     }
 
     /// Waits until the node has caught up with the store and is registered there.
@@ -117,6 +134,11 @@ impl Node {
 
     pub fn has_joined(&self) -> bool {
         *self.standing.borrow() == Standing::Joined
+    }
+
+    /// Whether, at the last look, the fleet had frontends and none had got through to this server.
+    pub fn awaits_frontend(&self) -> bool {
+        *self.contact.borrow() != Contact::Settled
     }
 
     /// Tells frontends to forget this node now, instead of when they tire of its silence.

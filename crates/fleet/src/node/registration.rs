@@ -7,6 +7,7 @@ use anyhow::Result;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::contact::Contact;
 use super::follower::State;
 use crate::Report;
 use crate::backoff::{Backoff, jittered};
@@ -41,6 +42,7 @@ impl Registration {
 pub async fn keep(
     store: Arc<dyn Store>,
     mut states: watch::Receiver<State>,
+    mut contact: watch::Receiver<Contact>,
     mut leaving: watch::Receiver<bool>,
     standing: watch::Sender<Standing>,
 ) {
@@ -52,6 +54,7 @@ pub async fn keep(
         if std::mem::replace(&mut written_after, snapshots) != snapshots {
             registration.iter_mut().for_each(Registration::forget_writes);
         }
+        report.unreached = *contact.borrow_and_update() == Contact::Overdue;
         report.member.leaving = *leaving.borrow_and_update();
         let renew_at = match write(&*store, &mut registration, &report).await {
             Ok(renew_at) => renew_at,
@@ -76,6 +79,7 @@ pub async fn keep(
         tokio::select! {
             () = sleep_until(renew_at) => {}
             Ok(()) = states.changed() => {}
+            Ok(()) = contact.changed() => {}
             Ok(()) = leaving.changed() => {}
         }
     }

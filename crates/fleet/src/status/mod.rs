@@ -2,7 +2,7 @@
 
 pub(crate) mod warnings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
@@ -57,6 +57,8 @@ impl Status {
             warnings.extend(warnings::failed_loads(model, &nodes));
         }
         warnings.extend(warnings::joining(&nodes));
+        warnings.extend(warnings::unreached(&nodes));
+        warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::orphans(records, &nodes));
         let models = models.into_iter().map(|model| ModelStatus::new(model, &nodes)).collect();
@@ -112,6 +114,12 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { servers, frontends, racks, .. } = self;
         writeln!(f, "servers {servers}, racks {}, frontends {frontends}", racks.len())?;
+        let releases: BTreeSet<_> = self.nodes.iter().map(|node| &node.release.name).collect();
+        for release in &releases {
+            let nodes = self.nodes.iter().filter(|node| node.release.name == **release);
+            let names = warnings::names(nodes).filter(|_| releases.len() > 1);
+            writeln!(f, "release {release} on {}", names.as_deref().unwrap_or("every node"))?;
+        }
         if self.models.is_empty() {
             writeln!(f, "\nno model is deployed; run `tailcut deploy BUNDLE`")?;
         }

@@ -59,6 +59,23 @@ pub fn joining(nodes: &[Report]) -> Option<String> {
     Some(format!("still loading, and taking no queries: {names}"))
 }
 
+pub fn unreached(nodes: &[Report]) -> Option<String> {
+    let names = names(nodes.iter().filter(|node| node.unreached))?;
+    Some(format!(
+        "not ready, as no frontend has reached them: {names}; check their `--advertise` and \
+         `--cluster-tls`, and that they are within one release of the frontends"
+    ))
+}
+
+/// Nodes that could not load a bundle of this format.
+pub fn too_old(format: u32, nodes: &[Report]) -> Option<String> {
+    let names = names(nodes.iter().filter(|node| node.release.bundle_format < format))?;
+    Some(format!(
+        "bundles of format {format} do not load on the older tailcut of {names}; finish the \
+         upgrade before you serve one"
+    ))
+}
+
 /// Nodes that act on another state than the store's. Epochs start again when the store is wiped, so
 /// a node that holds a bundle which no model wants counts too.
 pub fn behind(models: &[Model], nodes: &[Report]) -> Option<String> {
@@ -91,7 +108,7 @@ pub fn orphans(records: &Entries, nodes: &[Report]) -> impl Iterator<Item = Stri
     })
 }
 
-fn names<'a>(mut nodes: impl Iterator<Item = &'a Report>) -> Option<String> {
+pub fn names<'a>(mut nodes: impl Iterator<Item = &'a Report>) -> Option<String> {
     let first = Vec::from_iter(nodes.by_ref().take(EXAMPLES).map(|node| &*node.member.name));
     match nodes.count() {
         _ if first.is_empty() => None,

@@ -1,0 +1,51 @@
+//! Finds out whether frontends can talk to a server that has just joined.
+//!
+//! With a wrong address, certificate or release it looks healthy from the inside, and a rolling
+//! update would go on to replace every server that works with one that does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::Host;
+use super::registration::Standing;
+use crate::store::{Section, Store};
+use crate::{Kind, Member};
+
+/// A frontend dials a new server within a second.
+const OVERDUE_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Contact {
+    Awaited,
+    Overdue,
+    /// A frontend has greeted us, or there was none to wait for. This is final, so that an outage
+    /// of the frontends does not take the servers with it.
+    Settled,
+}
+
+pub async fn await_frontend(
+    store: Arc<dyn Store>,
+    host: Arc<dyn Host>,
+    mut standing: watch::Receiver<Standing>,
+    contact: watch::Sender<Contact>,
+) {
+    let _ = standing.wait_for(|now| *now == Standing::Joined).await;
+    let overdue_at = Instant::now() + OVERDUE_AFTER;
+    while !host.is_greeted() && may_have_frontends(&*store).await {
+        if Instant::now() >= overdue_at && *contact.borrow() == Contact::Awaited {
+            tracing::warn!("not ready, as no frontend has reached us; see `tailcut status`");
+            contact.send_replace(Contact::Overdue);
+        }
+        sleep(OVERDUE_AFTER).await;
+    }
+    contact.send_replace(Contact::Settled);
+}
+
+async fn may_have_frontends(store: &dyn Store) -> bool {
+    let Ok(entries) = store.list(Section::Members).await else { return true };
+    let mut members = entries.values().filter_map(|json| serde_json::from_str::<Member>(json).ok());
+    members.any(|member| member.kind == Kind::Frontend && !member.leaving)
+}

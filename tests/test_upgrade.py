@@ -1,0 +1,61 @@
+"""This release beside the one before it, and servers that nobody can talk to."""
+
+import json
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from fleets import DEMO_BUNDLE, ROOT, copy_of, wait_until
+from needs import lacking
+from test_models import is_ready
+
+PREVIOUS = ROOT / ".venv/bin/tailcut-previous"
+
+
+@pytest.fixture
+def previous():
+    if not PREVIOUS.exists():
+        lacking("previous", "the previous release is not built; run `make previous`")
+    return PREVIOUS
+
+
+def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
+    """`parm` sends parity whatever the deadline, and never sends a lost job again."""
+    flags = ["--releases", "old", "new", "old", "--rollouts", "--policy=parm"]
+    flags += ["--deadline-ms=20000", "--qps=100", "--pause-s=0.3"]
+    printed = subprocess.check_output([sys.executable, ROOT / "benchmarks/upgrade.py", *flags])
+    up, down = map(json.loads, printed.splitlines())
+    for roll in [up, down]:
+        assert roll["missed"] == 0 < roll["exact"]
+        assert list(roll["releases"].values()) == [6, 6] and "0.1.0" in roll["releases"]
+
+
+def test_status_and_deploy_name_the_nodes_that_are_too_old_for_a_bundle(nodes, previous, tmp_path):
+    nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
+    nodes.server("--name=fresh").ready()
+    nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
+
+    status = nodes.run("status").stdout
+    assert "release 0.1.0 on stale" in status and "on fresh" in status
+    listed = [line.split() for line in nodes.run("status", "--nodes").stdout.splitlines()]
+    assert {line[1]: line[-1] == "0.1.0" for line in listed} == {"fresh": False, "stale": True}
+    newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=2)
+    for said in [status, nodes.run("deploy", newer).stderr]:
+        assert "format 2 do not load on the older tailcut of stale" in said
+
+
+def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    first = nodes.server().ready()
+    wait_until(lambda: is_ready(first["metrics"]), "a server that has no frontend to wait for")
+    nodes.frontend()
+    with socket.socket() as nowhere:
+        nowhere.bind(("127.0.0.1", 0))
+        wrong = f"--advertise=127.0.0.1:{nowhere.getsockname()[1]}"
+        lost, found = nodes.server("--name=lost", wrong).ready(), nodes.server().ready()
+        wait_until(lambda: is_ready(found["metrics"]), "a server that is reached")
+        assert not is_ready(lost["metrics"])
+        wait_until(lambda: "has reached them: lost;" in nodes.run("status").stdout, "a warning")
+        assert not is_ready(lost["metrics"])
