@@ -98,7 +98,7 @@ def read_response(connection: socket.socket) -> tuple[int, dict]:
 
 
 @contextmanager
-def good_traffic(fleet, images: np.ndarray, oracle):
+def good_traffic(fleet, images: np.ndarray, oracle, model="fashion"):
     """Keeps valid queries flowing over both transports, and fails unless each is answered right."""
     done, started = Event(), {transport: Event() for transport in TRANSPORTS}
 
@@ -108,7 +108,7 @@ def good_traffic(fleet, images: np.ndarray, oracle):
                 last = done.is_set()
                 started[transport].set()
                 batch = images[index % len(images)][None]
-                answer = triton.infer(batch)
+                answer = triton.infer(batch, model=model)
                 if answer.parameters["kind"] == "exact":
                     oracle.check_exact(batch, answer.scores)
                 else:

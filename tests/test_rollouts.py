@@ -1,13 +1,12 @@
 """`tailcut deploy`, `rollout` and `status` against a running fleet, with a client watching."""
 
 import json
-import os
 import shutil
 import socket
 import subprocess
 import sys
 import urllib.request
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
 import numpy as np
 import onnx
@@ -18,7 +17,6 @@ from clients import TRANSPORTS, Triton, request
 from fleets import (
     DEMO_BUNDLE,
     SECOND,
-    TAILCUT,
     Oracle,
     copy_of,
     frozen,
@@ -27,44 +25,9 @@ from fleets import (
     wait_until,
 )
 from linear_bundle import Linear
+from operators import Operator
 
 EXACT = {"exact_only": True}
-
-
-class Operator:
-    """Runs commands against a fleet's store."""
-
-    def __init__(self, fleet, **environment):
-        self.environment = os.environ | environment | {"TAILCUT_STORE": fleet.description["store"]}
-
-    def run(self, *arguments) -> subprocess.CompletedProcess:
-        command = [TAILCUT, *arguments]
-        return subprocess.run(command, env=self.environment, capture_output=True, text=True)
-
-    def ok(self, *arguments) -> str:
-        result = self.run(*arguments)
-        assert result.returncode == 0, result.stderr
-        return result.stdout
-
-    def error(self, *arguments) -> str:
-        result = self.run(*arguments)
-        assert result.returncode != 0, result.stdout
-        return result.stderr
-
-    @contextmanager
-    def start(self, *arguments):
-        command = [TAILCUT, *arguments]
-        with subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE) as process:
-            try:
-                yield process
-            finally:
-                process.kill()
-
-    def status(self) -> dict:
-        return json.loads(self.ok("status", "--json"))
-
-    def model(self) -> dict:
-        return self.status()["models"][0]
 
 
 def versions_seen(fleet, images, count=80, **options) -> list[str]:

@@ -38,6 +38,10 @@ enum Command {
     Eval(tailcut_bundle::eval::Args),
     /// Stores a bundle durably, as a version that the fleet can serve.
     Deploy(commands::deploy::Args),
+    /// Removes a version, or a whole model, from the fleet.
+    Undeploy(commands::undeploy::Args),
+    /// Sets a model's default deadline and confidence, and the servers that hold it.
+    Configure(commands::configure::Args),
     /// Moves a model's traffic to another version, or back.
     Rollout(commands::rollout::Args),
     /// Shows the fleet's members, versions and rollouts.
@@ -65,6 +69,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
+        Command::Undeploy(args) => commands::undeploy::run(args),
+        Command::Configure(args) => commands::configure::run(args),
         Command::Rollout(args) => commands::rollout::run(args),
         Command::Status(args) => commands::status::run(args),
         Command::Watch(args) => tailcut_observe::live::command::run(args),

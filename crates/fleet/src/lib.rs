@@ -13,6 +13,7 @@ mod member;
 mod model;
 mod node;
 pub mod rollout;
+mod settings;
 mod status;
 pub mod store;
 
@@ -20,6 +21,7 @@ pub use commands::deploy::deploy;
 pub use member::{Kind, Member, Report};
 pub use model::{Model, Outcome, Version};
 pub use node::{Host, Node, NodeArgs, Served};
+pub use settings::{Defaults, Placement, Settings};
 pub use status::Status;
 
 /// Names of nodes and models become keys and file names.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::Settings;
 use crate::store::{Section, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,9 @@ pub struct Member {
     pub address: String,
     /// Empty for a frontend.
     pub rack: String,
+    /// What a model can be placed by, beside the name and the rack.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub labels: BTreeSet<String>,
     /// Where its metrics are served.
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.
@@ -35,6 +39,7 @@ impl Member {
             name: name.to_owned(),
             address: address.to_owned(),
             rack: rack.to_owned(),
+            labels: BTreeSet::new(),
             metrics: None,
             leaving: false,
         }
@@ -42,6 +47,10 @@ impl Member {
 
     pub fn frontend(name: &str, address: &str) -> Self {
         Self { kind: Kind::Frontend, ..Self::server(name, address, "") }
+    }
+
+    pub(crate) fn is_at(&self, place: &str) -> bool {
+        self.name == place || self.rack == place || self.labels.contains(place)
     }
 
     pub(crate) fn key(&self) -> String {
@@ -59,6 +68,11 @@ pub struct Report {
     pub member: Member,
     /// For each model, the [`Model::epoch`](crate::Model::epoch) that this node is acting on.
     pub epochs: BTreeMap<String, u64>,
+    /// Likewise for each [`Settings::epoch`]. `None` from release 0.1, which knows no settings.
+    pub settings: Option<BTreeMap<String, u64>>,
+    /// The models that are placed on other servers than this one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub elsewhere: BTreeSet<String>,
     pub loaded: BTreeSet<String>,
     pub problems: BTreeMap<String, Problem>,
     /// It is still loading its first models, and takes no queries yet.
@@ -104,10 +118,12 @@ pub struct Problem {
 impl Report {
     /// Of a node that has only just started.
     pub fn new(member: Member) -> Self {
-        let (epochs, loaded, problems) = Default::default();
+        let (epochs, elsewhere, loaded, problems) = Default::default();
         Self {
             member,
             epochs,
+            settings: Some(BTreeMap::new()),
+            elsewhere,
             loaded,
             problems,
             joining: true,
@@ -121,6 +137,20 @@ impl Report {
         let entries = store.list(Section::Reports).await?;
         let reports = entries.values().filter_map(|json| serde_json::from_str::<Self>(json).ok());
         Ok(reports.filter(|report| !report.member.leaving).collect())
+    }
+
+    pub(crate) fn is_server(&self) -> bool {
+        self.member.kind == Kind::Server
+    }
+
+    pub(crate) fn is_server_of(&self, model: &str) -> bool {
+        self.is_server() && !self.elsewhere.contains(model)
+    }
+
+    /// Whether it acts on these settings, or never will.
+    pub(crate) fn follows(&self, model: &str, settings: &Settings) -> bool {
+        let seen = |epochs: &BTreeMap<String, u64>| epochs.get(model).copied().unwrap_or(0);
+        self.settings.as_ref().is_none_or(|epochs| seen(epochs) == settings.epoch)
     }
 
     pub(crate) fn has_seen(&self, model: &str, epoch: u64) -> bool {

@@ -14,7 +14,7 @@ pub struct Model {
     pub name: String,
     /// Grows with every change, so that nodes can say how far they have followed.
     pub epoch: u64,
-    /// Every version ever deployed. None is removed, so no name can be used again.
+    /// Those that were undeployed move to [`Settings::retired`](crate::Settings::retired).
     pub versions: BTreeMap<String, Version>,
     /// The version that serves, or that served before the rollout under way.
     pub current: String,
@@ -60,6 +60,21 @@ impl Model {
         [&self.current].into_iter().chain(next).map(|name| &self.versions[name])
     }
 
+    pub fn is_live(&self, version: &str) -> bool {
+        self.current == version || self.rollout.as_ref().is_some_and(|it| it.to == version)
+    }
+
+    pub fn version(&self, name: &str) -> Result<&Version> {
+        self.versions.get(name).with_context(|| {
+            format!(
+                "`{}` has no version `{name}`\n\
+                 hint: `tailcut deploy BUNDLE` adds one; the deployed versions are: {}",
+                self.name,
+                self.versions.keys().cloned().collect::<Vec<_>>().join(", ")
+            )
+        })
+    }
+
     /// The version that answers a query which names none, unless the canary takes it.
     pub fn default_version(&self) -> &Version {
         match &self.rollout {
@@ -85,6 +100,10 @@ impl Model {
     pub async fn list(store: &dyn Store) -> Result<Vec<Self>> {
         let entries = store.list(Section::Models).await?;
         Ok(entries.iter().filter_map(|(key, json)| Self::parse(key, json).ok()).collect())
+    }
+
+    pub async fn exists(store: &dyn Store, name: &str) -> Result<bool> {
+        Ok(store.list(Section::Models).await?.contains_key(name))
     }
 
     /// The model called `name`, or the only one there is.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
-use tailcut_fleet::Served;
+use tailcut_fleet::{Defaults, Served};
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
 /// request never sees half of a change.
@@ -61,7 +61,7 @@ impl Model {
     /// The canary gets its share in runs of k requests. One here and one there would each end up
     /// in a group of its own, at twice the work.
     fn choose(&self) -> &Arc<Bundle> {
-        let Served { default, other: Some(canary), canary_share } = &self.served else {
+        let Served { default, other: Some(canary), canary_share, .. } = &self.served else {
             return &self.served.default;
         };
         let run = self.turn.fetch_add(1, Relaxed) / canary.manifest().code.k as u64;
@@ -100,6 +100,11 @@ impl Catalog {
         })
     }
 
+    /// What holds for a request to this model that does not say.
+    pub fn defaults_of(&self, model: &str) -> Defaults {
+        self.contents.load().models.get(model).map(|it| it.served.defaults).unwrap_or_default()
+    }
+
     /// The default version of every model.
     pub fn defaults(&self) -> Vec<Arc<Bundle>> {
         self.contents.load().models.values().map(|model| model.served.default.clone()).collect()
@@ -129,7 +134,10 @@ mod tests {
         let version = |pin| catalog.resolve("fashion", pin).unwrap().manifest().version.clone();
         for (canary_share, expected) in [(0.0, 0), (0.25, 250 * k), (1.0, 1000 * k)] {
             let (default, other) = (default.clone(), Some(canary.clone()));
-            catalog.replace(&[Served { default, other, canary_share }], &[]);
+            catalog.replace(
+                &[Served { default, other, canary_share, defaults: Defaults::default() }],
+                &[],
+            );
             let drawn: String = (0..1000 * k).map(|_| version(None)).collect();
             assert_eq!(drawn.matches('2').count(), expected);
             assert!(drawn.trim_matches('2').split('1').all(|run| run.len() % k == 0));

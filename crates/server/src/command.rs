@@ -33,6 +33,9 @@ pub struct Args {
     /// go to different ones [default: the advertised host].
     #[arg(long, env = "TAILCUT_RACK")]
     rack: Option<String>,
+    /// Words by which `tailcut configure --place-on` can choose this server, such as `gpu`.
+    #[arg(long, value_name = "LABEL,...", value_delimiter = ',')]
+    label: Vec<String>,
     #[command(flatten)]
     node: NodeArgs,
     #[command(flatten)]
@@ -109,7 +112,8 @@ impl Args {
             .filter(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
             .with_context(|| format!("`--advertise` is `{address}`; write it as HOST:PORT"))?;
         let (name, rack) = (self.name.as_deref(), self.rack.as_deref());
-        Ok(Member::server(name.unwrap_or(&address), &address, rack.unwrap_or(host)))
+        let member = Member::server(name.unwrap_or(&address), &address, rack.unwrap_or(host));
+        Ok(Member { labels: self.label.iter().cloned().collect(), ..member })
     }
 }
 

@@ -26,6 +26,10 @@ pub struct Shelf {
 struct Held {
     models: Vec<Arc<Model>>,
     wanted: BTreeSet<String>,
+    /// Placed on other servers, and so never offered here.
+    elsewhere: BTreeSet<String>,
+    /// No longer offered. Freeing them falls to us, and not to the serving loop.
+    removed: Vec<Arc<Model>>,
 }
 
 impl Shelf {
@@ -38,7 +42,7 @@ impl Shelf {
         let mut removed = Vec::new();
         loop {
             tokio::time::sleep(LINGER).await;
-            // Held for one more round, so that freeing them falls to us and not the serving loop.
+            // Freed a round later, when the serving loop has let go of them.
             if !std::mem::replace(&mut removed, self.remove_unused()).is_empty() {
                 return_freed_memory();
             }
@@ -47,15 +51,15 @@ impl Shelf {
 
     /// Stops serving the unwanted bundles that have had no job since the last call.
     fn remove_unused(&self) -> Vec<Arc<Model>> {
-        let Held { models, wanted } = &mut *self.held.lock().unwrap();
+        let Held { models, wanted, removed, .. } = &mut *self.held.lock().unwrap();
         let unused = |model: &mut Arc<Model>| {
             !model.take_used() && !wanted.contains(&model.digest().to_string())
         };
-        let removed: Vec<_> = models.extract_if(.., unused).collect();
+        removed.extend(models.extract_if(.., unused));
         if !removed.is_empty() {
             self.server.offer(models.clone());
         }
-        removed
+        std::mem::take(removed)
     }
 }
 
@@ -71,8 +75,15 @@ fn return_freed_memory() {
 }
 
 impl Host for Shelf {
-    fn keep(&self, digests: BTreeSet<String>) {
-        self.held.lock().unwrap().wanted = digests;
+    fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
+        let held = &mut *self.held.lock().unwrap();
+        let has_moved = |model: &mut Arc<Model>| elsewhere.contains(&model.digest().to_string());
+        let moved = Vec::from_iter(held.models.extract_if(.., has_moved));
+        if !moved.is_empty() {
+            self.server.offer(held.models.clone());
+            held.removed.extend(moved);
+        }
+        (held.wanted, held.elsewhere) = (wanted, elsewhere);
     }
 
     fn is_greeted(&self) -> bool {
@@ -84,7 +95,7 @@ impl Host for Shelf {
         if lacks(&self.held.lock().unwrap()) {
             let model = self.server.load(bundle)?;
             let mut held = self.held.lock().unwrap();
-            if lacks(&held) {
+            if lacks(&held) && !held.elsewhere.contains(bundle.digest_hex()) {
                 held.models.push(model);
                 self.server.offer(held.models.clone());
             }
@@ -110,7 +121,7 @@ mod tests {
         let [old, new] = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         shelf.load(&old).unwrap();
         shelf.load(&new).unwrap();
-        shelf.keep([new.digest().to_string()].into());
+        shelf.keep([new.digest().to_string()].into(), [].into());
 
         let model = shelf.held.lock().unwrap().models[0].clone();
         let input = vec![0; old.input_bytes(Role::Model)].into();

@@ -8,7 +8,7 @@ use crate::bundles::{self, BundleStore};
 use crate::files::create_dir_durably;
 use crate::status::warnings;
 use crate::store::{Address, StoreArgs};
-use crate::{Model, Report, Version};
+use crate::{Model, Report, Settings, Version};
 
 /// How long `deploy` waits for the nodes to load a version that serves at once.
 const FIRST_LOAD: Duration = Duration::from_secs(8);
@@ -49,10 +49,13 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
     let digest = &model.versions[&model.current].digest;
     let has_tried = |node: &Report| {
         node.loaded.contains(digest)
+            || node.elsewhere.contains(&model.name)
             || node.problems.contains_key(digest) && node.has_seen(&model.name, model.epoch)
     };
     let nodes = super::wait_for_nodes(&*store.open()?, FIRST_LOAD, has_tried).await?;
-    warnings::failed_loads(model, &nodes).for_each(|warning| eprintln!("warning: {warning}"));
+    for warning in warnings::failed_loads(model, &nodes).chain(warnings::homeless(model, &nodes)) {
+        eprintln!("warning: {warning}");
+    }
     let loading = nodes.iter().filter(|node| !has_tried(node)).count();
     if loading > 0 {
         eprintln!("note: {loading} of the nodes are still loading it; see `tailcut status`");
@@ -65,11 +68,16 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
     let (address, store) = (store, store.open()?);
     let Manifest { model: name, version: version_name, code, input, output, .. } =
         bundle.manifest();
-    let digest = bundle.digest().to_string();
 
     let models = Model::list(&*store).await?;
     let own = models.iter().find(|model| model.name == *name);
-    own.map_or(Ok(()), |model| check_unused(model, version_name, &digest))?;
+    let retired = Settings::of(&*store, name).await?.retired.remove(version_name);
+    let check_unused = |model: Option<&Model>| {
+        let deployed = model.and_then(|model| model.versions.get(version_name));
+        let taken = deployed.map(|version| &version.digest).or(retired.as_ref());
+        taken.map_or(Ok(()), |taken| check_same(bundle, taken))
+    };
+    check_unused(own)?;
     let stored_in = match bundle_store {
         Some(url) if url.contains("://") => Some(url.to_owned()),
         Some(dir) => Some(std::path::absolute(dir)?.display().to_string()),
@@ -87,23 +95,23 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
         "{} {} {:?} -> {} [{}]",
         input.name, input.datatype, input.shape, output.name, output.classes
     );
-    let version = Version { digest, stored_in, group_size: code.k, tensors };
+    let version =
+        Version { digest: bundle.digest_hex().into(), stored_in, group_size: code.k, tensors };
     Model::update(&*store, name, |model| {
+        check_unused(model.as_ref())?;
         let mut model = model.unwrap_or_else(|| Model::new(name, version_name, version.clone()));
-        check_unused(&model, version_name, &version.digest)?;
         model.versions.insert(version_name.clone(), version.clone());
         Ok(model)
     })
     .await
 }
 
-fn check_unused(model: &Model, version: &str, digest: &str) -> Result<()> {
-    let taken = model.versions.get(version).map_or(digest, |taken| &taken.digest);
+fn check_same(bundle: &Bundle, taken: &str) -> Result<()> {
+    let (Manifest { model, version, .. }, digest) = (bundle.manifest(), bundle.digest_hex());
     ensure!(
         taken == digest,
-        "version `{version}` of `{}` is already another bundle ({taken:.12}, not {digest:.12}), \
-         and a name is never reused\nhint: give this one a new `version` in its manifest.json",
-        model.name
+        "version `{version}` of `{model}` is already another bundle ({taken:.12}, not {digest:.12}), \
+         and a name is never reused\nhint: give this one a new `version` in its manifest.json"
     );
     Ok(())
 }

@@ -1,8 +1,10 @@
-//! `tailcut deploy`, `tailcut rollout` and `tailcut status`. They talk only to the store.
+//! The operator's commands. They talk only to the store.
 
+pub mod configure;
 pub mod deploy;
 pub mod rollout;
 pub mod status;
+pub mod undeploy;
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +13,8 @@ use anyhow::Result;
 use crate::Report;
 use crate::store::Store;
 
+/// How long a command waits for the nodes to hear of a change.
+const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The nodes' reports, once each of them `is_done` or `patience` has run out.
@@ -27,6 +31,11 @@ async fn wait_for_nodes(
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("give a share from 0 to 1, such as 0.05 for 5%")
 }
 
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {

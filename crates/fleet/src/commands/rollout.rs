@@ -1,9 +1,10 @@
 use anyhow::{Context, Result, ensure};
 
+use super::share;
 use crate::rollout::{Driver, Plan};
 use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
-use crate::{Kind, Model, Report};
+use crate::{Model, Report};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -60,11 +61,6 @@ struct Target {
     detach: bool,
 }
 
-fn share(text: &str) -> Result<f64, &'static str> {
-    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
-    share.ok_or("give a share from 0 to 1, such as 0.05 for 5%")
-}
-
 pub fn run(args: Args) -> Result<()> {
     super::block_on(give(args.order))
 }
@@ -77,7 +73,7 @@ async fn give(order: Order) -> Result<()> {
     let store = &*target.store.address().open_existing()?;
     let name = Model::find(store, target.model.as_deref()).await?.name;
     let fleet = Report::list(store).await?;
-    let servers = fleet.iter().filter(|node| node.member.kind == Kind::Server).count();
+    let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
 
     let model = Model::update(store, &name, |model| {
         let model = model.context("the model has gone from the store")?;
@@ -110,7 +106,7 @@ async fn give(order: Order) -> Result<()> {
     };
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
-        status = follow(store, status).await;
+        status = follow(store, status).await?;
     } else if target.store.credentials.admin_token.is_some() {
         eprintln!(
             "note: only frontends that hold the admin token can carry this out; if none does, \
@@ -138,7 +134,7 @@ fn check_same_tensors(model: &Model, version: &str) -> Result<()> {
 
 /// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can
 /// finish in a fleet that has no frontend yet.
-async fn follow(store: &dyn Store, mut status: ModelStatus) -> ModelStatus {
+pub(super) async fn follow(store: &dyn Store, mut status: ModelStatus) -> Result<ModelStatus> {
     let (mut driver, mut shown) = (Driver::default(), String::new());
     while let Some((rollout, progress)) = status.model.rollout.as_ref().zip(status.progress) {
         if rollout.is_held() && progress.frontends.all() {
@@ -154,6 +150,9 @@ async fn follow(store: &dyn Store, mut status: ModelStatus) -> ModelStatus {
         };
         match stepped.await {
             Ok(now) => status = now,
+            Err(error) if matches!(Model::exists(store, &status.model.name).await, Ok(false)) => {
+                return Err(error);
+            }
             Err(error) => line = format!("waiting for the store: {error:#}"),
         }
         if line != shown {
@@ -162,5 +161,5 @@ async fn follow(store: &dyn Store, mut status: ModelStatus) -> ModelStatus {
         }
         tokio::time::sleep(driver.rest()).await;
     }
-    status
+    Ok(status)
 }

@@ -1,6 +1,6 @@
 //! Keeps a node's loaded versions, and their use, in step with the models in the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,18 +9,20 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tailcut_bundle::Bundle;
 use tokio::sync::watch;
-use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep_until};
+use tokio::task::{AbortHandle, spawn_blocking};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Served;
 use super::loader::{Attempt, Loader};
 use crate::rollout::Phase;
 use crate::store::{Change, Entries, Section, Store};
-use crate::{Member, Model, Report, Version};
+use crate::{Kind, Member, Model, Placement, Report, Settings, Version};
 
 /// How long a starting node that can serve one model waits for the others. A rolling restart should
 /// not outrun a model that is merely large, and one that hangs must not keep the node out.
 const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
+/// Time for the loads that a change began to pin their bundles, and for those it ended to let go.
+const SWEEP_AFTER: Duration = Duration::from_secs(1);
 
 /// What the rest of the node needs to know. It is published only after the host has been told.
 #[derive(Clone, PartialEq)]
@@ -29,11 +31,16 @@ pub struct State {
     /// How often the models were read afresh, as they are on every reconnection.
     pub snapshots: u64,
     pub rolling_out: bool,
+    /// Of all the models.
+    pub placements: BTreeSet<Placement>,
 }
 
 pub struct Follower {
+    me: Member,
     loader: Arc<Loader>,
     models: BTreeMap<String, Model>,
+    /// By model.
+    settings: BTreeMap<String, Settings>,
     /// By digest.
     slots: BTreeMap<String, Slot>,
     /// By model.
@@ -65,36 +72,65 @@ impl Drop for Slot {
 }
 
 impl Follower {
-    pub fn new(member: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
-        let report = Report::new(member);
-        let (state, states) = watch::channel(State { report, snapshots: 0, rolling_out: false });
-        let (models, slots, served, snapshots, join_by) = Default::default();
+    pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
+        let (report, placements) = (Report::new(me.clone()), BTreeSet::new());
+        let (state, states) =
+            watch::channel(State { report, snapshots: 0, rolling_out: false, placements });
+        let (models, settings, slots, served, snapshots, join_by) = Default::default();
         let loader = Arc::new(loader);
-        (Self { loader, models, slots, served, snapshots, join_by, state }, states)
+        (Self { me, loader, models, settings, slots, served, snapshots, join_by, state }, states)
     }
 
     pub async fn run(mut self, store: Arc<dyn Store>, mut has_ring: watch::Receiver<bool>) {
         let mut changes = store.watch(Section::Models);
-        let mut entries = Entries::new();
+        let mut settings_changes = store.watch(Section::Settings);
+        let (mut entries, mut settings) = (Entries::new(), Entries::new());
         let _ = has_ring.wait_for(|has| *has).await;
+        // No model is loaded or served before its settings are known.
+        let (Some(first), Some(first_settings)) =
+            tokio::join!(changes.recv(), settings_changes.recv())
+        else {
+            return;
+        };
+        first.apply_to(&mut entries);
+        first_settings.apply_to(&mut settings);
+        self.adopt(&entries, &settings);
         loop {
+            self.publish();
             let join_by = self.join_by;
             tokio::select! {
                 Some(change) = changes.recv() => {
                     self.snapshots += u64::from(matches!(change, Change::Snapshot(_)));
                     change.apply_to(&mut entries);
-                    self.adopt(&entries);
+                    self.adopt(&entries, &settings);
+                }
+                Some(change) = settings_changes.recv() => {
+                    change.apply_to(&mut settings);
+                    self.adopt(&entries, &settings);
                 }
                 () = any_attempt(&mut self.slots) => {}
                 () = async { sleep_until(join_by.unwrap()).await }, if join_by.is_some() => {}
             }
-            self.publish();
         }
     }
 
-    /// Starts and stops loading to match the store. A model that has vanished from the store or
-    /// become unreadable is served as it was: no command removes one, so the store is at fault.
-    fn adopt(&mut self, entries: &Entries) {
+    /// A record that has become unreadable, or has vanished without `undeploy`, stays in force as
+    /// it was: the store is at fault.
+    fn adopt(&mut self, entries: &Entries, settings: &Entries) {
+        // Once the store has the model again, it is also right about there being no settings.
+        self.settings.retain(|name, _| {
+            settings.contains_key(name)
+                || self.models.contains_key(name) && !entries.contains_key(name)
+        });
+        for (name, json) in settings {
+            if let Ok(new) = Settings::parse(name, json).inspect_err(|e| tracing::warn!("{e}")) {
+                self.settings.insert(name.clone(), new);
+            }
+        }
+        let undeployed = |name: &String| {
+            settings.contains_key(name) && self.settings.get(name).is_some_and(|it| it.undeployed)
+        };
+        self.models.retain(|name, _| entries.contains_key(name) || !undeployed(name));
         for (name, json) in entries {
             let Ok(model) = Model::parse(name, json).inspect_err(|e| tracing::warn!("{e}")) else {
                 continue;
@@ -110,8 +146,24 @@ impl Follower {
                 self.models.insert(name.clone(), model);
             }
         }
-        let live = || self.models.values().flat_map(Model::live);
-        self.loader.host.keep(live().map(|version| version.digest.clone()).collect());
+        self.load_live_versions();
+        self.sweep_cache();
+    }
+
+    /// Whether this node holds the model. A frontend needs every model's manifest.
+    fn holds(&self, model: &Model) -> bool {
+        let is_placed_here = |it: &Settings| it.placements().any(|it| it.includes(&self.me));
+        self.me.kind == Kind::Frontend || self.settings.get(&model.name).is_none_or(is_placed_here)
+    }
+
+    /// Starts and stops loading to match the models.
+    fn load_live_versions(&mut self) {
+        let (here, elsewhere): (Vec<_>, Vec<_>) =
+            self.models.values().partition(|it| self.holds(it));
+        let live = || here.iter().flat_map(|model| model.live());
+        let digest = |version: &Version| version.digest.clone();
+        let elsewhere = elsewhere.iter().flat_map(|model| model.versions.values());
+        self.loader.host.keep(live().map(digest).collect(), elsewhere.map(digest).collect());
         // A served model's default version is missing only after the store has jumped. Frontends
         // switch to it at once, so it cannot wait its turn.
         let is_urgent = |version: &Version| {
@@ -129,6 +181,15 @@ impl Follower {
         }
     }
 
+    fn sweep_cache(&self) {
+        let retired = self.settings.values().flat_map(|settings| settings.retired.values());
+        let (cache, retired) = (self.loader.cache.clone(), retired.cloned().collect());
+        tokio::spawn(async move {
+            sleep(SWEEP_AFTER).await;
+            spawn_blocking(move || cache.sweep(&retired)).await
+        });
+    }
+
     fn attempt(&self, digest: &str) -> Attempt {
         self.slots.get(digest)?.attempts.borrow().clone()
     }
@@ -139,6 +200,7 @@ impl Follower {
 
     /// The nearest to the model's state that the loaded versions allow.
     fn choose(&self, model: &Model) -> Option<Served> {
+        let defaults = self.settings.get(&model.name).map(|it| it.defaults).unwrap_or_default();
         let wanted = model.default_version();
         let other = model.live().find(|version| *version != wanted).and_then(|v| self.bundle(v));
         let Some(default) = self.bundle(wanted) else {
@@ -150,16 +212,16 @@ impl Follower {
                 return None;
             }
             let other = other.filter(|other| other.digest() != default.digest());
-            return Some(Served { default, other, canary_share: 0.0 });
+            return Some(Served { default, other, canary_share: 0.0, defaults });
         };
         let canary = model.rollout.as_ref().filter(|rollout| rollout.phase == Phase::Canary);
         let canary_share = canary.map_or(0.0, |rollout| rollout.plan.canary_share);
-        Some(Served { default, other, canary_share })
+        Some(Served { default, other, canary_share, defaults })
     }
 
     fn publish(&mut self) {
         let chosen = |model: &Model| Some((model.name.clone(), self.choose(model)?));
-        self.served = self.models.values().filter_map(chosen).collect();
+        self.served = self.models.values().filter(|it| self.holds(it)).filter_map(chosen).collect();
         let mut state = self.state.borrow().clone();
         state.snapshots = self.snapshots;
         // A serving node never leaves because a new version is slow.
@@ -171,8 +233,11 @@ impl Follower {
             self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
         }
 
-        let Report { epochs, loaded, problems, .. } = &mut state.report;
+        let Report { epochs, settings, elsewhere, loaded, problems, .. } = &mut state.report;
         *epochs = self.models.values().map(|model| (model.name.clone(), model.epoch)).collect();
+        *settings = Some(self.settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect());
+        *elsewhere =
+            self.models.values().filter(|it| !self.holds(it)).map(|it| it.name.clone()).collect();
         (*loaded, *problems) = Default::default();
         for digest in self.slots.keys() {
             match self.attempt(digest) {
@@ -182,6 +247,9 @@ impl Follower {
             }
         }
         state.rolling_out = self.models.values().any(|model| model.rollout.is_some());
+        let none = Settings::default();
+        let settings = self.models.keys().map(|name| self.settings.get(name).unwrap_or(&none));
+        state.placements = settings.flat_map(Settings::placements).cloned().collect();
         self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);
     }
 
@@ -190,7 +258,7 @@ impl Follower {
     fn may_join(&mut self) -> bool {
         if self.served.is_empty() {
             self.join_by = None;
-            return self.models.is_empty();
+            return self.slots.is_empty();
         }
         let join_by = *self.join_by.get_or_insert(Instant::now() + WAIT_FOR_OTHER_MODELS);
         join_by <= Instant::now() || self.slots.keys().all(|digest| self.attempt(digest).is_some())

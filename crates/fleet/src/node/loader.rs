@@ -1,6 +1,6 @@
 //! Getting one version from the bundle store into a node.
 
-use std::path::PathBuf;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Host;
+use super::cache::{Cache, Pin};
 use crate::Version;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles::{self, BadBundle, BundleStore};
@@ -25,7 +26,7 @@ const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 
 pub struct Loader {
     pub store: Address,
-    pub cache: PathBuf,
+    pub cache: Cache,
     pub host: Arc<dyn Host>,
 }
 
@@ -33,20 +34,25 @@ pub struct Loader {
 pub type Attempt = Option<Result<Arc<Bundle>, Problem>>;
 
 impl Loader {
-    /// Tries until it succeeds. Unless it is `urgent`, it first waits for its turn.
+    /// Tries until it succeeds. Unless it is `urgent`, it first waits for its turn. Then it keeps
+    /// the bundle in the cache until it is aborted.
     pub async fn load(
         self: Arc<Self>,
         version: Version,
         urgent: bool,
         attempts: watch::Sender<Attempt>,
     ) {
+        let _pin = self.pin(&version).await;
         if !urgent {
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
         let mut backoff = Backoff::default();
         loop {
             let error = match self.try_once(&version).await {
-                Ok(bundle) => return drop(attempts.send_replace(Some(Ok(bundle)))),
+                Ok(bundle) => {
+                    attempts.send_replace(Some(Ok(bundle)));
+                    return pending().await;
+                }
                 Err(error) => error,
             };
             let problem = Problem { reason: format!("{error:#}"), fatal: error.is::<BadBundle>() };
@@ -57,11 +63,20 @@ impl Loader {
         }
     }
 
+    /// `None` if the cache cannot be written, which is no matter if it has the bundle already.
+    async fn pin(&self, Version { digest, stored_in, .. }: &Version) -> Option<Pin> {
+        crate::check_name(digest).ok()?;
+        let location = bundles::location(stored_in.as_deref(), &self.store).ok()?;
+        let (cache, digest) = (self.cache.clone(), digest.clone());
+        let pin = move || if cache.is_at(&location) { None } else { cache.pin(&digest).ok() };
+        spawn_blocking(pin).await.ok()?
+    }
+
     async fn try_once(&self, version: &Version) -> Result<Arc<Bundle>> {
         let Version { digest, stored_in, .. } = version;
         crate::check_name(digest)?;
         // The store says what to serve. The disk only saves a download, and only if it verifies.
-        let dir = self.cache.join(digest);
+        let dir = self.cache.dir(digest);
         let bundle = Arc::new(match bundles::open(&dir).await {
             Ok(cached) if cached.digest().to_string() == *digest => cached,
             _ => {

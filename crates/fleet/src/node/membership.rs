@@ -13,7 +13,7 @@ use super::follower::State;
 use super::roster::Roster;
 use crate::rollout::Driver;
 use crate::store::{Section, Store};
-use crate::{Kind, Member};
+use crate::{Kind, Member, Placement};
 
 /// However fast a starting fleet changes, a frontend rebuilds its ring no more often than this.
 const REBUILD_INTERVAL: Duration = Duration::from_millis(200);
@@ -27,19 +27,18 @@ pub async fn follow(
     me: Member,
     host: Arc<dyn Host>,
     has_ring: watch::Sender<bool>,
-    states: watch::Receiver<State>,
+    mut states: watch::Receiver<State>,
 ) {
     let (is_driver, on_duty) = watch::channel(false);
-    tokio::spawn(drive_rollouts(store.clone(), on_duty, states));
+    tokio::spawn(drive_rollouts(store.clone(), on_duty, states.clone()));
 
     let mut changes = store.watch(Section::Members);
     let (mut roster, mut routed) = (Roster::default(), None);
     let mut rebuilt = Instant::now() - REBUILD_INTERVAL;
+    // No ring is given out before the members are known.
+    let Some(first) = changes.recv().await else { return };
+    roster.apply(first, Instant::now());
     loop {
-        tokio::select! {
-            Some(change) = changes.recv() => roster.apply(change, Instant::now()),
-            () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
-        }
         let due = (rebuilt + REBUILD_INTERVAL).into();
         while let Ok(Some(change)) = timeout_at(due, changes.recv()).await {
             roster.apply(change, Instant::now());
@@ -52,14 +51,37 @@ pub async fn follow(
 
         let frontends = roster.members(Kind::Frontend).chain([&me]);
         let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
-        let view = (roster.servers(), names);
+        let placements = states.borrow().placements.clone();
+        let view = (roster.servers(), names, placements.clone());
         if routed.as_ref() != Some(&view) {
-            let servers = view.0.iter().map(server_info).collect();
-            host.route(Ring::new(servers, view.1.iter().cloned().collect()));
+            host.route(ring(&view.0, &view.1, &view.2));
             has_ring.send_replace(true);
             routed = Some(view);
         }
+
+        tokio::select! {
+            Some(change) = changes.recv() => roster.apply(change, Instant::now()),
+            true = async { states.wait_for(|now| now.placements != placements).await.is_ok() } => {}
+            () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
+            else => return,
+        }
     }
+}
+
+fn ring(
+    servers: &[Member],
+    frontends: &BTreeSet<Arc<str>>,
+    placements: &BTreeSet<Placement>,
+) -> Ring {
+    let ring =
+        Ring::new(servers.iter().map(server_info).collect(), frontends.iter().cloned().collect());
+    if placements.iter().all(Placement::is_everywhere) {
+        return ring;
+    }
+    let pool = |placement: &Placement| {
+        servers.iter().filter(|server| placement.includes(server)).map(server_info).collect()
+    };
+    ring.with_pools(placements.iter().map(pool).collect())
 }
 
 fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {

@@ -3,6 +3,7 @@
 //! It runs on a thread of its own and only ever pushes to its [`Host`]. While the store is out of
 //! reach it pushes nothing, and the node serves on from its last view.
 
+mod cache;
 mod contact;
 mod follower;
 mod loader;
@@ -21,7 +22,8 @@ use tailcut_core::frontend::Ring;
 use tokio::sync::{oneshot, watch};
 
 use crate::store::StoreArgs;
-use crate::{Kind, Member};
+use crate::{Defaults, Kind, Member};
+use cache::Cache;
 use contact::Contact;
 use follower::Follower;
 use loader::Loader;
@@ -34,7 +36,8 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct NodeArgs {
     #[command(flatten)]
     pub store: StoreArgs,
-    /// Where fetched bundles are kept. It is checked at every start, so it can be shared or lost
+    /// Where fetched bundles are kept. It is checked at every start, so it can be shared or lost.
+    /// It holds those in use, and the last two that were
     /// [default: tailcut/bundles in the user's cache folder]
     #[arg(long, env = "TAILCUT_CACHE", value_name = "DIR")]
     pub cache: Option<PathBuf>,
@@ -52,8 +55,9 @@ impl NodeArgs {
 /// The server or frontend that a [`Node`] keeps up to date. A server needs the first three methods,
 /// and a frontend the others.
 pub trait Host: Send + Sync + 'static {
-    /// The digests of the bundles that the fleet wants. None is loaded before it is listed here.
-    fn keep(&self, _digests: BTreeSet<String>) {}
+    /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
+    /// Those that are wanted `elsewhere` must go at once: frontends would go on using them here.
+    fn keep(&self, _wanted: BTreeSet<String>, _elsewhere: BTreeSet<String>) {}
 
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
     fn load(&self, _bundle: &Arc<Bundle>) -> Result<()> {
@@ -82,6 +86,7 @@ pub struct Served {
     pub other: Option<Arc<Bundle>>,
     /// The share of the queries naming no version that goes to `other`.
     pub canary_share: f64,
+    pub defaults: Defaults,
 }
 
 /// Dropping it stops the thread without a word to the store, as a crash would.
@@ -98,7 +103,7 @@ impl Node {
         let address = args.store.address();
         let store = address.open()?;
         let host: Arc<dyn Host> = Arc::new(host);
-        let loader = Loader { store: address, cache: args.cache(), host: host.clone() };
+        let loader = Loader { store: address, cache: Cache(args.cache()), host: host.clone() };
 
         let (leaving, is_leaving) = watch::channel(false);
         let (standing_sender, standing) = watch::channel(Standing::Joining);

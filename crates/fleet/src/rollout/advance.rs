@@ -45,6 +45,7 @@ impl Progress {
         .digest;
         let count = |kind, epoch| {
             let nodes = fleet.iter().filter(|node| node.member.kind == kind);
+            let nodes = nodes.filter(|node| !node.elsewhere.contains(&model.name));
             let done =
                 |node: &&Report| node.loaded.contains(digest) && node.has_seen(&model.name, epoch);
             Count { done: nodes.clone().filter(done).count(), of: nodes.count() }

@@ -10,13 +10,7 @@ pub(super) const ON_REQUEST: &str = "an operator asked for it";
 impl Model {
     /// `servers` is the size of the fleet now.
     pub fn start(mut self, to: &str, plan: Plan, servers: usize) -> Result<Self> {
-        ensure!(
-            self.versions.contains_key(to),
-            "`{}` has no version `{to}`\n\
-             hint: run `tailcut deploy BUNDLE` first; the deployed versions are: {}",
-            self.name,
-            self.versions.keys().cloned().collect::<Vec<_>>().join(", ")
-        );
+        self.version(to)?;
         match &self.rollout {
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => bail!(self.rolling_back()),
             Some(rollout) if rollout.to == to => {}
@@ -76,12 +70,54 @@ impl Model {
             }
             (None, Some(Outcome::RolledBack { .. })) => {}
             (None, None) => bail!(
-                "`{}` has never been rolled out, so there is nothing to go back to\n\
+                "no version that `{}` still has served before, so there is nothing to go back to\n\
                  hint: `tailcut rollout start VERSION` moves to any deployed version",
                 self.name
             ),
         }
         Ok(self)
+    }
+
+    /// The version that takes over if this live one is undeployed: the other end of the rollout,
+    /// else the one that served before, else the last by name.
+    pub fn heir(&self, version: &str) -> Option<&str> {
+        let before = match &self.outcome {
+            Some(Outcome::Finished { from, .. }) => Some(from),
+            _ => None,
+        };
+        let next = self.rollout.as_ref().map(|rollout| &rollout.to);
+        let candidates = [&self.current].into_iter().chain(next).chain(before);
+        candidates.chain(self.versions.keys().rev()).map(String::as_str).find(|it| *it != version)
+    }
+
+    /// Moves all traffic from `version` to its heir, with no canary.
+    pub fn vacate(mut self, version: &str, servers: usize) -> Self {
+        let heir = self.heir(version).filter(|_| self.is_live(version)).map(str::to_owned);
+        let Some(heir) = heir else { return self };
+        match &mut self.rollout {
+            // No rollout can finish without servers, and there is no traffic to spare.
+            _ if servers == 0 => (self.current, self.rollout, self.outcome) = (heir, None, None),
+            Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => {}
+            Some(rollout) if rollout.to == version => {
+                rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() };
+            }
+            Some(rollout) => rollout.plan.hold_s = Some(0),
+            None => self.begin(heir, Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, false),
+        }
+        self
+    }
+
+    /// Forgets a version that is only stored.
+    pub fn without(mut self, version: &str) -> Result<Self> {
+        ensure!(!self.is_live(version), "version `{version}` has just begun to serve again");
+        self.versions.remove(version);
+        // `rollout rollback` would go back to it.
+        self.outcome.take_if(|it| matches!(it, Outcome::Finished { from, .. } if from == version));
+        Ok(self)
+    }
+
+    pub fn is_rolling_back(&self) -> bool {
+        matches!(self.rollout, Some(Rollout { phase: Phase::RollingBack { .. }, .. }))
     }
 
     fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::rollout::{Phase, Progress, Rollout};
 use crate::store::{Entries, Section, Store};
-use crate::{Kind, Model, Outcome, Report};
+use crate::{Model, Outcome, Report, Settings};
 
 #[derive(Debug, Serialize)]
 pub struct Status {
@@ -27,6 +27,9 @@ pub struct Status {
 pub struct ModelStatus {
     #[serde(flatten)]
     pub model: Model,
+    pub settings: Settings,
+    /// How many servers it is placed on.
+    pub servers: usize,
     /// For each live version, the servers that have it loaded.
     pub loaded_on: BTreeMap<String, usize>,
     /// Of the rollout's phase.
@@ -35,24 +38,30 @@ pub struct ModelStatus {
 
 impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
-        Ok(Self::new(&store.list(Section::Models).await?, Report::list(store).await?))
+        let (models, settings) = (store.list(Section::Models), store.list(Section::Settings));
+        Ok(Self::new(&models.await?, &settings.await?, Report::list(store).await?))
     }
 
-    fn new(records: &Entries, nodes: Vec<Report>) -> Self {
+    fn new(records: &Entries, settings: &Entries, nodes: Vec<Report>) -> Self {
         let mut racks = BTreeMap::<String, usize>::new();
-        for server in nodes.iter().filter(|node| node.member.kind == Kind::Server) {
+        for server in nodes.iter().filter(|node| node.is_server()) {
             *racks.entry(server.member.rack.clone()).or_default() += 1;
         }
         let servers = racks.values().sum();
         let (mut models, mut warnings) = (Vec::new(), Vec::new());
         for (name, json) in records {
-            match Model::parse(name, json) {
-                Ok(model) => models.push(model),
-                Err(error) => warnings.push(error.to_string()),
-            }
+            let mut note = |error: anyhow::Error| warnings.push(error.to_string());
+            let Ok(model) = Model::parse(name, json).map_err(&mut note) else { continue };
+            let own =
+                settings.get(name).and_then(|it| Settings::parse(name, it).map_err(note).ok());
+            let settings = own.unwrap_or_default();
+            models.push(ModelStatus { settings, ..ModelStatus::new(model, &nodes) });
         }
-        for model in &models {
-            warnings.extend(warnings::too_few_racks(model, servers, racks.len()));
+        for ModelStatus { model, settings, .. } in &models {
+            warnings.extend(
+                warnings::homeless(model, &nodes).or(warnings::too_few_racks(model, &nodes)),
+            );
+            warnings.extend(warnings::ignored_settings(&model.name, settings, &nodes));
             warnings.extend(warnings::unserved(model, &nodes));
             warnings.extend(warnings::failed_loads(model, &nodes));
         }
@@ -61,21 +70,21 @@ impl Status {
         warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::orphans(records, &nodes));
-        let models = models.into_iter().map(|model| ModelStatus::new(model, &nodes)).collect();
         Self { servers, frontends: nodes.len() - servers, racks, models, warnings, nodes }
     }
 }
 
 impl ModelStatus {
     pub fn new(model: Model, nodes: &[Report]) -> Self {
-        let servers = nodes.iter().filter(|node| node.member.kind == Kind::Server);
+        let servers = nodes.iter().filter(|node| node.is_server_of(&model.name));
         let live = model.versions.iter().filter(|(_, version)| model.live().any(|v| v == *version));
         let loaded_on = live.map(|(name, version)| {
             let holders = servers.clone().filter(|node| node.loaded.contains(&version.digest));
             (name.clone(), holders.count())
         });
         let progress = model.rollout.as_ref().map(|rollout| Progress::of(&model, rollout, nodes));
-        Self { loaded_on: loaded_on.collect(), progress, model }
+        let (loaded_on, servers) = (loaded_on.collect(), servers.count());
+        Self { settings: Settings::default(), servers, loaded_on, progress, model }
     }
 
     /// One line on the rollout under way, or on how the last one ended.
@@ -123,8 +132,11 @@ impl fmt::Display for Status {
         if self.models.is_empty() {
             writeln!(f, "\nno model is deployed; run `tailcut deploy BUNDLE`")?;
         }
-        for status @ ModelStatus { model, loaded_on, .. } in &self.models {
+        for status @ ModelStatus { model, settings, servers, loaded_on, .. } in &self.models {
             writeln!(f, "\n{}", model.name)?;
+            if let Some(summary) = settings.summary() {
+                writeln!(f, "  {summary}")?;
+            }
             for (name, version) in &model.versions {
                 let role = if version == model.default_version() { "serving" } else { "live" };
                 let state = match loaded_on.get(name) {

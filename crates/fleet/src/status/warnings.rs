@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::ModelStatus;
 use crate::store::Entries;
-use crate::{Kind, Model, Report};
+use crate::{Model, Report, Settings};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
 
 /// A group's k members and its parity query should all be on different racks.
-pub fn too_few_racks(model: &Model, servers: usize, racks: usize) -> Option<String> {
+pub fn too_few_racks(model: &Model, nodes: &[Report]) -> Option<String> {
+    let holders = nodes.iter().filter(|node| node.is_server_of(&model.name));
+    let racks = BTreeSet::from_iter(holders.clone().map(|server| &server.member.rack)).len();
+    let servers = holders.count();
     let jobs = model.live().map(|version| version.group_size).max()? + 1;
     let name = &model.name;
     if servers == 0 {
@@ -47,11 +51,29 @@ pub fn failed_loads(model: &Model, nodes: &[Report]) -> impl Iterator<Item = Str
 /// A load that hangs reports no problem, so this goes by what is missing.
 pub fn unserved(model: &Model, nodes: &[Report]) -> Option<String> {
     let digest = &model.default_version().digest;
-    let mut servers = nodes.iter().filter(|node| node.member.kind == Kind::Server).peekable();
+    let mut servers = nodes.iter().filter(|node| node.is_server_of(&model.name)).peekable();
     servers.peek()?;
     let name = &model.name;
     (!servers.any(|server| server.loaded.contains(digest)))
         .then(|| format!("no server has loaded `{name}` yet, so its queries are refused"))
+}
+
+pub fn homeless(model: &Model, nodes: &[Report]) -> Option<String> {
+    let (mut servers, name) =
+        (nodes.iter().filter(|node| node.is_server()).peekable(), &model.name);
+    servers.peek()?;
+    (!servers.any(|server| server.is_server_of(name))).then(|| {
+        format!(
+            "`{name}` is placed on none of the servers, so its queries are refused; start some with \
+             `tailcut server --label`, or see `tailcut configure {name} --place-on`"
+        )
+    })
+}
+
+pub fn ignored_settings(model: &str, settings: &Settings, nodes: &[Report]) -> Option<String> {
+    settings.summary()?;
+    let names = names(nodes.iter().filter(|node| node.settings.is_none()))?;
+    Some(format!("nodes of release 0.1 ignore the settings of `{model}`; upgrade {names}"))
 }
 
 pub fn joining(nodes: &[Report]) -> Option<String> {
@@ -78,11 +100,16 @@ pub fn too_old(format: u32, nodes: &[Report]) -> Option<String> {
 
 /// Nodes that act on another state than the store's. Epochs start again when the store is wiped, so
 /// a node that holds a bundle which no model wants counts too.
-pub fn behind(models: &[Model], nodes: &[Report]) -> Option<String> {
-    let live: BTreeSet<_> = models.iter().flat_map(Model::live).map(|it| &it.digest).collect();
+pub fn behind(models: &[ModelStatus], nodes: &[Report]) -> Option<String> {
+    let live = models.iter().flat_map(|status| status.model.live());
+    let live = BTreeSet::from_iter(live.map(|version| &version.digest));
     let is_behind = |node: &&Report| {
         let has_orphans = node.epochs.len() > models.len();
-        models.iter().any(|model| node.epochs.get(&model.name) != Some(&model.epoch))
+        let follows = |ModelStatus { model, settings, .. }: &ModelStatus| {
+            node.epochs.get(&model.name) == Some(&model.epoch)
+                && node.follows(&model.name, settings)
+        };
+        !models.iter().all(follows)
             || !has_orphans && node.loaded.iter().any(|digest| !live.contains(digest))
     };
     let names = names(nodes.iter().filter(|node| !node.joining).filter(is_behind))?;
@@ -102,7 +129,8 @@ pub fn orphans(records: &Entries, nodes: &[Report]) -> impl Iterator<Item = Stri
     }
     orphans.into_iter().filter_map(|(model, nodes)| {
         Some(format!(
-            "`{model}` is not in the store, and still runs on {} until they restart; deploy it again",
+            "`{model}` is not in the store, and still runs on {} until they restart; deploy it again, \
+             or run `tailcut undeploy {model} --force`",
             names(nodes.into_iter())?
         ))
     })

@@ -108,6 +108,12 @@ impl Etcd {
         ))
     }
 
+    async fn write_if(&self, condition: Compare, write: TxnOp) -> Result<bool> {
+        let write = &Txn::new().when([condition]).and_then([write]);
+        let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
+        Ok(reply.await?.succeeded())
+    }
+
     /// The keys under `prefix`, and the revision they were read at.
     async fn snapshot(&self, prefix: &str) -> Result<(Entries, i64)> {
         let reply = self
@@ -191,9 +197,12 @@ impl Store for Etcd {
             Some(old) => Compare::value(&*key, CompareOp::Equal, old),
             None => Compare::version(&*key, CompareOp::Equal, 0),
         };
-        let write = &Txn::new().when([unchanged]).and_then([TxnOp::put(key, new, None)]);
-        let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
-        Ok(reply.await?.succeeded())
+        self.write_if(unchanged, TxnOp::put(key, new, None)).await
+    }
+
+    async fn remove(&self, section: Section, key: &str, old: &str) -> Result<bool> {
+        let key = self.prefix(section) + key;
+        self.write_if(Compare::value(&*key, CompareOp::Equal, old), TxnOp::delete(key, None)).await
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {

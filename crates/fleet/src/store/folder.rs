@@ -90,7 +90,14 @@ impl Folder {
         let dir = self.dir.join(section.name());
         let now = SystemTime::now();
         let (mut entries, mut expiries) = (Entries::new(), Vec::new());
-        for file in fs::read_dir(&dir).with_context(|| format!("reading `{}`", dir.display()))? {
+        let files = match fs::read_dir(&dir) {
+            // The store was restored from, or made again by, a release that had no such section.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && Self::exists(&self.dir) => {
+                return Ok(Default::default());
+            }
+            files => files.with_context(|| format!("reading `{}`", dir.display()))?,
+        };
+        for file in files {
             let key = file?.file_name().to_string_lossy().into_owned();
             if key.starts_with('.') {
                 continue;
@@ -128,6 +135,24 @@ impl Folder {
         }
     }
 
+    /// Durably makes `change` to the key's file, if that still holds `old`.
+    async fn change_if(
+        &self,
+        section: Section,
+        key: &str,
+        old: Option<&str>,
+        change: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<bool> {
+        let path = self.path(section, key)?;
+        let _lock = self.lock().await?;
+        if Record::read(&path)?.map(|record| record.value).as_deref() != old {
+            return Ok(false);
+        }
+        change(&path)?;
+        File::open(self.dir.join(section.name()))?.sync_all()?;
+        Ok(true)
+    }
+
     async fn follow(self, section: Section, changes: mpsc::Sender<Change>) {
         let dir = self.dir.join(section.name());
         let (mut sent, mut scanned, mut due) = (None, None, SystemTime::now());
@@ -163,17 +188,12 @@ impl Store for Folder {
         old: Option<&str>,
         new: &str,
     ) -> Result<bool> {
-        let path = self.path(section, key)?;
-        let _lock = self.lock().await?;
-        if Record::read(&path)?.map(|record| record.value).as_deref() != old {
-            return Ok(false);
-        }
-        replace_file(&path, |file| {
-            write!(file, "\n{new}")?;
-            file.sync_all()
-        })?;
-        File::open(self.dir.join(section.name()))?.sync_all()?;
-        Ok(true)
+        let write = |file: &mut File| write!(file, "\n{new}").and_then(|()| file.sync_all());
+        self.change_if(section, key, old, |path| replace_file(path, write)).await
+    }
+
+    async fn remove(&self, section: Section, key: &str, old: &str) -> Result<bool> {
+        self.change_if(section, key, Some(old), |path| Ok(fs::remove_file(path)?)).await
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {

@@ -22,6 +22,8 @@ pub use local_etcd::LocalEtcd;
 pub enum Section {
     /// Versions and rollouts. Durable, and watched by every node.
     Models,
+    /// Each model's defaults and placement, and what was undeployed. Durable, and watched likewise.
+    Settings,
     /// Who is in the fleet. Leased, and watched by frontends only.
     Members,
     /// What each node has loaded. Leased, and watched by nobody, since every step of a rollout
@@ -30,11 +32,12 @@ pub enum Section {
 }
 
 impl Section {
-    const ALL: [Self; 3] = [Self::Models, Self::Members, Self::Reports];
+    const ALL: [Self; 4] = [Self::Models, Self::Settings, Self::Members, Self::Reports];
 
     fn name(self) -> &'static str {
         match self {
             Self::Models => "models",
+            Self::Settings => "settings",
             Self::Members => "members",
             Self::Reports => "reports",
         }
@@ -74,6 +77,9 @@ pub trait Store: Send + Sync {
     /// Durably writes `new` if the key still holds `old`, and says whether it did.
     async fn swap(&self, section: Section, key: &str, old: Option<&str>, new: &str)
     -> Result<bool>;
+
+    /// Durably removes the key if it still holds `old`, and says whether it did.
+    async fn remove(&self, section: Section, key: &str, old: &str) -> Result<bool>;
 
     async fn grant(&self, ttl: Duration) -> Result<Lease>;
 

@@ -166,7 +166,7 @@ impl TestNode {
 
     /// Like `fashion:1` or, with a canary, `fashion:1+2@0.1`.
     pub fn serving(&self) -> String {
-        let describe = |Served { default, other, canary_share }: &Served| {
+        let describe = |Served { default, other, canary_share, .. }: &Served| {
             let other = other.as_ref().map(|b| format!("+{}@{canary_share}", b.manifest().version));
             let (model, version) = (&default.manifest().model, &default.manifest().version);
             format!("{model}:{version}{}", other.unwrap_or_default())

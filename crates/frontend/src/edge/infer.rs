@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Refusal, Tenant};
+use tailcut_fleet::Defaults;
 
 use super::batch::Batch;
 use super::error::Error;
@@ -60,6 +61,8 @@ impl Edge {
         tenant: Tenant,
         deadline: Instant,
     ) -> Vec<Result<Prediction, Refusal>> {
+        let min_confidence = (batch.options.min_confidence)
+            .unwrap_or_else(|| self.defaults(&batch.bundle).min_confidence);
         // Every row is queued before the first is awaited.
         let submit = |input| {
             self.dispatcher.submit(Request {
@@ -68,7 +71,7 @@ impl Edge {
                 tenant,
                 deadline,
                 exact_only: batch.options.exact_only,
-                min_confidence: batch.options.min_confidence,
+                min_confidence,
                 trace_parent: batch.options.trace_parent,
             })
         };
@@ -87,12 +90,23 @@ impl Edge {
     }
 
     /// When a batch is due whose head came at `arrived`.
-    pub(super) fn deadline(&self, arrived: Instant, timeout: Option<Duration>) -> Instant {
+    pub(super) fn deadline(
+        &self,
+        bundle: &Bundle,
+        arrived: Instant,
+        timeout: Option<Duration>,
+    ) -> Instant {
+        let timeout = timeout.or_else(|| self.defaults(bundle).deadline());
         arrived + timeout.unwrap_or_else(|| self.settings.deadline())
     }
 
+    pub(super) fn defaults(&self, bundle: &Bundle) -> Defaults {
+        self.catalog.defaults_of(&bundle.manifest().model)
+    }
+
     /// Parses here if that is no `work` to speak of, since a worker is two thread switches away.
-    /// The request's `timeout` is in the very body that waits to be parsed, so `glance` must find it.
+    /// The request's `timeout` is in the very body that waits to be parsed, so `glance` must find it,
+    /// or else its model's default.
     pub(super) async fn parse<T: Send + 'static>(
         &self,
         work: Option<Work>,
@@ -101,7 +115,7 @@ impl Edge {
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(work) = work else { return job() };
-        let mut deadline = self.deadline(caller.arrived, glance());
+        let mut deadline = caller.arrived + glance().unwrap_or_else(|| self.settings.deadline());
         // One that is too late already is still worth a few milliseconds, to count its rows.
         if work == Work::Tensor && deadline <= Instant::now() + TIMER_SLACK {
             deadline += self.settings.read_timeout();

@@ -12,7 +12,7 @@ use super::settings::MAX_TIMEOUT;
 pub struct Options {
     pub timeout: Option<Duration>,
     pub exact_only: bool,
-    pub min_confidence: f32,
+    pub min_confidence: Option<f32>,
     /// Return a batch's answered rows even if others were refused.
     pub allow_partial: bool,
     /// This one is a header.
@@ -32,7 +32,9 @@ impl Options {
                 self.timeout = (micros > 0.0).then(|| Duration::from_secs_f64(micros / 1e6));
             }
             "exact_only" => self.exact_only = flag(name, value)?,
-            "min_confidence" => self.min_confidence = number(name, value, 1.0, "a number")? as f32,
+            "min_confidence" => {
+                self.min_confidence = Some(number(name, value, 1.0, "a number")? as f32)
+            }
             "allow_partial" => self.allow_partial = flag(name, value)?,
             _ => {
                 if let Some(ours) = Self::NAMES.iter().find(|ours| is_near_miss(name, ours)) {

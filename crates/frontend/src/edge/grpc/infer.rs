@@ -32,13 +32,15 @@ struct Census {
     outputs: Vec<()>,
 }
 
-/// The `timeout` of a request that is too large to parse here.
-pub fn glance_at_timeout(message: &Bytes) -> Option<Duration> {
+/// The model and the `timeout` of a request that is too large to parse here.
+pub fn glance(message: &Bytes) -> (String, Option<Duration>) {
     let (mut start, mut options) = (ModelInferRequest::default(), Options::default());
     // This fails at the cut, and keeps the fields before it.
     _ = start.merge(message.slice(..message.len().min(GLANCE_BYTES)));
-    options.set("timeout", &text(start.parameters.get("timeout")?)).ok()?;
-    options.timeout
+    if let Some(timeout) = start.parameters.get("timeout") {
+        _ = options.set("timeout", &text(timeout));
+    }
+    (start.model_name, options.timeout)
 }
 
 pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Batch, Error> {

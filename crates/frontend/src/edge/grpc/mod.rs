@@ -81,11 +81,14 @@ async fn respond(
             let (catalog, max_batch) = (edge.catalog.clone(), edge.settings.max_batch);
             let whole = message.clone();
             let parse = move || infer::request(&catalog, whole, max_batch);
-            let glance = || sooner(infer::glance_at_timeout(&message));
+            let glance = || {
+                let (model, timeout) = infer::glance(&message);
+                sooner(timeout).or(edge.catalog.defaults_of(&model).deadline())
+            };
             let mut batch = edge.parse(work, caller, glance, parse).await?;
             batch.hold(&edge.memory, message)?;
             batch.options.trace_parent = Parent::of(&head.headers);
-            let deadline = edge.deadline(arrived, sooner(batch.options.timeout));
+            let deadline = edge.deadline(&batch.bundle, arrived, sooner(batch.options.timeout));
             edge.infer(batch, caller, deadline, None, |reply: &Reply| ok(infer::response(reply)))
                 .await
         }

@@ -214,13 +214,14 @@ async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received) -> Result<Re
         _ => Some(Work::LargeTensor),
     };
     let (whole, max_batch) = (body.clone(), edge.settings.max_batch);
-    let parse = move || decode::request(bundle, &whole, json_length, max_batch);
-    let (mut batch, format) =
-        edge.parse(work, caller, || parameters::glance_at_timeout(json), parse).await?;
+    let model = bundle.clone();
+    let parse = move || decode::request(model, &whole, json_length, max_batch);
+    let glance = || parameters::glance_at_timeout(json).or(edge.defaults(&bundle).deadline());
+    let (mut batch, format) = edge.parse(work, caller, glance, parse).await?;
     batch.hold(&edge.memory, body)?;
     batch.options.trace_parent = Parent::of(&head.headers);
 
-    let deadline = edge.deadline(caller.arrived, batch.options.timeout);
+    let deadline = edge.deadline(&batch.bundle, caller.arrived, batch.options.timeout);
     let writing = format.time_to_write(&batch);
     let write = move |reply: &Reply| encode::response(reply, format);
     edge.infer(batch, caller, deadline, writing, write).await

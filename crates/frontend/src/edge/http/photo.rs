@@ -78,7 +78,7 @@ pub async fn classify(
     }
     let Caller { tenant, arrived } = caller;
     let last_start = if options.timeout.is_some() { arrived } else { arrived + DECODING_ALLOWANCE };
-    let latest = edge.deadline(last_start, options.timeout);
+    let latest = edge.deadline(&bundle, last_start, options.timeout);
     let file = edge.decompress(body, encoding, tenant, latest).await?;
     let row =
         edge.decode_photo(bundle.clone(), file, tenant, latest).await.inspect_err(|error| {
@@ -94,7 +94,8 @@ pub async fn classify(
         body.push(b'\n');
         json_response(StatusCode::OK, body)
     };
-    edge.infer(batch, caller, edge.deadline(caller.arrived, options.timeout), None, write).await
+    let deadline = edge.deadline(&batch.bundle, caller.arrived, options.timeout);
+    edge.infer(batch, caller, deadline, None, write).await
 }
 
 impl Asked {

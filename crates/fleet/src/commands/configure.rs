@@ -1,0 +1,173 @@
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+
+use super::wait_for_nodes;
+use crate::status::warnings;
+use crate::store::{Store, StoreArgs};
+use crate::{Kind, Model, Placement, Report, Settings};
+
+/// What `--place-on` takes for no placement at all.
+const EVERYWHERE: &str = "all";
+/// As for a request's own `timeout`.
+const LONGEST_DEADLINE_MS: f64 = 60_000.0;
+/// Frontends report a new placement as they begin to connect to its servers.
+const CONNECTING: Duration = Duration::from_secs(1);
+
+// The flags are not simply `--deadline-ms` and so on, or a config file that was written for the
+// frontends would set them too.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// With no flag, its settings are shown
+    model: String,
+    /// The deadline of a request that sets no `timeout`. 0 leaves it to each frontend
+    #[arg(long, alias = "deadline-ms", value_name = "MS", value_parser = deadline_us)]
+    default_deadline_ms: Option<u64>,
+    /// The `min_confidence` of a request that sets none, from 0 to 1
+    #[arg(long, alias = "min-confidence", value_name = "SHARE", value_parser = super::share)]
+    default_min_confidence: Option<f64>,
+    /// Hold it only on the servers with one of these labels, racks or names, or else on `all`
+    #[arg(long, value_name = "PLACE,...", value_delimiter = ',')]
+    place_on: Option<Vec<String>>,
+    /// Give a move up if the new servers have not loaded the model by then
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    load_timeout_s: u64,
+    /// Accept a model that is not deployed yet, so that its settings hold from its first query
+    #[arg(long)]
+    before_deploy: bool,
+    #[command(flatten)]
+    store: StoreArgs,
+}
+
+fn deadline_us(text: &str) -> Result<u64, &'static str> {
+    let ms = text.parse().ok().filter(|ms| (0.0..=LONGEST_DEADLINE_MS).contains(ms));
+    ms.map(|ms| (ms * 1e3).round() as u64).ok_or("give milliseconds, from 0 to 60000")
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let address = args.store.address();
+    let store = if args.before_deploy { address.open() } else { address.open_existing() }?;
+    let settings = super::block_on(args.apply(&*store))?;
+    let summary = settings.summary().unwrap_or_else(|| "no settings of its own".into());
+    println!("{}: {summary}", args.model);
+    Ok(())
+}
+
+impl Args {
+    async fn apply(&self, store: &dyn Store) -> Result<Settings> {
+        let name = &self.model;
+        crate::check_name(name)?;
+        let model = match Model::find(store, Some(name)).await {
+            Ok(model) => Some(model),
+            Err(_) if self.before_deploy && !Model::exists(store, name).await? => None,
+            Err(error) => bail!("{error:#}\nhint: for a model to come, pass `--before-deploy`"),
+        };
+        if let Some(placement) = self.placement() {
+            match &model {
+                Some(model) => self.relocate(store, model, placement).await?,
+                None => drop(
+                    Settings::update(store, name, |it| it.placement = placement.clone()).await?,
+                ),
+            }
+        } else if self.default_deadline_ms.is_none() && self.default_min_confidence.is_none() {
+            return Settings::of(store, name).await;
+        }
+        let settings = Settings::update(store, name, |Settings { defaults, .. }| {
+            if let Some(micros) = self.default_deadline_ms {
+                defaults.deadline_us = (micros > 0).then_some(micros);
+            }
+            if let Some(share) = self.default_min_confidence {
+                defaults.min_confidence = share as f32;
+            }
+        })
+        .await?;
+        let follows = |node: &Report| node.follows(name, &settings);
+        let nodes = wait_for_nodes(store, super::PATIENCE, follows).await?;
+        if let Some(names) = warnings::names(nodes.iter().filter(|node| !follows(node))) {
+            eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
+        }
+        if let Some(warning) = warnings::ignored_settings(name, &settings, &nodes) {
+            eprintln!("warning: {warning}");
+        }
+        Ok(settings)
+    }
+
+    fn placement(&self) -> Option<Placement> {
+        let places = self.place_on.as_ref()?;
+        let everywhere = places.iter().any(|place| place == EVERYWHERE);
+        Some(Placement(places.iter().filter(|_| !everywhere).cloned().collect()))
+    }
+
+    /// The old servers let go only once the new ones have loaded it. If this is killed between
+    /// the two steps, both hold the model until it is run again.
+    async fn relocate(&self, store: &dyn Store, model: &Model, to: Placement) -> Result<()> {
+        let name = &model.name;
+        ensure!(
+            model.rollout.is_none(),
+            "`{name}` cannot move during a rollout\n\
+             hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`"
+        );
+        check_places(&to, &Report::list(store).await?)?;
+        let moving = Settings::update(store, name, |settings| {
+            let from = std::mem::replace(&mut settings.placement, to.clone());
+            settings.moving_from =
+                settings.moving_from.take().or(Some(from)).filter(|it| *it != to);
+        })
+        .await?;
+        let Some(from) = &moving.moving_from else { return Ok(()) };
+
+        eprintln!("{name}: moving from {from} to {to}");
+        let arrived = self.wait_for_arrival(store, model, &moving).await?;
+        let settled = Settings::update(store, name, |settings| {
+            if settings.placement == to
+                && let Some(from) = settings.moving_from.take()
+                && arrived.is_err()
+            {
+                settings.placement = from;
+            }
+        })
+        .await?;
+        arrived.or_else(|why| bail!("{why}\n`{name}` stays on {}", settled.placement))
+    }
+
+    /// The inner error says why the new servers cannot take the model over.
+    async fn wait_for_arrival(
+        &self,
+        store: &dyn Store,
+        model: &Model,
+        moving: &Settings,
+    ) -> Result<Result<(), String>> {
+        let digest = &model.default_version().digest;
+        let is_new_home =
+            |node: &Report| node.is_server() && moving.placement.includes(&node.member);
+        let has_tried = |node: &Report| {
+            let ended = node.loaded.contains(digest) || node.problems.contains_key(digest);
+            node.follows(&model.name, moving) && (ended || !is_new_home(node))
+        };
+        let patience = Duration::from_secs(self.load_timeout_s);
+        let mut nodes = wait_for_nodes(store, patience, has_tried).await?;
+        nodes.retain(is_new_home);
+        let loaded = nodes.iter().filter(|node| node.loaded.contains(digest)).count();
+        if loaded < nodes.len() || nodes.is_empty() && !moving.placement.is_everywhere() {
+            let late = || format!("only {loaded} of the {} new servers loaded it", nodes.len());
+            return Ok(Err(warnings::failed_loads(model, &nodes).next().unwrap_or_else(late)));
+        }
+        tokio::time::sleep(CONNECTING).await;
+        Ok(Ok(()))
+    }
+}
+
+/// A misspelt place would take a model off servers that it needs.
+fn check_places(placement: &Placement, nodes: &[Report]) -> Result<()> {
+    let servers = || nodes.iter().map(|node| &node.member).filter(|it| it.kind == Kind::Server);
+    for place in &placement.0 {
+        let known = servers().flat_map(|server| server.labels.iter().chain([&server.rack]));
+        ensure!(
+            servers().any(|server| server.is_at(place)),
+            "no server has the label, rack or name `{place}`\n\
+             hint: start some with `tailcut server --label {place}`, or choose from: {}",
+            Placement(known.cloned().collect())
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! What an operator has said about a model, beyond its versions.
+//!
+//! It has a key of its own, beside the [`Model`](crate::Model)'s. Release 0.1's frontends write a
+//! model's record back as they advance a rollout, and would drop whatever they did not know.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+use crate::store::{Section, Store};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    /// Grows with every change, so that nodes can say how far they have followed.
+    pub epoch: u64,
+    pub defaults: Defaults,
+    pub placement: Placement,
+    /// These servers go on holding the model until those of `placement` have loaded it.
+    pub moving_from: Option<Placement>,
+    /// The digest of each version that was undeployed, so that its name is still never reused.
+    pub retired: BTreeMap<String, String>,
+    /// The whole model was undeployed once. That tells a record that is absent from one that is lost.
+    pub undeployed: bool,
+}
+
+/// What holds for a request that does not say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Defaults {
+    /// `None` leaves it to each frontend.
+    pub deadline_us: Option<u64>,
+    pub min_confidence: f32,
+}
+
+/// Labels, racks and names of servers. A server that matches any of them holds the model, and so
+/// does every server if there are none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Placement(pub BTreeSet<String>);
+
+impl Defaults {
+    pub fn deadline(&self) -> Option<Duration> {
+        self.deadline_us.map(Duration::from_micros)
+    }
+}
+
+impl Placement {
+    pub fn is_everywhere(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn includes(&self, server: &Member) -> bool {
+        self.is_everywhere() || self.0.iter().any(|place| server.is_at(place))
+    }
+}
+
+impl Settings {
+    /// Where the model is held: one placement, or two while it moves.
+    pub fn placements(&self) -> impl Iterator<Item = &Placement> {
+        [&self.placement].into_iter().chain(&self.moving_from)
+    }
+
+    pub(crate) fn parse(model: &str, json: &str) -> Result<Self> {
+        serde_json::from_str(json).ok().with_context(|| {
+            format!(
+                "the store's settings for `{model}` are not ones that this tailcut can read\n\
+                 hint: restore the store, or delete its key `settings/{model}` and configure it again"
+            )
+        })
+    }
+
+    pub async fn of(store: &dyn Store, model: &str) -> Result<Self> {
+        let stored = store.list(Section::Settings).await?.remove(model);
+        stored.map_or(Ok(Self::default()), |json| Self::parse(model, &json))
+    }
+
+    /// Stores what `change` makes of them, as [`Model::update`](crate::Model::update) does.
+    pub async fn update(
+        store: &dyn Store,
+        model: &str,
+        change: impl Fn(&mut Self),
+    ) -> Result<Self> {
+        loop {
+            let stored = store.list(Section::Settings).await?.remove(model);
+            let old =
+                stored.as_ref().map_or(Ok(Self::default()), |json| Self::parse(model, json))?;
+            let mut new = old.clone();
+            change(&mut new);
+            new.epoch += u64::from(new != old);
+            let json = serde_json::to_string(&new)?;
+            if store.swap(Section::Settings, model, stored.as_deref(), &json).await? {
+                return Ok(new);
+            }
+        }
+    }
+
+    /// Those that differ from a new model's, in words.
+    pub fn summary(&self) -> Option<String> {
+        let Self { defaults: Defaults { deadline_us, min_confidence }, placement, .. } = self;
+        let parts = [
+            deadline_us.map(|micros| format!("default deadline {} ms", micros as f64 / 1e3)),
+            (*min_confidence > 0.0).then(|| format!("default min_confidence {min_confidence}")),
+            (!placement.is_everywhere()).then(|| format!("placed on {placement}")),
+            self.moving_from.as_ref().map(|old| format!("still moving from {old}")),
+        ];
+        Some(Vec::from_iter(parts.into_iter().flatten()).join("; ")).filter(|all| !all.is_empty())
+    }
+}
+
+impl fmt::Display for Placement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_everywhere() {
+            return f.write_str("all servers");
+        }
+        f.write_str(&Vec::from_iter(self.0.iter().map(String::as_str)).join(", "))
+    }
+}
