@@ -9,8 +9,9 @@ use prost::Message;
 use sha2::{Digest as _, Sha256};
 use tailcut_core::{Digest, Role};
 
+use crate::bare::form::{self, Meaning};
 use crate::code::Scheme;
-use crate::{Graph, Manifest, PhotoError, onnx, photo};
+use crate::{Form, Graph, Manifest, PhotoError, onnx, photo};
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
@@ -30,6 +31,7 @@ pub struct Bundle {
     graphs: BTreeMap<String, Graph>,
     /// None if it gives exact answers only.
     pub(crate) scheme: Option<Scheme>,
+    misread_as_logits: Option<&'static str>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -66,8 +68,9 @@ impl Bundle {
 
         let digest = sha256(&json);
         let (digest_hex, graphs) = (digest.to_string(), BTreeMap::new());
-        let mut bundle = Self { dir, digest, digest_hex, manifest, graphs, scheme };
-        for file in bundle.manifest.files.keys() {
+        let mut bundle =
+            Self { dir, digest, digest_hex, manifest, graphs, scheme, misread_as_logits: None };
+        for file in bundle.manifest.files.clone().keys() {
             let content = Bytes::from(bundle.read_verified(file)?);
             if [MODEL_FILE, PARITY_FILE].contains(&file.as_str()) {
                 let model = onnx::Model::decode(content).map_err(|error| BundleError::Invalid {
@@ -76,6 +79,8 @@ impl Bundle {
                 })?;
                 if file == PARITY_FILE {
                     bundle.check_trained_for(&model)?;
+                } else if let Some(graph) = &model.graph {
+                    bundle.correct_form(graph);
                 }
                 bundle.graphs.insert(file.clone(), Graph::of(&model));
             }
@@ -124,6 +129,45 @@ impl Bundle {
         Ok(content)
     }
 
+    /// Why it will serve exact answers only, under a frontend's agreement `floor`.
+    pub fn why_exact_only(&self, floor: f32) -> Option<String> {
+        let agreement = self.manifest.measured.agreement as f32;
+        if let Some(truth) = self.misread_as_logits {
+            Some(format!(
+                "its parity model was trained as if for logits, and the model gives {truth}; run \
+                 `tailcut train` again"
+            ))
+        } else if self.scheme.is_none() {
+            Some("it has no parity model".into())
+        } else {
+            (agreement < floor).then(|| {
+                format!(
+                    "its held-out agreement of {:.1}% is below the floor of {:.0}%",
+                    100.0 * agreement,
+                    100.0 * floor
+                )
+            })
+        }
+    }
+
+    /// Release 0.1 took every output that did not add up to 1 for logits. Where the graph shows
+    /// otherwise, the parity model learned the wrong thing, and only the model itself is of use.
+    fn correct_form(&mut self, graph: &onnx::Graph) {
+        let Manifest { format: 1, output, code, .. } = &mut self.manifest else { return };
+        let truth = match (output.form, form::proven(graph, &output.name)) {
+            (Form::Logits, Meaning::Scores(Form::TagProbabilities)) => {
+                output.form = Form::TagProbabilities;
+                "a probability for each tag"
+            }
+            (Form::Logits, Meaning::Embedding) => "an embedding",
+            (Form::Logits, Meaning::Unclear) if form::is_named_as_vector(&output.name) => {
+                "an embedding"
+            }
+            _ => return,
+        };
+        (*code, self.scheme, self.misread_as_logits) = (Default::default(), None, Some(truth));
+    }
+
     fn check_trained_for(&self, parity: &onnx::Model) -> Result<(), BundleError> {
         let path = self.dir.join(PARITY_FILE);
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
@@ -142,6 +186,6 @@ fn read(path: &Path) -> Result<Vec<u8>, BundleError> {
     fs::read(path).map_err(|error| BundleError::Unreadable { path: path.to_path_buf(), error })
 }
 
-fn sha256(content: &[u8]) -> Digest {
+pub(crate) fn sha256(content: &[u8]) -> Digest {
     Digest(Sha256::digest(content).into())
 }

@@ -4,6 +4,7 @@
 //! A frontend opens a [`Bundle`] to encode groups and rebuild lost outputs, and runs no model. A
 //! model server loads the bundle into a [`Runtime`].
 
+pub mod bare;
 mod bundle;
 mod code;
 mod dataset;

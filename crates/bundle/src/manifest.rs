@@ -52,10 +52,13 @@ pub struct InputSpec {
     pub std: Vec<f32>,
     #[serde(default)]
     pub resize: Resize,
+    /// Nobody said how the model scales pixels, so a photo cannot be turned into a row.
+    #[serde(default)]
+    pub tensors_only: bool,
 }
 
 /// How a photo of any shape is brought to the model's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Resize {
     /// All of it, stretched to fit.
@@ -246,7 +249,7 @@ impl Manifest {
         self.output.validate()
     }
 
-    fn check(&self) -> Result<(), String> {
+    pub(crate) fn check(&self) -> Result<(), String> {
         check_name("`model`", &self.model)?;
         check_name("`version`", &self.version)?;
         self.input.validate()?;
@@ -370,10 +373,10 @@ impl OutputSpec {
     }
 
     fn validate(&self) -> Result<(), String> {
-        let classes = self.classes;
+        let (classes, fewest) = (self.classes, if self.form.is_tags() { 1 } else { 2 });
         require!(
-            (2..=MAX_CLASSES).contains(&classes),
-            "`output.classes` is {classes}, and must be from 2 to {MAX_CLASSES}"
+            (fewest..=MAX_CLASSES).contains(&classes),
+            "`output.classes` is {classes}, and must be from {fewest} to {MAX_CLASSES}"
         );
         let labels = self.labels.as_ref().map_or(classes, Vec::len);
         require!(labels == classes, "`output.labels` has {labels} names for {classes} classes");

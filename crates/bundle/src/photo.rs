@@ -24,6 +24,11 @@ const SMALL_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PhotoError {
+    #[error(
+        "this version does not know how its model scales pixels; send tensors, or deploy a version \
+         with `--mean` and `--std`"
+    )]
+    TensorsOnly,
     #[error("this is not a JPEG or PNG file; convert it to one of those")]
     UnknownFormat,
     #[error(
@@ -61,6 +66,9 @@ pub fn is_small_photo(file: &[u8]) -> bool {
 }
 
 pub(crate) fn to_row(file: &[u8], spec: &InputSpec) -> Result<Bytes, PhotoError> {
+    if spec.tensors_only {
+        return Err(PhotoError::TensorsOnly);
+    }
     let (image, orientation) = decode(file)?;
     Ok(fit(image, orientation, spec))
 }

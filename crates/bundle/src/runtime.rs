@@ -11,6 +11,7 @@ use ort::value::{Outlet, Tensor, TensorElementType, TensorRef};
 use tailcut_core::{Role, SizeId};
 
 use self::outputs::Outputs;
+pub(crate) use self::outputs::element;
 use crate::manifest::{Datatype, InputSpec, require};
 use crate::others::TensorSpec;
 use crate::tensor::floats;
@@ -185,7 +186,7 @@ impl Model {
 }
 
 /// With one thread ONNX Runtime has no pool, and so nothing that spins while the server is idle.
-fn single_threaded(environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
+pub(crate) fn single_threaded(environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
     Session::builder(environment)?
         .with_optimization_level(GraphOptimizationLevel::All)?
         .with_intra_threads(1)?

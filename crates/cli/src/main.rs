@@ -36,7 +36,7 @@ enum Command {
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
     Eval(tailcut_bundle::eval::Args),
-    /// Stores a bundle durably, as a version that the fleet can serve.
+    /// Stores a bundle or a bare ONNX model durably, as a version that the fleet can serve.
     Deploy(commands::deploy::Args),
     /// Removes a version, or a whole model, from the fleet.
     Undeploy(commands::undeploy::Args),

@@ -32,6 +32,9 @@ pub struct Version {
     pub group_size: usize,
     /// What clients send and get, in words, such as `image UINT8 [1, 28, 28] -> scores [10]`.
     pub tensors: String,
+    /// Why its bundle is good for exact answers only, at the default agreement floor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exact_only: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

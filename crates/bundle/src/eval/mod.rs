@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64;
@@ -42,6 +42,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let bundle = Bundle::open(&args.bundle)?;
+    if let Some(why) = bundle.why_exact_only(0.0) {
+        bail!("there are no reconstructions to measure in `{}`: {why}", args.bundle.display());
+    }
     let data = Dataset::open(&args.data, &bundle, Split::Test)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get().min(16));
     let summary = evaluate(&bundle, &data, args.seed, args.threads.map_or_else(cores, Into::into))?;

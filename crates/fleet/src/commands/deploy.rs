@@ -2,7 +2,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tailcut_bundle::{Bundle, Manifest};
+use tailcut_bundle::{Bundle, Manifest, PARITY_FILE, bare};
+use tailcut_core::frontend::Config;
 
 use crate::bundles::{self, BundleStore};
 use crate::files::create_dir_durably;
@@ -15,7 +16,9 @@ const FIRST_LOAD: Duration = Duration::from_secs(8);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// A folder written by `tailcut train`. Its manifest names the model and the version
+    /// A folder written by `tailcut train`, whose manifest names the model and the version. Or an
+    /// ONNX file, which is served with no parity
+    #[arg(value_name = "BUNDLE|MODEL.onnx")]
     bundle: PathBuf,
     #[command(flatten)]
     store: StoreArgs,
@@ -23,10 +26,31 @@ pub struct Args {
     /// variables), or a folder that they all see [default: where the serving version is]
     #[arg(long, env = "TAILCUT_BUNDLE_STORE", value_name = "LOCATION")]
     bundle_store: Option<String>,
+    #[command(flatten)]
+    bare: bare::Args,
+}
+
+impl Args {
+    /// An ONNX file is made into a bundle in `scratch`.
+    fn open(&self, scratch: &Path) -> Result<Bundle> {
+        let Self { bundle: path, bare, .. } = self;
+        if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
+            let (bundle, notes) = bare::write(path, bare, scratch)?;
+            notes.iter().for_each(|note| eprintln!("note: {note}"));
+            return Ok(bundle);
+        }
+        ensure!(
+            *bare == bare::Args::default(),
+            "`--name`, `--version` and the like are for an ONNX file, and a bundle never changes\n\
+             hint: leave them out, or pass them to `tailcut train`"
+        );
+        Ok(Bundle::open(path)?)
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let bundle = Bundle::open(&args.bundle)?;
+    let scratch = tempfile::tempdir()?;
+    let bundle = args.open(scratch.path())?;
     let model =
         super::block_on(deploy(&args.store.address(), &bundle, args.bundle_store.as_deref()))?;
     let (name, version) = (&model.name, &bundle.manifest().version);
@@ -34,6 +58,11 @@ pub fn run(args: Args) -> Result<()> {
     let nodes = super::block_on(async { Report::list(&*args.store.address().open()?).await });
     if let Some(warning) = warnings::too_old(bundle.manifest().format, &nodes.unwrap_or_default()) {
         eprintln!("warning: {warning}");
+    }
+    if let Some(why) = &model.versions[version].exact_only {
+        let level =
+            if bundle.manifest().files.contains_key(PARITY_FILE) { "warning" } else { "note" };
+        eprintln!("{level}: it serves exact answers only, and spends nothing on parity: {why}");
     }
     if model.current != *version {
         println!("to serve it, run `tailcut rollout start {version} --model {name}`");
@@ -66,8 +95,7 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
 /// Stores the bundle and then records it, so a version that has a name can always be fetched.
 pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>) -> Result<Model> {
     let (address, store) = (store, store.open()?);
-    let Manifest { model: name, version: version_name, code, input, output, .. } =
-        bundle.manifest();
+    let Manifest { model: name, version: version_name, code, input, .. } = bundle.manifest();
 
     let models = Model::list(&*store).await?;
     let own = models.iter().find(|model| model.name == *name);
@@ -91,12 +119,13 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
     }
     BundleStore::open(&location)?.put(bundle).await?;
 
-    let tensors = format!(
-        "{} {} {:?} -> {} [{}]",
-        input.name, input.datatype, input.shape, output.name, output.classes
-    );
-    let version =
-        Version { digest: bundle.digest_hex().into(), stored_in, group_size: code.k, tensors };
+    let output = bundle.manifest().outputs().next().context("the model has no output")?;
+    let row = output.shape.get(1..).unwrap_or_default();
+    let tensors =
+        format!("{} {} {:?} -> {} {row:?}", input.name, input.datatype, input.shape, output.name);
+    let exact_only = bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR);
+    let digest = bundle.digest_hex().into();
+    let version = Version { digest, stored_in, group_size: code.k, tensors, exact_only };
     Model::update(&*store, name, |model| {
         check_unused(model.as_ref())?;
         let mut model = model.unwrap_or_else(|| Model::new(name, version_name, version.clone()));
@@ -111,7 +140,8 @@ fn check_same(bundle: &Bundle, taken: &str) -> Result<()> {
     ensure!(
         taken == digest,
         "version `{version}` of `{model}` is already another bundle ({taken:.12}, not {digest:.12}), \
-         and a name is never reused\nhint: give this one a new `version` in its manifest.json"
+         and a name is never reused\nhint: give this one a new `--version`, or `version` in \
+         its manifest.json"
     );
     Ok(())
 }

@@ -13,6 +13,7 @@ const AGES: Duration = Duration::from_secs(1000);
 
 fn deployed() -> Model {
     let version = |name: &str| Version {
+        exact_only: None,
         digest: name.into(),
         stored_in: None,
         group_size: 4,

@@ -144,6 +144,9 @@ impl fmt::Display for Status {
                     None => "stored".to_owned(),
                 };
                 writeln!(f, "  version {name}  {:.12}  {state}", version.digest)?;
+                if let Some(why) = &version.exact_only {
+                    writeln!(f, "    exact answers only: {why}")?;
+                }
             }
             if let Some(line) = status.rollout_line() {
                 writeln!(f, "  {line}")?;

@@ -18,6 +18,8 @@ pub fn too_few_racks(model: &Model, nodes: &[Report]) -> Option<String> {
     let name = &model.name;
     if servers == 0 {
         Some(format!("no server is registered to run `{name}`; start one with `tailcut server`"))
+    } else if model.live().all(|version| version.exact_only.is_some()) {
+        None
     } else if servers < jobs {
         Some(format!(
             "a group of `{name}` and its parity query need {jobs} servers on {jobs} racks, and \

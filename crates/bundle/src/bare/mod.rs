@@ -1,0 +1,116 @@
+//! A bundle of a model alone, made from its ONNX file with no training and no Python. It has no
+//! parity model, so it gives exact answers only.
+
+pub(crate) mod form;
+mod input;
+mod outputs;
+mod weights;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
+use prost::Message;
+
+use crate::bundle::sha256;
+use crate::manifest::{FORMAT, Resize};
+use crate::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime, library, onnx, runtime};
+
+/// What an ONNX file does not say.
+#[derive(Debug, Default, PartialEq, clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "For an ONNX file")]
+pub struct Args {
+    /// The name that clients ask for [default: the file's]
+    #[arg(long)]
+    name: Option<String>,
+    /// The version's name [default: 1]
+    #[arg(long)]
+    version: Option<String>,
+    /// A float input is (pixel - mean) / std, for pixels of 0-255: one number, or one for each
+    /// channel. Only photos need these
+    #[arg(long, value_delimiter = ',', num_args = 1..=3)]
+    mean: Vec<f32>,
+    /// See `--mean`
+    #[arg(long, value_delimiter = ',', num_args = 1..=3)]
+    std: Vec<f32>,
+    /// How a photo is brought to the model's size [default: squeeze]
+    #[arg(long)]
+    resize: Option<Resize>,
+    /// The size of its images, if it takes any
+    #[arg(long, value_name = "HxW", value_parser = input::height_x_width)]
+    size: Option<[usize; 2]>,
+    /// The output that holds the class scores, if several could
+    #[arg(long, value_name = "NAME")]
+    output: Option<String>,
+    /// What that output means: logits, probabilities, tag-logits, tag-probabilities or embedding
+    #[arg(long, value_parser = FormFlag::parse)]
+    form: Option<FormFlag>,
+    /// The probability at which a photo has a tag [default: 0.5]
+    #[arg(long)]
+    threshold: Option<f32>,
+    /// Class names, one a line
+    #[arg(long, value_name = "FILE")]
+    labels: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum FormFlag {
+    Scores(Form),
+    Embedding,
+}
+
+impl FormFlag {
+    fn parse(text: &str) -> Result<Self, &'static str> {
+        match Form::from_str(text, false) {
+            Ok(form) => Ok(Self::Scores(form)),
+            Err(_) if text == "embedding" => Ok(Self::Embedding),
+            Err(_) => Err("pass logits, probabilities, tag-logits, tag-probabilities or embedding"),
+        }
+    }
+}
+
+/// Writes the bundle into the folder `out`, and proves that it runs. Also returns what the user
+/// should know of how the model was read.
+pub fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> {
+    let write = || {
+        let folder = path.parent().unwrap_or(path);
+        let model = weights::as_one_file(&fs::read(path)?, folder).context(NOT_ONNX)?;
+        let (manifest, notes) = describe(path, &model, args)?;
+        manifest.check().map_err(|problem| anyhow!(problem))?;
+        fs::write(out.join(MODEL_FILE), model)?;
+        fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;
+        let bundle = Bundle::open(out)?;
+        Runtime::load(&bundle)?;
+        anyhow::Ok((bundle, notes))
+    };
+    write().with_context(|| format!("cannot serve `{}`", path.display()))
+}
+
+const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
+
+fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<String>)> {
+    let mut session = runtime::single_threaded(library::environment()?, model).context(NOT_ONNX)?;
+    let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
+    let mut notes = Vec::new();
+    let input = input::describe(&session, args)?;
+    if input.tensors_only {
+        notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
+    }
+    let output = outputs::scores(&mut session, &graph, &input, args, &mut notes)?;
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    let is_odd = |c: char| !c.is_ascii_alphanumeric() && c != '_';
+    let manifest = Manifest {
+        format: FORMAT,
+        model: args.name.clone().unwrap_or_else(|| stem.replace(is_odd, "-")),
+        version: args.version.clone().unwrap_or_else(|| "1".into()),
+        input,
+        other_outputs: outputs::others(&session, &output, &mut notes),
+        output,
+        code: Default::default(),
+        files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
+        measured: Default::default(),
+    };
+    Ok((manifest, notes))
+}
