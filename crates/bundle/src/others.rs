@@ -75,6 +75,10 @@ impl Element {
         }
     }
 
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Fp16 | Self::Bf16 | Self::Fp32 | Self::Fp64)
+    }
+
     /// One value of a floating-point type.
     pub fn float(self, value: &[u8]) -> Option<f64> {
         Some(match self {

@@ -1,6 +1,7 @@
 """The client for asyncio."""
 
 import ssl
+from collections.abc import Sequence
 from time import monotonic
 
 import numpy as np
@@ -59,19 +60,21 @@ class AsyncClient:
         since: float | None = None,
         version: str | None = None,
         id: str | None = None,
+        outputs: Sequence[str] = (),
         **parameters,
     ) -> Answer:
         """Returns the answer for `batch` [rows, ...], or raises `Refused` or `BadRequest`.
 
         The deadline counts from `since`, a `time.monotonic()`, or else from now. `parameters` are
-        the frontend's: `exact_only`, `min_confidence` and `allow_partial`.
+        the frontend's: `exact_only`, `min_confidence` and `allow_partial`. Naming any of the
+        model's `outputs` but its class scores implies `exact_only`.
         """
         if not self._is_open:
             raise RuntimeError("the client is closed; call it inside `async with`")
         deadline = self.deadline if deadline is None else check_deadline(deadline)
         give_up_at = (since or monotonic()) + deadline - TIMER_SLACK_S
         request = Request.infer(
-            self.model, version, self.input, batch, id=id, parameters=parameters, token=self._token
+            self.model, version, self.input, batch, id=id, outputs=outputs, parameters=parameters, token=self._token
         )
         return await Query(request, give_up_at, self._pool).outcome
 

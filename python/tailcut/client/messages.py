@@ -21,7 +21,7 @@ class Request:
     tensor: bytes
 
     @classmethod
-    def infer(cls, model, version, name, batch, *, id, parameters, token) -> "Request":
+    def infer(cls, model, version, name, batch, *, id, outputs, parameters, token) -> "Request":
         if getattr(batch, "dtype", None) not in DATATYPES:
             raise BadRequest("bad_input", "pass a NumPy array of uint8 or float32, as [rows, ...]")
         path = f"/v2/models/{quote(model, safe='')}"
@@ -34,6 +34,8 @@ class Request:
             "parameters": {"binary_data_size": batch.nbytes},
         }
         description = {"inputs": [tensor], "parameters": parameters | {"binary_data_output": True}}
+        if outputs:
+            description["outputs"] = [{"name": output} for output in outputs]
         if id is not None:
             description["id"] = id
         headers = f"authorization: Bearer {token}\r\n" if token else ""
@@ -61,10 +63,27 @@ def decode(response: Response, frontend: str) -> Answer | Failure:
 def _answer(response: Response, frontend: str) -> Answer:
     length = int(response.headers[JSON_LENGTH])
     description = json.loads(response.body[:length])
-    scores = np.frombuffer(response.body[length:], "<f4")
-    scores = scores.reshape(description["outputs"][0]["shape"])
+    outputs = {}
+    for output in description["outputs"]:
+        start, length = length, length + output["parameters"]["binary_data_size"]
+        values = _values(output["datatype"], response.body[start:length])
+        outputs[output["name"]] = values.reshape(output["shape"])
     marks = description["parameters"]
-    return Answer(scores, marks["kind"], description["model_version"], marks, frontend)
+    return Answer(outputs, marks["kind"], description["model_version"], marks, frontend)
+
+
+def _values(datatype: str, data: bytes) -> np.ndarray:
+    if datatype == "BF16":
+        # NumPy has no such type, and it is the upper half of a float32.
+        return (np.frombuffer(data, "<u2").astype("<u4") << 16).view("<f4")
+    if datatype != "BYTES":
+        return np.frombuffer(data, datatype.lower().replace("fp", "float"))
+    texts, end = [], 0
+    while end < len(data):
+        start = end + 4
+        end = start + int.from_bytes(data[end:start], "little")
+        texts.append(data[start:end])
+    return np.array(texts, object)
 
 
 def _failure(response: Response) -> Failure:

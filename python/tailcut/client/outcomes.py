@@ -7,8 +7,8 @@ import numpy as np
 
 @dataclass(frozen=True)
 class Answer:
-    scores: np.ndarray
-    """FP32 [rows, classes]."""
+    outputs: dict[str, np.ndarray]
+    """By name. A reconstruction has only the class scores."""
     kind: str
     """"exact" or "reconstructed". For a batch, the weakest among its rows."""
     version: str
@@ -16,6 +16,11 @@ class Answer:
     """All of the response's marks, such as `confidence`, `group` and `row_kinds`."""
     frontend: str
     """The address that answered."""
+
+    @property
+    def scores(self) -> np.ndarray:
+        """The first output. Unless others were asked for, that is FP32 [rows, classes]."""
+        return next(iter(self.outputs.values()))
 
     @property
     def digest(self) -> str | None:

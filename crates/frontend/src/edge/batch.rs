@@ -4,28 +4,25 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tailcut_bundle::manifest::{InputSpec, OutputSpec};
-use tailcut_bundle::{Bundle, Datatype, Input};
+use tailcut_bundle::manifest::InputSpec;
+use tailcut_bundle::others::Element;
+use tailcut_bundle::{Datatype, Input};
 
 use super::error::{Error, Reason};
 use super::memory::Memory;
-use super::options::Options;
-
-/// An id is kept while its query lives, and is written to the audit log.
-const MAX_ID_BYTES: usize = 256;
+use super::request::Question;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;
 /// What may join a group: true pixels, with room for a resize that overshoots.
 const ORDINARY_PIXELS: [f32; 2] = [-16.0, 271.0];
 
-/// Rows that are fit to be queries. [`Batch::new`] is the only way to make one.
+/// Rows that are fit to be queries. Only this module's checks can make one.
 pub struct Batch {
-    pub bundle: Arc<Bundle>,
-    pub id: Option<Arc<str>>,
-    pub options: Options,
+    pub question: Question,
     rows: usize,
-    data: Bytes,
+    /// The rows end to end, or each by itself.
+    parts: Vec<Bytes>,
 }
 
 /// What a request says about its input tensor.
@@ -35,30 +32,30 @@ pub struct Declared<'a> {
     pub shape: &'a [i64],
 }
 
+impl Declared<'_> {
+    /// Whether it holds JPEG or PNG files, and not their pixels.
+    pub fn is_photos(&self) -> bool {
+        self.datatype == "BYTES"
+    }
+}
+
 impl Batch {
     /// `data` is little-endian, and `rows` comes from [`count_rows`].
-    pub fn new(
-        bundle: Arc<Bundle>,
-        id: Option<&str>,
-        mut options: Options,
-        rows: usize,
-        data: Bytes,
-    ) -> Result<Self, Error> {
-        if id.is_some_and(|id| id.len() > MAX_ID_BYTES) {
-            return Err(Error::bad_input(format!(
-                "the `id` is too long; keep it to {MAX_ID_BYTES} bytes"
-            )));
-        }
-        let spec = &bundle.manifest().input;
+    pub fn new(mut question: Question, rows: usize, data: Bytes) -> Result<Self, Error> {
+        let spec = &question.bundle.manifest().input;
         check_length(spec, rows, &data)?;
         if spec.datatype != Datatype::Uint8 && !is_ordinary(spec, &data) {
             check_floats(spec, &data)?;
             // The encoder clamps such values and the model does not, so the decoder would subtract
             // an output that the parity never held. They get an exact answer, outside any group.
-            options.exact_only = true;
+            question.options.exact_only = true;
         }
-        let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self { bundle, id, options, rows, data })
+        Ok(Self { question, rows, parts: vec![data] })
+    }
+
+    /// Rows that we decoded ourselves need no checks.
+    pub fn of_photos(question: Question, rows: Vec<Bytes>) -> Self {
+        Self { question, rows: rows.len(), parts: rows }
     }
 
     pub fn rows(&self) -> usize {
@@ -67,19 +64,21 @@ impl Batch {
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
     pub fn hold(&mut self, memory: &Arc<Memory>, body: Bytes) -> Result<(), Error> {
-        if !body.as_ptr_range().contains(&self.data.as_ptr()) {
-            drop(body);
-            self.data = memory.hold(std::mem::take(&mut self.data))?;
+        let counted = body.as_ptr_range();
+        drop(body);
+        for part in self.parts.iter_mut().filter(|part| !counted.contains(&part.as_ptr())) {
+            *part = memory.hold(std::mem::take(part))?;
         }
         Ok(())
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> {
-        self.data.chunks(self.data.len() / self.rows).zip(0..).map(|(data, row)| Input {
-            data: self.data.slice_ref(data),
-            id: self.id.clone(),
-            row,
-        })
+        let row_bytes = self.parts[0].len() * self.parts.len() / self.rows;
+        let rows = self
+            .parts
+            .iter()
+            .flat_map(move |part| part.chunks(row_bytes).map(|row| part.slice_ref(row)));
+        rows.zip(0..).map(|(data, row)| Input { data, id: self.question.id.clone(), row })
     }
 }
 
@@ -97,20 +96,24 @@ pub fn only_input<'a, T>(spec: &InputSpec, inputs: &'a [T]) -> Result<&'a T, Err
 /// Checks a tensor's name, type and shape, before any work is spent on its data.
 pub fn count_rows(spec: &InputSpec, input: Declared, max_batch: u32) -> Result<usize, Error> {
     let Declared { name, datatype, shape } = input;
+    let is_row = |row: &[i64]| match input.is_photos() {
+        true => matches!(row, [] | [1]),
+        false => row == spec.shape.map(|size| size as i64),
+    };
     if name != spec.name {
         let expected = &spec.name;
         return Err(Error::bad_input(format!(
             "the model has no input `{name:.64}`; name it `{expected}`"
         )));
     }
-    if datatype != spec.datatype.name() {
+    if datatype != spec.datatype.name() && !input.is_photos() {
         let expected = spec.datatype.name();
         return Err(Error::bad_input(format!(
-            "`{name}` has datatype {datatype:.16}; send it as {expected}"
+            "`{name}` has datatype {datatype:.16}; send it as {expected}, or photos as BYTES"
         )));
     }
     match shape {
-        [rows, row @ ..] if *rows > 0 && row == spec.shape.map(|size| size as i64) => {
+        [rows, row @ ..] if *rows > 0 && is_row(row) => {
             if *rows > max_batch.into() {
                 let advice = format!(
                     "the batch has {rows} rows; send at most {max_batch} in a request, \
@@ -120,6 +123,9 @@ pub fn count_rows(spec: &InputSpec, input: Declared, max_batch: u32) -> Result<u
             }
             Ok(*rows as usize)
         }
+        _ if input.is_photos() => Err(Error::bad_input(format!(
+            "`{name}` has the wrong shape for BYTES; send [N] or [N, 1] for N photos, N at least 1"
+        ))),
         _ => {
             let (shown, [a, b, c]) = (&shape[..shape.len().min(8)], spec.shape);
             Err(Error::bad_input(format!(
@@ -129,21 +135,17 @@ pub fn count_rows(spec: &InputSpec, input: Declared, max_batch: u32) -> Result<u
     }
 }
 
-/// Checks an output that the client asked for by name.
-pub fn check_output(spec: &OutputSpec, name: &str, classification: bool) -> Result<(), Error> {
-    let expected = &spec.name;
-    if name != expected {
+/// The files in a raw BYTES tensor of this many `rows`.
+pub fn split_photos(rows: usize, raw: &Bytes) -> Result<Vec<Bytes>, Error> {
+    let files: Vec<_> =
+        Element::Bytes.values(raw).take(rows).map(|file| raw.slice_ref(file)).collect();
+    if files.len() != rows || files.iter().map(|file| 4 + file.len()).sum::<usize>() != raw.len() {
         return Err(Error::bad_input(format!(
-            "the model has no output `{name:.64}`; ask for `{expected}`"
+            "the BYTES input does not hold {rows} files; put each one's length before it, in four \
+             bytes, little-endian"
         )));
     }
-    if classification {
-        return Err(Error::bad_input(
-            "the classification extension is not supported; leave out `classification` \
-             (`class_count` in tritonclient), or post a photo to /classify for labels",
-        ));
-    }
-    Ok(())
+    Ok(files)
 }
 
 fn check_length(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error> {

@@ -30,6 +30,7 @@ pub enum Reason {
     UnknownPath,
     WrongMethod,
     UnknownEncoding,
+    Unsupported,
 }
 
 impl Reason {
@@ -47,6 +48,7 @@ impl Reason {
             Self::UnknownPath => "unknown_path",
             Self::WrongMethod => "wrong_method",
             Self::UnknownEncoding => "unknown_encoding",
+            Self::Unsupported => "unsupported",
         }
     }
 
@@ -67,6 +69,8 @@ impl Reason {
             Self::UnknownPath => (Http::NOT_FOUND, Code::Unimplemented),
             Self::WrongMethod => (Http::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::UnknownEncoding => (Http::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented),
+            // Not 501, which a load balancer would hold against this frontend.
+            Self::Unsupported => (Http::BAD_REQUEST, Code::Unimplemented),
         }
     }
 }

@@ -10,6 +10,7 @@ use tailcut_fleet::Defaults;
 use super::batch::Batch;
 use super::error::Error;
 use super::reply::Reply;
+use super::request::Question;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
 use crate::dispatch::{Prediction, Request};
@@ -18,30 +19,31 @@ use crate::dispatch::{Prediction, Request};
 const SMALL_WRITING: Duration = Duration::from_millis(5);
 
 impl Edge {
-    /// Gives the response that `write` makes of the reply. If that takes long enough to need a
-    /// worker, `writing` says how long.
+    /// Gives the response that `write` makes of the reply, on a worker if that takes long.
     pub(super) async fn infer<T: Send + 'static>(
         &self,
         batch: Batch,
         caller: Caller,
-        deadline: Instant,
-        writing: Option<Duration>,
-        write: impl FnOnce(&Reply) -> T + Send + 'static,
+        write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
+        let Question { bundle, options, selection, .. } = &batch.question;
+        selection.check_size(bundle.manifest(), batch.rows())?;
+        let deadline = self.deadline(bundle, caller.arrived, options.timeout);
+        let writing = selection.time_to_write(bundle.manifest(), batch.rows());
         let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
         if due <= Instant::now() {
-            self.count_late(&batch.bundle, batch.rows(), caller);
+            self.count_late(bundle, batch.rows(), caller);
             return Err(Error::too_late("read"));
         }
         let rows = self.ask(&batch, caller.tenant, due).await;
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
-            self.dispatcher.meter.count(&batch.bundle, &rows, caller.arrived.elapsed());
-            return Ok(write(&Reply::new(batch, rows)?));
+            self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
+            return Ok(write(Reply::new(batch.question, rows)?));
         };
 
-        let (bundle, answered) = (batch.bundle.clone(), rows.clone());
+        let (bundle, answered) = (bundle.clone(), rows.clone());
         let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
-        let job = move || Ok(Reply::new(batch, answered).map(|reply| write(&reply)));
+        let job = move || Ok(Reply::new(batch.question, answered).map(write));
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
@@ -61,18 +63,19 @@ impl Edge {
         tenant: Tenant,
         deadline: Instant,
     ) -> Vec<Result<Prediction, Refusal>> {
-        let min_confidence = (batch.options.min_confidence)
-            .unwrap_or_else(|| self.defaults(&batch.bundle).min_confidence);
+        let Question { bundle, options, .. } = &batch.question;
+        let min_confidence =
+            options.min_confidence.unwrap_or_else(|| self.defaults(bundle).min_confidence);
         // Every row is queued before the first is awaited.
         let submit = |input| {
             self.dispatcher.submit(Request {
-                bundle: batch.bundle.clone(),
+                bundle: bundle.clone(),
                 input,
                 tenant,
                 deadline,
-                exact_only: batch.options.exact_only,
+                exact_only: options.exact_only,
                 min_confidence,
-                trace_parent: batch.options.trace_parent,
+                trace_parent: options.trace_parent,
             })
         };
         let pending: Vec<_> = batch.inputs().map(submit).collect();

@@ -3,36 +3,37 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
 use tailcut_bundle::{Bundle, Manifest};
 
 use super::Edge;
 use super::grpc::proto::{ModelMetadataResponse, ServerMetadataResponse, TensorMetadata};
 
-/// Stands for the batch dimension.
-const ANY_SIZE: i64 = -1;
-
 pub fn server() -> ServerMetadataResponse {
     ServerMetadataResponse {
         name: "tailcut".into(),
         version: env!("CARGO_PKG_VERSION").into(),
-        extensions: vec!["binary_tensor_data".into(), "parameters".into()],
+        extensions: vec!["binary_tensor_data".into(), "classification".into(), "parameters".into()],
     }
 }
 
 impl Edge {
     pub(super) fn model_metadata(&self, bundle: &Bundle) -> ModelMetadataResponse {
-        let Manifest { model: name, input, output, .. } = bundle.manifest();
-        let tensor = |name: &str, datatype: &str, row: &[usize]| TensorMetadata {
-            name: name.into(),
-            datatype: datatype.into(),
-            shape: [ANY_SIZE].into_iter().chain(row.iter().map(|&size| size as i64)).collect(),
+        let manifest @ Manifest { model: name, input, .. } = bundle.manifest();
+        let image = TensorMetadata {
+            name: input.name.clone(),
+            datatype: input.datatype.name().into(),
+            shape: [ANY_SIZE].into_iter().chain(input.shape.map(|side| side as i64)).collect(),
         };
+        let outputs = manifest.outputs().map(|TensorSpec { name, datatype, shape }| {
+            TensorMetadata { name, datatype: datatype.to_string(), shape }
+        });
         ModelMetadataResponse {
             name: name.clone(),
             versions: self.catalog.versions(name),
             platform: "onnx_onnxv1".into(),
-            inputs: vec![tensor(&input.name, input.datatype.name(), &input.shape)],
-            outputs: vec![tensor(&output.name, "FP32", &[output.classes])],
+            inputs: vec![image],
+            outputs: outputs.collect(),
         }
     }
 

@@ -7,9 +7,9 @@
 //! 2. [`body`] reads its bytes, within bounds of size, time and [`memory`].
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
 //!    would take long.
-//! 4. [`batch`] and [`options`] check it against the model. Bad input gets no further, so it can
-//!    never spoil the reconstructions of a group.
-//! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`].
+//! 4. [`batch`], [`options`] and [`selection`] check the [`request`] against the model. Bad input
+//!    gets no further, so it can never spoil the reconstructions of a group.
+//! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
 //!
 //! When a client goes, its request's future is dropped, which cancels its work wherever it has got
 //! to. Hyper does that for gRPC, and [`hangup`] for HTTP.
@@ -29,7 +29,11 @@ mod metadata;
 mod options;
 mod photo;
 mod reply;
+mod request;
+mod selection;
 mod settings;
+mod tensors;
+mod unsupported;
 mod workers;
 
 use std::io;

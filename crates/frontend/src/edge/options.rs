@@ -7,6 +7,7 @@ use tailcut_observe::trace::Parent;
 
 use super::error::Error;
 use super::settings::MAX_TIMEOUT;
+use super::unsupported::Extension;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -36,6 +37,12 @@ impl Options {
                 self.min_confidence = Some(number(name, value, 1.0, "a number")? as f32)
             }
             "allow_partial" => self.allow_partial = flag(name, value)?,
+            // Some clients send these always, set to nothing.
+            "sequence_id" | "sequence_start" | "sequence_end"
+                if !["", "0", "false"].contains(&value) =>
+            {
+                return Err(Extension::Sequences.into());
+            }
             _ => {
                 if let Some(ours) = Self::NAMES.iter().find(|ours| is_near_miss(name, ours)) {
                     let advice = format!("there is no parameter `{name}`; write `{ours}`");

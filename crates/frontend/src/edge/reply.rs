@@ -6,8 +6,10 @@ use std::sync::Arc;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Refusal;
 
-use super::batch::Batch;
 use super::error::{Error, Reason};
+use super::request::Question;
+use super::selection::Source;
+use super::tensors::Tensor;
 use crate::dispatch::{Prediction, Reconstructed};
 
 type Row = Result<Prediction, Refusal>;
@@ -15,6 +17,7 @@ type Row = Result<Prediction, Refusal>;
 pub struct Reply {
     pub bundle: Arc<Bundle>,
     pub id: Option<Arc<str>>,
+    pub tensors: Vec<Tensor>,
     rows: Vec<Row>,
 }
 
@@ -29,39 +32,33 @@ pub enum Parameter<'a> {
 impl Reply {
     /// A refused row refuses the whole request unless the client allowed otherwise: one that
     /// takes the argmax of every row would read a row of NaN as class 0, which is a guess.
-    pub fn new(batch: Batch, rows: Vec<Row>) -> Result<Self, Error> {
+    pub fn new(question: Question, rows: Vec<Row>) -> Result<Self, Error> {
+        let Question { bundle, id, options, selection } = question;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
         match refusals().next() {
-            Some(&refusal) if refusals().count() == rows.len() => Err(refusal.into()),
-            Some(&refusal) if !batch.options.allow_partial => {
+            Some(&refusal) if refusals().count() == rows.len() => return Err(refusal.into()),
+            Some(&refusal) if !options.allow_partial => {
                 let advice = format!(
                     "{} of {} rows were refused: {refusal}. Set the parameter `allow_partial` \
                      to get the other rows",
                     refusals().count(),
                     rows.len()
                 );
-                Err(Error::new(Reason::Refused(refusal), advice))
+                return Err(Error::new(Reason::Refused(refusal), advice));
             }
-            _ => Ok(Self { bundle: batch.bundle, id: batch.id, rows }),
+            _ => {}
         }
+        // A request that names another output is never given a reconstruction, so it loses none.
+        let is_exact = !rows.iter().any(|row| reconstruction(row).is_some());
+        let wanted = selection.outputs.iter().filter(|it| is_exact || it.source == Source::Scores);
+        let outputs: Vec<_> = rows.iter().map(|row| Some(&row.as_ref().ok()?.scores)).collect();
+        let tensors = wanted.map(|wanted| Tensor::new(&bundle, wanted, &outputs));
+        Ok(Self { tensors: tensors.collect::<Result<_, _>>()?, bundle, id, rows })
     }
 
-    pub fn shape(&self) -> [usize; 2] {
-        [self.rows.len(), self.bundle.manifest().output.classes]
-    }
-
-    /// All rows end to end, with NaN in those that were refused.
-    pub fn scores(&self) -> impl Iterator<Item = f32> {
-        let [_, classes] = self.shape();
-        self.rows.iter().flat_map(move |row| {
-            let scores = row.as_ref().map_or(&[][..], |prediction| &prediction.scores);
-            scores.iter().copied().chain(std::iter::repeat(f32::NAN)).take(classes)
-        })
-    }
-
-    pub fn append_raw_scores(&self, buffer: &mut Vec<u8>) {
-        buffer.reserve(self.shape().iter().product::<usize>() * size_of::<f32>());
-        self.scores().for_each(|score| buffer.extend_from_slice(&score.to_le_bytes()));
+    /// The scores of the first row that was answered.
+    pub fn scores(&self) -> &[f32] {
+        self.rows.iter().flatten().next().map_or(&[], |prediction| &prediction.scores)
     }
 
     /// The weakest kind among the rows.

@@ -7,30 +7,21 @@ use prost::Message;
 use tailcut_bundle::Datatype;
 
 use super::proto::infer_parameter::Choice;
-use super::proto::{InferParameter, ModelInferRequest, ModelInferResponse, Tensor};
-use super::{decode, version};
+use super::proto::{
+    InferParameter, ModelInferRequest, ModelInferResponse, RequestedOutput, Tensor,
+};
+use super::{census, decode, version};
 use crate::catalog::Catalog;
 use crate::edge::batch::{self, Batch, Declared};
 use crate::edge::error::Error;
 use crate::edge::options::Options;
 use crate::edge::reply::{Parameter, Reply};
+use crate::edge::request::{Question, Request};
+use crate::edge::selection::{Asked, Selection};
+use crate::edge::unsupported::Extension;
 
-/// Far more parameters and tensors than any honest request has.
-const MAX_PARTS: usize = 256;
 /// Encoders put the parameters before the tensors, and so within this much of the start.
 const GLANCE_BYTES: usize = 1 << 10;
-
-/// Counts the parts of a `ModelInferRequest` without storing them. An empty tensor is two bytes on
-/// the wire and over a hundred in memory, so a message full of them is a bomb.
-#[derive(prost::Message)]
-struct Census {
-    #[prost(message, repeated, tag = "4")]
-    parameters: Vec<()>,
-    #[prost(message, repeated, tag = "5")]
-    inputs: Vec<()>,
-    #[prost(message, repeated, tag = "6")]
-    outputs: Vec<()>,
-}
 
 /// The model and the `timeout` of a request that is too large to parse here.
 pub fn glance(message: &Bytes) -> (String, Option<Duration>) {
@@ -43,13 +34,8 @@ pub fn glance(message: &Bytes) -> (String, Option<Duration>) {
     (start.model_name, options.timeout)
 }
 
-pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Batch, Error> {
-    let Census { parameters, inputs, outputs } = decode(message.clone())?;
-    if parameters.len() + inputs.len() + outputs.len() > MAX_PARTS {
-        return Err(Error::bad_input(
-            "the request has hundreds of tensors or parameters; send one input for the whole batch",
-        ));
-    }
+pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request, Error> {
+    census::check(&message, max_batch as usize)?;
     let request: ModelInferRequest = decode(message)?;
     let bundle = catalog.resolve(&request.model_name, version(&request.model_version))?;
     let manifest = bundle.manifest();
@@ -58,16 +44,45 @@ pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Batc
     for (name, value) in &request.parameters {
         options.set(name, &text(value))?;
     }
-    for output in &request.outputs {
-        let classification = output.parameters.contains_key("classification");
-        batch::check_output(&manifest.output, &output.name, classification)?;
-    }
     let tensor = batch::only_input(&manifest.input, &request.inputs)?;
+    let mut parameters =
+        request.outputs.iter().map(|it| &it.parameters).chain([&tensor.parameters]);
+    if parameters.any(|it| it.contains_key("shared_memory_region")) {
+        return Err(Extension::SharedMemory.into());
+    }
+    let asked: Vec<_> = request.outputs.iter().map(asked).collect::<Result<_, _>>()?;
+    let selection = Selection::new(manifest, asked.into_iter(), true)?;
+
     let declared =
         Declared { name: &tensor.name, datatype: &tensor.datatype, shape: &tensor.shape };
+    let (is_photos, datatype) = (declared.is_photos(), manifest.input.datatype);
     let rows = batch::count_rows(&manifest.input, declared, max_batch)?;
-    let data = data(manifest.input.datatype, tensor, &request.raw_input_contents)?;
-    Batch::new(bundle, Some(&request.id), options, rows, data)
+    let question = Question::new(bundle, Some(&request.id), options, selection)?;
+    if is_photos {
+        return Ok(Request::Photos(question, files(rows, tensor, &request.raw_input_contents)?));
+    }
+    Batch::new(question, rows, data(datatype, tensor, &request.raw_input_contents)?)
+        .map(Request::Rows)
+}
+
+fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {
+    let classes = output.parameters.get("classification").map_or(Ok(0), |it| text(it).parse());
+    let classes = classes.map_err(|_| {
+        Error::bad_input("`classification` is how many classes you want; give a whole number")
+    })?;
+    // Always raw, as in Triton, whose client reads nothing else.
+    Ok(Asked { name: &output.name, binary: true, classes })
+}
+
+fn files(rows: usize, tensor: &Tensor, raw: &[Bytes]) -> Result<Vec<Bytes>, Error> {
+    match (raw, tensor.contents.as_ref().map_or(&[][..], |contents| &contents.bytes_contents)) {
+        ([raw], []) => batch::split_photos(rows, raw),
+        ([], files) if files.len() == rows => Ok(files.to_vec()),
+        _ => Err(Error::bad_input(format!(
+            "give `{}` either one entry in `raw_input_contents`, or {rows} in `bytes_contents`",
+            tensor.name
+        ))),
+    }
 }
 
 fn text(parameter: &InferParameter) -> String {
@@ -104,7 +119,7 @@ fn data(datatype: Datatype, tensor: &Tensor, raw: &[Bytes]) -> Result<Bytes, Err
     }
 }
 
-pub fn response(reply: &Reply) -> ModelInferResponse {
+pub fn response(reply: Reply) -> ModelInferResponse {
     let manifest = reply.bundle.manifest();
     let parameters = reply.parameters().into_iter().map(|(name, value)| {
         let choice = match value {
@@ -113,20 +128,18 @@ pub fn response(reply: &Reply) -> ModelInferResponse {
         };
         (name.into(), InferParameter { choice: Some(choice) })
     });
-    let mut scores = Vec::new();
-    reply.append_raw_scores(&mut scores);
+    let outputs = reply.tensors.iter().map(|tensor| Tensor {
+        name: tensor.source.name(manifest).into(),
+        datatype: tensor.datatype.to_string(),
+        shape: tensor.shape.iter().map(|&side| side as i64).collect(),
+        ..Tensor::default()
+    });
     ModelInferResponse {
         model_name: manifest.model.clone(),
         model_version: manifest.version.clone(),
         id: reply.id.as_deref().unwrap_or_default().into(),
         parameters: parameters.collect(),
-        outputs: vec![Tensor {
-            name: manifest.output.name.clone(),
-            datatype: "FP32".into(),
-            shape: reply.shape().map(|size| size as i64).into(),
-            contents: None,
-        }],
-        // Always raw, as in Triton, whose client reads nothing else.
-        raw_output_contents: vec![scores.into()],
+        outputs: outputs.collect(),
+        raw_output_contents: reply.tensors.into_iter().map(|tensor| tensor.data.into()).collect(),
     }
 }

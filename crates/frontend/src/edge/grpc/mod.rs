@@ -3,6 +3,7 @@
 //! Tonic writes the responses. Requests are read like any other body and not by tonic's server,
 //! which would decompress and parse them on the runtime's thread, outside our memory bound.
 
+mod census;
 mod infer;
 
 #[allow(dead_code, reason = "some requests are empty, so they are never decoded")]
@@ -26,7 +27,7 @@ use tonic_prost::ProstCodec;
 
 use super::body::Encoding;
 use super::error::{Error, Reason};
-use super::reply::Reply;
+use super::request::Envelope;
 use super::settings::MAX_TIMEOUT;
 use super::workers::Work;
 use super::{Caller, Edge, metadata};
@@ -85,12 +86,10 @@ async fn respond(
                 let (model, timeout) = infer::glance(&message);
                 sooner(timeout).or(edge.catalog.defaults_of(&model).deadline())
             };
-            let mut batch = edge.parse(work, caller, glance, parse).await?;
-            batch.hold(&edge.memory, message)?;
-            batch.options.trace_parent = Parent::of(&head.headers);
-            let deadline = edge.deadline(&batch.bundle, arrived, sooner(batch.options.timeout));
-            edge.infer(batch, caller, deadline, None, |reply: &Reply| ok(infer::response(reply)))
-                .await
+            let request = edge.parse(work, caller, glance, parse).await?;
+            let trace_parent = Parent::of(&head.headers);
+            let envelope = Envelope { body: message, caller, timeout: call_timeout, trace_parent };
+            edge.answer(request, envelope, |reply| ok(infer::response(reply))).await
         }
         "ServerMetadata" => Ok(ok(metadata::server())),
         "ModelReady" => {

@@ -6,19 +6,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hyper::header::HeaderValue;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use tailcut_bundle::Bundle;
-use tailcut_bundle::manifest::InputSpec;
 
-use super::encode::Format;
 use super::parameters::Parameters;
 use super::values;
 use crate::edge::batch::{self, Batch, Declared};
 use crate::edge::error::Error;
+use crate::edge::request::{Question, Request};
+use crate::edge::selection::{Asked, Selection};
+use crate::edge::unsupported::Extension;
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object with `inputs`")]
-struct Request<'a> {
+struct Body<'a> {
     #[serde(borrow)]
     id: Option<Cow<'a, str>>,
     parameters: Option<Parameters>,
@@ -52,7 +54,8 @@ struct Output<'a> {
 struct TensorParameters {
     binary_data_size: Option<usize>,
     binary_data: Option<bool>,
-    classification: Option<u32>,
+    classification: Option<usize>,
+    shared_memory_region: Option<IgnoredAny>,
 }
 
 pub fn json_length(header: &HeaderValue) -> Result<usize, Error> {
@@ -71,9 +74,9 @@ pub fn request(
     body: &Bytes,
     json_length: Option<usize>,
     max_batch: u32,
-) -> Result<(Batch, Format), Error> {
+) -> Result<Request, Error> {
     let json = body.get(..json_length.unwrap_or(body.len())).ok_or_else(wrong_json_length)?;
-    let request: Request = serde_json::from_slice(json).map_err(|error| {
+    let request: Body = serde_json::from_slice(json).map_err(|error| {
         Error::bad_input(format!(
             "the body is not an inference request ({:.200}); send complete JSON with `inputs` \
              and no NaN or infinity. Raw tensors need `Inference-Header-Content-Length`, and \
@@ -88,32 +91,59 @@ pub fn request(
         return Err(mistake);
     }
 
-    let mut binary = binary_data_output;
-    for output in request.outputs.iter().flatten() {
-        let asked = output.parameters.unwrap_or_default();
-        batch::check_output(&manifest.output, &output.name, asked.classification > Some(0))?;
-        binary = asked.binary_data.or(binary);
-    }
-    let format = if binary == Some(true) { Format::Binary } else { Format::Json };
-
     let tensor = batch::only_input(&manifest.input, &request.inputs)?;
+    let outputs = request.outputs.unwrap_or_default();
+    let mut parameters = outputs.iter().map(|output| output.parameters).chain([tensor.parameters]);
+    if parameters.any(|it| it.is_some_and(|it| it.shared_memory_region.is_some())) {
+        return Err(Extension::SharedMemory.into());
+    }
+    let binary = binary_data_output.unwrap_or_default();
+    let selection = Selection::new(manifest, outputs.iter().map(|it| it.asked(binary)), binary)?;
+
     let declared =
         Declared { name: &tensor.name, datatype: &tensor.datatype, shape: &tensor.shape };
+    let is_photos = declared.is_photos();
     let rows = batch::count_rows(&manifest.input, declared, max_batch)?;
-    let data = tensor.data(&manifest.input, rows, body.slice(json.len()..))?;
-    Ok((Batch::new(bundle, request.id.as_deref(), options, rows, data)?, format))
+    let question = Question::new(bundle, request.id.as_deref(), options, selection)?;
+    let data = match (tensor.data(body.slice(json.len()..))?, is_photos) {
+        (Data::Raw(raw), true) => {
+            return Ok(Request::Photos(question, batch::split_photos(rows, &raw)?));
+        }
+        (Data::Json(text), true) => {
+            return Ok(Request::Photos(question, values::files(rows, text)?));
+        }
+        (Data::Raw(raw), false) => raw,
+        (Data::Json(text), false) => values::parse(&question.bundle.manifest().input, rows, text)?,
+    };
+    Batch::new(question, rows, data).map(Request::Rows)
+}
+
+impl Output<'_> {
+    fn asked(&self, binary: bool) -> Asked<'_> {
+        let parameters = self.parameters.unwrap_or_default();
+        Asked {
+            name: &self.name,
+            binary: parameters.binary_data.unwrap_or(binary),
+            classes: parameters.classification.unwrap_or_default(),
+        }
+    }
+}
+
+enum Data<'a> {
+    Json(&'a str),
+    Raw(Bytes),
 }
 
 impl Tensor<'_> {
-    /// The tensor's bytes, from its `data` or from `raw`, which is what follows the JSON.
-    fn data(&self, spec: &InputSpec, rows: usize, raw: Bytes) -> Result<Bytes, Error> {
+    /// The tensor's `data`, or else `raw`, which is what follows the JSON.
+    fn data(&self, raw: Bytes) -> Result<Data<'_>, Error> {
         match (self.data, self.parameters.unwrap_or_default().binary_data_size) {
-            (None, Some(size)) if size == raw.len() => Ok(raw),
+            (None, Some(size)) if size == raw.len() => Ok(Data::Raw(raw)),
             (None, Some(size)) => Err(Error::bad_input(format!(
                 "`binary_data_size` is {size}, but {} bytes follow the JSON; make them agree",
                 raw.len()
             ))),
-            (Some(data), None) if raw.is_empty() => values::parse(spec, rows, data.get()),
+            (Some(data), None) if raw.is_empty() => Ok(Data::Json(data.get())),
             _ => Err(Error::bad_input(format!(
                 "give `{}` either `data`, or the parameter `binary_data_size` and its bytes \
                  after the JSON",

@@ -1,34 +1,13 @@
-//! Writes an inference response: JSON, which the raw scores may follow.
-
-use std::time::Duration;
+//! Writes an inference response: JSON, which raw tensors may follow.
 
 use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use serde::{Serialize, Serializer};
+use tailcut_bundle::others::Element;
 
 use super::{JSON_LENGTH, Response, json_response, to_json};
-use crate::edge::batch::Batch;
 use crate::edge::reply::Reply;
-
-/// Up to this many scores are printed on the runtime's thread.
-const LIGHT_SCORES: usize = 4096;
-/// A generous estimate for printing one score.
-const TIME_PER_SCORE: Duration = Duration::from_nanos(100);
-
-/// How the client wants its scores.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Format {
-    Json,
-    Binary,
-}
-
-impl Format {
-    /// The time to set aside for writing the response, if it is enough to need a worker.
-    pub fn time_to_write(self, batch: &Batch) -> Option<Duration> {
-        let scores = batch.rows() * batch.bundle.manifest().output.classes;
-        (self == Self::Json && scores > LIGHT_SCORES).then(|| TIME_PER_SCORE * scores as u32)
-    }
-}
+use crate::edge::tensors::Tensor;
 
 #[derive(Serialize)]
 struct Body<'a> {
@@ -38,22 +17,22 @@ struct Body<'a> {
     id: Option<&'a str>,
     #[serde(serialize_with = "parameters")]
     parameters: &'a Reply,
-    outputs: [Output<'a>; 1],
+    outputs: Vec<Output<'a>>,
 }
 
 #[derive(Serialize)]
 struct Output<'a> {
     name: &'a str,
-    datatype: &'a str,
-    shape: [usize; 2],
+    datatype: Element,
+    shape: &'a [usize],
     #[serde(flatten)]
     contents: Contents<'a>,
 }
 
 #[derive(Serialize)]
 enum Contents<'a> {
-    #[serde(rename = "data", serialize_with = "scores")]
-    Json(&'a Reply),
+    #[serde(rename = "data", serialize_with = "values")]
+    Json(&'a Tensor),
     #[serde(rename = "parameters")]
     Binary { binary_data_size: usize },
 }
@@ -63,31 +42,57 @@ fn parameters<S: Serializer>(reply: &Reply, serializer: S) -> Result<S::Ok, S::E
 }
 
 /// JSON has no NaN, so a refused row comes out as nulls.
-fn scores<S: Serializer>(reply: &Reply, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(reply.scores())
+fn values<S: Serializer>(tensor: &Tensor, serializer: S) -> Result<S::Ok, S::Error> {
+    let Tensor { datatype, data, .. } = tensor;
+    macro_rules! numbers {
+        ($type:ty) => {
+            serializer.collect_seq(data.as_chunks().0.iter().map(|&it| <$type>::from_le_bytes(it)))
+        };
+    }
+    match datatype {
+        Element::Bool => serializer.collect_seq(data.iter().map(|&byte| byte != 0)),
+        Element::Uint8 => numbers!(u8),
+        Element::Uint16 => numbers!(u16),
+        Element::Uint32 => numbers!(u32),
+        Element::Uint64 => numbers!(u64),
+        Element::Int8 => numbers!(i8),
+        Element::Int16 => numbers!(i16),
+        Element::Int32 => numbers!(i32),
+        Element::Int64 => numbers!(i64),
+        Element::Fp32 => numbers!(f32),
+        Element::Fp16 | Element::Bf16 | Element::Fp64 => {
+            serializer.collect_seq(datatype.values(data).map(|value| datatype.float(value)))
+        }
+        Element::Bytes => {
+            serializer.collect_seq(datatype.values(data).map(String::from_utf8_lossy))
+        }
+    }
 }
 
-pub fn response(reply: &Reply, format: Format) -> Response {
-    let (manifest, shape) = (reply.bundle.manifest(), reply.shape());
-    let name = &manifest.output.name;
-    let contents = match format {
-        Format::Json => Contents::Json(reply),
-        Format::Binary => {
-            Contents::Binary { binary_data_size: shape[0] * shape[1] * size_of::<f32>() }
-        }
-    };
+pub fn response(reply: Reply) -> Response {
+    let manifest = reply.bundle.manifest();
+    let outputs = reply.tensors.iter().map(|tensor| Output {
+        name: tensor.source.name(manifest),
+        datatype: tensor.datatype,
+        shape: &tensor.shape,
+        contents: match tensor.binary {
+            true => Contents::Binary { binary_data_size: tensor.data.len() },
+            false => Contents::Json(tensor),
+        },
+    });
     let mut body = to_json(&Body {
         model_name: &manifest.model,
         model_version: &manifest.version,
         id: reply.id.as_deref(),
-        parameters: reply,
-        outputs: [Output { name, datatype: "FP32", shape, contents }],
+        parameters: &reply,
+        outputs: outputs.collect(),
     });
-    if format == Format::Json {
+    let mut raw = reply.tensors.iter().filter(|tensor| tensor.binary).peekable();
+    if raw.peek().is_none() {
         return json_response(StatusCode::OK, body);
     }
     let json_length = body.len();
-    reply.append_raw_scores(&mut body);
+    raw.for_each(|tensor| body.extend_from_slice(&tensor.data));
     let mut response = Response::new(body.into());
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));

@@ -26,7 +26,7 @@ use tailcut_observe::web;
 
 use super::body::Encoding;
 use super::error::{Error, Reason};
-use super::reply::Reply;
+use super::request::Envelope;
 use super::workers::Work;
 use super::{Caller, Edge, metadata};
 
@@ -217,14 +217,10 @@ async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received) -> Result<Re
     let model = bundle.clone();
     let parse = move || decode::request(model, &whole, json_length, max_batch);
     let glance = || parameters::glance_at_timeout(json).or(edge.defaults(&bundle).deadline());
-    let (mut batch, format) = edge.parse(work, caller, glance, parse).await?;
-    batch.hold(&edge.memory, body)?;
-    batch.options.trace_parent = Parent::of(&head.headers);
-
-    let deadline = edge.deadline(&batch.bundle, caller.arrived, batch.options.timeout);
-    let writing = format.time_to_write(&batch);
-    let write = move |reply: &Reply| encode::response(reply, format);
-    edge.infer(batch, caller, deadline, writing, write).await
+    let request = edge.parse(work, caller, glance, parse).await?;
+    let envelope =
+        Envelope { body, caller, timeout: None, trace_parent: Parent::of(&head.headers) };
+    edge.answer(request, envelope, encode::response).await
 }
 
 /// The same as on the metrics port, for scrapers that should come in as clients do.

@@ -2,27 +2,24 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use hyper::StatusCode;
 use hyper::header::CONTENT_ENCODING;
 use serde::Serialize;
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::Refusal;
 use tailcut_observe::trace::Parent;
 
 use super::{Received, Response, json_response, to_json};
 use crate::catalog::NotFound;
-use crate::edge::batch::Batch;
+use crate::edge::Edge;
 use crate::edge::body::Encoding;
 use crate::edge::error::{Error, Reason};
 use crate::edge::options::Options;
 use crate::edge::reply::Reply;
-use crate::edge::{Caller, Edge};
+use crate::edge::request::Question;
+use crate::edge::selection::Selection;
+use crate::edge::tensors::best_first;
 
-/// Decoding a camera's photo takes longer than the usual deadline. Unless the client sets a
-/// `timeout`, up to this much time for uploading and decoding is not counted.
-const DECODING_ALLOWANCE: Duration = Duration::from_secs(2);
 const DEFAULT_TOP: usize = 5;
 
 /// The query string.
@@ -44,6 +41,9 @@ struct Classified<'a> {
     group: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     confidence: Option<f32>,
+    /// From a tagger: every class that reaches its threshold, best first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tags: Option<Vec<Cow<'a, str>>>,
     /// These three run in step, best first.
     labels: Vec<Cow<'a, str>>,
     scores: Vec<f32>,
@@ -76,26 +76,23 @@ pub async fn classify(
             "the body is a form; send the bare photo, as `curl --data-binary @photo.jpg` does",
         ));
     }
-    let Caller { tenant, arrived } = caller;
-    let last_start = if options.timeout.is_some() { arrived } else { arrived + DECODING_ALLOWANCE };
-    let latest = edge.deadline(&bundle, last_start, options.timeout);
-    let file = edge.decompress(body, encoding, tenant, latest).await?;
-    let row =
-        edge.decode_photo(bundle.clone(), file, tenant, latest).await.inspect_err(|error| {
-            if error.reason == Reason::Refused(Refusal::Deadline) {
-                edge.count_late(&bundle, 1, caller);
-            }
-        })?;
-    let batch = Batch::new(bundle, id.as_deref(), options, 1, edge.memory.hold(row)?)?;
-
-    let caller = Caller { tenant, arrived: Instant::now().min(last_start) };
-    let write = move |reply: &Reply| {
-        let mut body = to_json(&Classified::new(reply, top));
+    if bundle.manifest().output.is_absent() {
+        return Err(Error::bad_input(format!(
+            "the model gives no class scores, so no labels; post the photo to \
+             /v2/models/{}/infer as a BYTES input",
+            bundle.manifest().model
+        )));
+    }
+    let question = Question::new(bundle, id.as_deref(), options, Selection::nothing())?;
+    let decode_by = edge.decode_by(&question, caller);
+    let file = edge.decompress(body, encoding, caller.tenant, decode_by).await?;
+    let (batch, caller) = edge.decode_photos(question, vec![file], caller).await?;
+    let write = move |reply: Reply| {
+        let mut body = to_json(&Classified::new(&reply, top));
         body.push(b'\n');
         json_response(StatusCode::OK, body)
     };
-    let deadline = edge.deadline(&batch.bundle, caller.arrived, options.timeout);
-    edge.infer(batch, caller, deadline, None, write).await
+    edge.infer(batch, caller, write).await
 }
 
 impl Asked {
@@ -125,15 +122,16 @@ impl Asked {
 impl<'a> Classified<'a> {
     fn new(reply: &'a Reply, top: usize) -> Self {
         let manifest = reply.bundle.manifest();
-        let outputs: Vec<f32> = reply.scores().collect();
-        let probabilities = manifest.output.probabilities(&outputs);
-        let mut classes: Vec<usize> = (0..outputs.len()).collect();
-        classes.sort_by(|&a, &b| outputs[b].total_cmp(&outputs[a]));
-        classes.truncate(top);
+        let probabilities = manifest.output.probabilities(reply.scores());
+        let classes = best_first(reply.scores(), top);
         let label = |class: usize| match &manifest.output.labels {
             Some(labels) => Cow::from(&labels[class]),
             None => class.to_string().into(),
         };
+        let tags = manifest.output.form.is_tags().then(|| {
+            let count = manifest.output.answer(reply.scores()).len();
+            best_first(reply.scores(), count).into_iter().map(label).collect()
+        });
         let reconstruction = reply.least_confident();
         Self {
             model_name: &manifest.model,
@@ -143,6 +141,7 @@ impl<'a> Classified<'a> {
             kind: reply.kind(),
             group: reconstruction.map(|rebuilt| rebuilt.group.as_str()),
             confidence: reconstruction.map(|rebuilt| rebuilt.confidence),
+            tags,
             labels: classes.iter().map(|&class| label(class)).collect(),
             scores: classes.iter().map(|&class| probabilities[class]).collect(),
             classes,

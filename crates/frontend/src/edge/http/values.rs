@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use serde::de::{self, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use tailcut_bundle::manifest::{Datatype, InputSpec};
@@ -20,6 +22,28 @@ pub fn parse(spec: &InputSpec, rows: usize, json: &str) -> Result<Bytes, Error> 
             spec.datatype.name(),
         ))
     })
+}
+
+/// JSON cannot hold a file's bytes, so they come in base64, as KServe's clients send them.
+pub fn files(rows: usize, json: &str) -> Result<Vec<Bytes>, Error> {
+    // Base64 has neither of these, so they count the strings and lists before any is stored.
+    let parts = json.bytes().filter(|byte| b",[".contains(byte)).count();
+    let texts = (parts <= 2 * rows).then(|| serde_json::from_str::<Vec<File>>(json).ok()).flatten();
+    let decode = |(File::Flat(text) | File::Nested([text])): File| BASE64.decode(text).ok();
+    let texts = texts.filter(|texts| texts.len() == rows);
+    texts.and_then(|texts| texts.into_iter().map(|text| decode(text).map(Bytes::from)).collect()).ok_or_else(|| {
+        Error::bad_input(format!(
+            "the `data` of the BYTES input is wrong; send {rows} files as strings of base64, or \
+             send them raw with the binary tensor extension"
+        ))
+    })
+}
+
+#[derive(serde::Deserialize)]
+#[serde(untagged)]
+enum File {
+    Flat(String),
+    Nested([String; 1]),
 }
 
 fn parse_shaped(datatype: Datatype, shape: &[usize], json: &str) -> serde_json::Result<Vec<u8>> {

@@ -1,0 +1,46 @@
+//! Counts the parts of a `ModelInferRequest` without storing them. An empty tensor, file or
+//! parameter is two bytes on the wire and dozens in memory, so a message full of them is a bomb.
+
+use prost::encoding::{self, DecodeContext, WireType};
+
+use crate::edge::error::Error;
+
+/// Far more parameters and tensors than any honest request has.
+const MAX_PARTS: usize = 256;
+
+// The fields that hold further parts.
+const INPUTS: u32 = 5;
+const OUTPUTS: u32 = 6;
+const CONTENTS: u32 = 5;
+
+pub fn check(request: &[u8], max_batch: usize) -> Result<(), Error> {
+    let within = |(tag, part)| {
+        let tensor = parts(if let INPUTS | OUTPUTS = tag { part } else { &[] });
+        let files = |(tag, part)| parts(if tag == CONTENTS { part } else { &[] });
+        tensor.clone().chain(tensor.flat_map(files))
+    };
+    // Each row may be a file.
+    if parts(request).nth(MAX_PARTS).is_some()
+        || parts(request).flat_map(within).nth(MAX_PARTS + max_batch).is_some()
+    {
+        return Err(Error::bad_input(
+            "the request has hundreds of tensors or parameters, or more files than `--max-batch`; \
+             send one input for the whole batch",
+        ));
+    }
+    Ok(())
+}
+
+/// The fields of a message that have a length, up to any damage, which decoding will then report.
+fn parts(mut rest: &[u8]) -> impl Iterator<Item = (u32, &[u8])> + Clone {
+    std::iter::from_fn(move || {
+        loop {
+            let (tag, kind) = encoding::decode_key(&mut rest).ok()?;
+            if kind == WireType::LengthDelimited {
+                let length = encoding::decode_varint(&mut rest).ok()? as usize;
+                return Some((tag, rest.split_off(..length)?));
+            }
+            encoding::skip_field(kind, tag, &mut rest, DecodeContext::default()).ok()?;
+        }
+    })
+}

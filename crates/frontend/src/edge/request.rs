@@ -1,0 +1,84 @@
+//! An inference request that has been parsed, whichever transport brought it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tailcut_bundle::Bundle;
+use tailcut_observe::trace::Parent;
+
+use super::batch::Batch;
+use super::error::Error;
+use super::options::Options;
+use super::reply::Reply;
+use super::selection::Selection;
+use super::{Caller, Edge};
+
+/// An id is kept while its query lives, and is written to the audit log.
+const MAX_ID_BYTES: usize = 256;
+
+/// All of a request but its images.
+pub struct Question {
+    pub bundle: Arc<Bundle>,
+    pub id: Option<Arc<str>>,
+    pub options: Options,
+    pub selection: Selection,
+}
+
+pub enum Request {
+    Rows(Batch),
+    /// JPEG or PNG files.
+    Photos(Question, Vec<Bytes>),
+}
+
+impl Question {
+    pub fn new(
+        bundle: Arc<Bundle>,
+        id: Option<&str>,
+        mut options: Options,
+        selection: Selection,
+    ) -> Result<Self, Error> {
+        if id.is_some_and(|id| id.len() > MAX_ID_BYTES) {
+            return Err(Error::bad_input(format!(
+                "the `id` is too long; keep it to {MAX_ID_BYTES} bytes"
+            )));
+        }
+        options.exact_only |= selection.needs_exact();
+        Ok(Self { bundle, id: id.filter(|id| !id.is_empty()).map(Arc::from), options, selection })
+    }
+}
+
+/// What a transport says of a request from outside its `body`.
+pub struct Envelope {
+    pub body: Bytes,
+    pub caller: Caller,
+    pub timeout: Option<Duration>,
+    pub trace_parent: Option<Parent>,
+}
+
+impl Edge {
+    /// Gives the response that `write` makes of the request's reply.
+    pub(super) async fn answer<T: Send + 'static>(
+        &self,
+        mut request: Request,
+        envelope: Envelope,
+        write: impl FnOnce(Reply) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let Envelope { body, caller, timeout, trace_parent } = envelope;
+        let (Request::Rows(Batch { question, .. }) | Request::Photos(question, _)) = &mut request;
+        question.options.timeout = question.options.timeout.into_iter().chain(timeout).min();
+        question.options.trace_parent = trace_parent;
+        let (batch, caller) = match request {
+            Request::Rows(mut batch) => {
+                batch.hold(&self.memory, body)?;
+                (batch, caller)
+            }
+            Request::Photos(question, files) => {
+                let decoded = Box::pin(self.decode_photos(question, files, caller)).await?;
+                drop(body);
+                decoded
+            }
+        };
+        self.infer(batch, caller, write).await
+    }
+}
