@@ -45,10 +45,16 @@ class Triton:
     def __exit__(self, *_):
         self.client.close()
 
-    def infer(self, batch: np.ndarray, *, model="fashion", name="image", **options) -> Answer:
+    def tensor(self, batch: np.ndarray, name="image"):
         tensor = self.api.InferInput(name, list(batch.shape), np_to_triton_dtype(batch.dtype))
         tensor.set_data_from_numpy(batch)
-        result = self.client.infer(model, [tensor], **options)
+        return tensor
+
+    def result(self, batch: np.ndarray, *, model="fashion", name="image", **options):
+        return self.client.infer(model, [self.tensor(batch, name)], **options)
+
+    def infer(self, batch: np.ndarray, **options) -> Answer:
+        result = self.result(batch, **options)
         scores, response = result.as_numpy("scores"), result.get_response()
         if self.transport == "http":
             version = response["model_version"]

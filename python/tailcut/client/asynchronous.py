@@ -74,7 +74,14 @@ class AsyncClient:
         deadline = self.deadline if deadline is None else check_deadline(deadline)
         give_up_at = (since or monotonic()) + deadline - TIMER_SLACK_S
         request = Request.infer(
-            self.model, version, self.input, batch, id=id, outputs=outputs, parameters=parameters, token=self._token
+            self.model,
+            version,
+            self.input,
+            batch,
+            id=id,
+            outputs=outputs,
+            parameters=parameters,
+            token=self._token,
         )
         return await Query(request, give_up_at, self._pool).outcome
 

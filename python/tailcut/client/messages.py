@@ -82,7 +82,7 @@ def _values(datatype: str, data: bytes) -> np.ndarray:
     while end < len(data):
         start = end + 4
         end = start + int.from_bytes(data[end:start], "little")
-        texts.append(data[start:end])
+        texts.append(bytes(data[start:end]))
     return np.array(texts, object)
 
 

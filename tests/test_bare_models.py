@@ -1,0 +1,133 @@
+"""`tailcut deploy MODEL.onnx`, and what a model's file is taken to mean."""
+
+import json
+
+import numpy as np
+import onnx
+import pytest
+
+import variants
+from clients import Triton, json_request, request
+from fleets import DEMO_BUNDLE, ROOT
+from linear_bundle import MEAN, STD, Linear, random_pixels
+from tailcut.train import Unusable
+from tailcut.train.model import Model
+from variants import SIGMOID, UNIT_VECTOR, ending_in, node, widened
+
+PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
+UNCLEAR = "unclear"
+
+
+def stored_manifest(nodes) -> dict:
+    [path] = nodes.folder.glob("store/bundles/*/manifest.json")
+    return json.loads(path.read_text())
+
+
+def named(name: str) -> list:
+    return [node("Identity", ["raw"], [name])]
+
+
+@pytest.mark.parametrize(
+    "ending, outputs, flag, expected",
+    [
+        (named("y"), ["y"], None, "logits"),
+        (named("y"), ["y"], "tag-logits", "tag-logits"),
+        (named("y"), ["y"], "embedding", None),
+        (named("tags"), ["tags"], None, UNCLEAR),
+        (named("image_embeds"), ["image_embeds"], None, None),
+        ([node("Softmax", ["raw"], ["y"])], ["y"], None, "probabilities"),
+        ([*SIGMOID, node("Flatten", ["scores"], ["y"])], ["y"], None, "tag-probabilities"),
+        (UNIT_VECTOR, ["scores"], None, None),
+        (widened("raw", "y", 128), ["y"], None, UNCLEAR),
+        (widened("raw", "y", 128), ["y"], "logits", "logits"),
+        (widened("raw", "y", 128), ["y", "raw"], None, "logits"),
+        ([node("Relu", ["raw"], ["y"])], ["y"], None, UNCLEAR),
+        ([node("ArgMax", ["raw"], ["y"], axis=1)], ["y"], None, None),
+    ],
+)
+def test_train_and_deploy_read_a_model_alike(nodes, tmp_path, ending, outputs, flag, expected):
+    model = ending_in(tmp_path / "m.onnx", ending, outputs)
+    deployed = nodes.run("deploy", model, *([f"--form={flag}"] if flag else []))
+    manifest = stored_manifest(nodes)
+    if expected == UNCLEAR:
+        with pytest.raises(Unusable, match="pass `--form"):
+            Model(model, form=flag)
+        assert "output" not in manifest and "`--form`" in deployed.stderr
+        return
+    assert manifest.get("output", {}).get("form") == expected
+    trained = Model(model, form=flag).outputs.spec(None)
+    assert trained.get("output", {}).get("form") == expected
+    assert trained.get("other_outputs") == manifest.get("other_outputs")
+
+
+@pytest.mark.parametrize(
+    "ending, flag, phrase",
+    [(SIGMOID, "logits", "leave out `--form`"), (named("scores"), "tag-probabilities", "0 to 1")],
+)
+def test_a_form_that_the_model_disproves_is_refused(nodes, tmp_path, ending, flag, phrase):
+    model = ending_in(tmp_path / "m.onnx", ending, ["scores"])
+    assert phrase in nodes.run("deploy", model, f"--form={flag}", check=False).stderr
+    with pytest.raises(Unusable, match=phrase):
+        Model(model, form=flag)
+
+
+def test_a_bare_model_serves_and_gains_parity_by_a_rollout(nodes, tmp_path, images, oracle):
+    # As PyTorch saves it.
+    model = tmp_path / "theirs.onnx"
+    onnx.save(onnx.load(DEMO_BUNDLE / "model.onnx"), model, save_as_external_data=True)
+    deployed = nodes.run("deploy", model, "--name", "fashion", "--version", "bare")
+    assert "exact answers only" in deployed.stderr
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    assert "exact answers only: it has no parity model" in nodes.run("status").stdout
+
+    with Triton(fleet, "grpc") as triton:
+        answer = triton.infer(images[:3])
+        assert (answer.version, answer.parameters["kind"]) == ("bare", "exact")
+        oracle.check_exact(images[:3], answer.scores)
+        assert request(fleet, "/classify", PHOTO)[1]["classes"][0] == 9
+
+        nodes.run("deploy", DEMO_BUNDLE)
+        nodes.run("rollout", "start", "1", "--hold-s=0")
+        assert triton.infer(images[:3]).version == "1"
+
+
+def test_a_float_model_takes_photos_only_if_told_how_to_scale_them(nodes, tmp_path):
+    export = Linear("FP32", "HWC", 1)
+    model = export.write(tmp_path / "linear") / "model.onnx"
+    assert "pass `--mean` and `--std`" in nodes.run("deploy", model, "--name=untold").stderr
+    mean, std = (",".join(map(str, values.ravel())) for values in (MEAN, STD))
+    nodes.run("deploy", model, "--name=told", "--mean", mean, "--std", std)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+
+    rows = export.rows(random_pixels(1))
+    _, answer = request(fleet, "/v2/models/untold/infer", json_request(rows))
+    expected = variants.run(model, rows)["scores"]
+    np.testing.assert_allclose(answer["outputs"][0]["data"], expected[0], atol=1e-5)
+    status, refusal = request(fleet, "/v2/models/untold/classify", PHOTO)
+    assert status == 400 and "`--mean` and `--std`" in refusal["error"]
+    assert request(fleet, "/v2/models/told/classify", PHOTO)[0] == 200
+
+
+def test_what_cannot_be_served_is_refused_before_it_is_stored(nodes, tmp_path):
+    def refused(phrase: str, *arguments):
+        result = nodes.run("deploy", *arguments, check=False)
+        assert result.returncode and phrase in result.stderr, result.stderr
+
+    model = DEMO_BUNDLE / "model.onnx"
+    refused("not a whole ONNX model", DEMO_BUNDLE / "manifest.json")
+    refused("No such file", tmp_path / "missing.onnx")
+    refused("letters, digits", model, "--name=a/b")
+    refused("not normalised", model, "--mean=3")
+    refused("leave out `--size`", model, "--size=30x30")
+    refused("for 10 classes", model, "--labels", ROOT / "LICENSE")
+    refused("a bundle never changes", DEMO_BUNDLE, "--version=2")
+
+    thief = onnx.load(model)
+    weight = thief.graph.initializer[0]
+    onnx.external_data_helper.set_external_data(weight, "../secret")
+    weight.ClearField("raw_data")
+    (tmp_path / "thief.onnx").write_bytes(thief.SerializeToString())
+    refused("outside its folder", tmp_path / "thief.onnx")
+    assert not list(tmp_path.glob("store/bundles/*"))
