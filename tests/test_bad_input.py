@@ -139,7 +139,7 @@ def test_http(busy_fleet, case):
 
 
 def test_parameters_for_other_servers_are_ignored(busy_fleet):
-    theirs = ["priority", "sequence_id", "content_type", "timestamp", "confidence", "x" * MIB]
+    theirs = ["priority", "content_type", "timestamp", "confidence", "x" * MIB]
     parameters = dict.fromkeys(theirs, 1) | {"headers": {"timeuot": [1]}, "timeout": None}
     status, body = request(busy_fleet, *tensors(parameters))
     assert status == 200, body

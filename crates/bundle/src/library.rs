@@ -37,8 +37,11 @@ fn load() -> Result<Environment, String> {
     };
     let builder = ort::init_from(path).map_err(|error| error.to_string())?;
     // Left to itself it writes to stderr, and so could block the thread that serves queries.
-    let log =
-        |_: LogLevel, _: &str, _: &str, _: &str, text: &str| tracing::warn!("ONNX Runtime: {text}");
+    let log = |level: LogLevel, _: &str, _: &str, _: &str, text: &str| match level {
+        LogLevel::Error | LogLevel::Fatal => tracing::warn!("ONNX Runtime: {text}"),
+        // While it starts, which is before its level can be set, it lists the devices it finds.
+        _ => tracing::debug!("ONNX Runtime: {text}"),
+    };
     let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
     let environment = builder.build().map_err(|error| error.to_string())?;
     environment.set_log_level(LogLevel::Error);
