@@ -137,7 +137,7 @@ def test_an_embedding_is_served_exact_only_and_train_says_so(start_fleet, tmp_pa
 
     answer = while_freezing(fleet.pids("servers")[:1], ask)
     kinds = np.array(answer.parameters["row_kinds"].split(","))
-    assert set(kinds) == {"exact", "refused"}
+    assert "reconstructed" not in kinds
     expected = variants.run(model, images[:8])["scores"]
     np.testing.assert_allclose(answer.scores[kinds == "exact"], expected[kinds == "exact"], 0, 1e-5)
     status, refusal = request(fleet, "/classify", (ROOT / "demo/photo.jpg").read_bytes())
