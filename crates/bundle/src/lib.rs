@@ -12,6 +12,7 @@ mod demo;
 pub mod eval;
 mod graph;
 mod library;
+mod likeness;
 pub mod manifest;
 mod onnx;
 pub mod others;

@@ -41,6 +41,18 @@ pub trait Code {
     /// Whether `output` could have come from this bundle. A server that fails this is treated as lost.
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool;
 
+    /// Whether the model in `role` draws random numbers, so that its outputs cannot be compared.
+    fn is_random(&self, role: Role) -> bool;
+
+    /// The largest difference between two outputs, as a share of the largest value in them.
+    fn distance(&self, a: &Self::Output, b: &Self::Output) -> f32;
+
+    /// A hash of a few parts of a query and of this bundle, cheap enough to take of every one.
+    fn sample(&self, input: &Self::Input) -> u64;
+
+    /// A hash of the whole query and of this bundle, which nobody can make another query share.
+    fn hash(&self, input: &Self::Input) -> Digest;
+
     /// The parity query of as many members as `size` is for, in slot order.
     fn encode(&self, size: SizeId, members: &[Self::Input]) -> Self::Input;
 

@@ -147,6 +147,8 @@ pub enum ToServer<I> {
     /// Asks for the output of another frontend's job. The answer is [`News::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
+    /// Other servers have shown an output of this one to be wrong. It is to serve nobody any more.
+    Eject,
 }
 
 /// Every message from a server carries its load, so that routing needs no traffic of its own.
@@ -203,6 +205,8 @@ pub enum DropReason {
     Cancelled,
     /// The server does not hold that bundle, or is draining.
     NotServing,
-    /// The model failed on this input.
+    /// The model raised an error or gave NaN for this input.
     Failed,
+    /// The model hung, or its backend died, while it had this input.
+    Lost,
 }

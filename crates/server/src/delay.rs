@@ -174,6 +174,8 @@ impl Delay {
 
 #[cfg(test)]
 mod tests {
+    use tailcut_core::protocol::DropReason;
+
     use super::*;
 
     fn at(ms: f64) -> Time {
@@ -186,7 +188,9 @@ mod tests {
 
     fn run(delay: &mut Delay, lanes: usize) {
         (0..lanes).for_each(|lane| delay.start_job(lane, Job::Query, Time::ZERO));
-        (0..lanes).for_each(|lane| delay.hold(Outcome { lane, result: None }, Time::ZERO));
+        (0..lanes).for_each(|lane| {
+            delay.hold(Outcome { lane, result: Err(DropReason::Failed) }, Time::ZERO)
+        });
     }
 
     fn released_by(delay: &mut Delay, ms: f64) -> usize {

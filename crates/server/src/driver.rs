@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
 use tailcut_core::Output;
-use tailcut_core::protocol::{News, ToServer};
+use tailcut_core::protocol::{DropReason, News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
@@ -194,6 +194,7 @@ impl Driver {
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
+            ToServer::Eject => ToServer::Eject,
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
@@ -226,7 +227,10 @@ impl Driver {
                     }
                 }
                 Action::Start { lane, .. } => {
-                    self.core.handle(Event::Finished { lane, result: None }, now());
+                    self.core.handle(
+                        Event::Finished { lane, result: Err(DropReason::NotServing) },
+                        now(),
+                    );
                 }
             }
         }

@@ -34,7 +34,9 @@ impl Meter {
                 News::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
                 News::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
                 News::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
-                News::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+                News::Dropped { why: DropReason::Failed | DropReason::Lost, .. } => {
+                    jobs.failed += 1
+                }
                 News::Serving { .. } | News::Collected { .. } | News::Pulse => {}
             },
         }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, ensure};
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest, Runtime};
-use tailcut_core::protocol::Job;
+use tailcut_core::protocol::{DropReason, Job};
 use tailcut_core::{Code, Digest, Output, Role};
 
 use crate::backend::Remote;
@@ -148,7 +148,7 @@ pub struct Inference {
 pub struct Outcome {
     pub lane: usize,
     /// The bundle that ran and its output, unless it failed.
-    pub result: Option<(Digest, Output)>,
+    pub result: Result<(Digest, Output), DropReason>,
 }
 
 impl Inference {
@@ -158,7 +158,8 @@ impl Inference {
         let outputs = model.run(thread, role, &[&input]).inspect_err(|error| {
             tracing::warn!(bundle = %model.digest(), ?role, "the model failed: {error:#}");
         });
-        let output = outputs.ok().and_then(|mut outputs| outputs.pop());
+        let why = if model.is_available() { DropReason::Failed } else { DropReason::NotServing };
+        let output = outputs.ok().and_then(|mut outputs| outputs.pop()).ok_or(why);
         Outcome { lane, result: output.map(|output| (model.digest(), output)) }
     }
 
@@ -169,7 +170,7 @@ impl Inference {
             if let Ok(outputs) = model.run(0, *role, &inputs) {
                 let outcome = |(&Self { lane, .. }, output)| Outcome {
                     lane,
-                    result: Some((model.digest(), output)),
+                    result: Ok((model.digest(), output)),
                 };
                 return batch.iter().zip(outputs).map(outcome).collect();
             }

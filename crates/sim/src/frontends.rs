@@ -106,7 +106,7 @@ impl World<'_> {
                     self.connections.push(Connection::new(index, link, server));
                     self.transmit(self.connections.len() - 1, Packet::Open);
                 }
-                Action::CrossedFloor(_) => {}
+                Action::CrossedFloor(_) | Action::Convicted { .. } | Action::Share(_) => {}
                 Action::Disconnect(link, _) => {
                     if let Some(connection) = connections.remove(&link) {
                         self.hang_up(connection);

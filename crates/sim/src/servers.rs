@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailcut_core::protocol::ToServer;
+use tailcut_core::protocol::{DropReason, ToServer};
 use tailcut_core::server::{self, Action, PeerId, Server};
 use tailcut_core::{Digest, Role, Time};
 use tailcut_workload::{Job, ModelClock, Node};
@@ -125,7 +125,7 @@ impl World<'_> {
             Some(_) => {
                 node.lanes[lane] = None;
                 return self
-                    .tell_server(server, server::Event::Finished { lane, result: Some(result) });
+                    .tell_server(server, server::Event::Finished { lane, result: Ok(result) });
             }
         }
         None
@@ -144,7 +144,8 @@ impl World<'_> {
             && let Some(lane) = node.core.as_ref().and_then(|core| core.lane_of(peer, *job))
         {
             node.lanes[lane] = None;
-            self.tell_server(server, server::Event::Finished { lane, result: None });
+            let result = Err(DropReason::Cancelled);
+            self.tell_server(server, server::Event::Finished { lane, result });
         }
     }
 }

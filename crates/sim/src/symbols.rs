@@ -100,6 +100,24 @@ impl Code for SymbolCode {
         true
     }
 
+    fn is_random(&self, _: Role) -> bool {
+        false
+    }
+
+    fn distance(&self, a: &Symbol, b: &Symbol) -> f32 {
+        f32::from(a != b)
+    }
+
+    fn sample(&self, input: &Symbol) -> u64 {
+        sum([input].into_iter()) ^ version_of(self.digest)
+    }
+
+    fn hash(&self, input: &Symbol) -> Digest {
+        let mut hash = self.digest;
+        hash.0[8..16].copy_from_slice(&sum([input].into_iter()).to_le_bytes());
+        hash
+    }
+
     fn encode(&self, _: SizeId, members: &[Symbol]) -> Symbol {
         match self.losses_covered {
             1 => Symbol::One(sum(members.iter())),

@@ -42,6 +42,7 @@ const DROPPED: u8 = 5;
 const PULSE: u8 = 6;
 const COLLECT: u8 = 20;
 const COLLECTED: u8 = 21;
+const EJECT: u8 = 14;
 /// Only bundles of format 2 have other outputs, so a peer that predates this is never sent one.
 const DONE_WITH_OTHERS: u8 = 15;
 
@@ -49,7 +50,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Run(_) | Self::Cancel(_) => Version::OLDEST,
-            Self::Collect(_) => Version::V3,
+            Self::Collect(_) | Self::Eject => Version::V3,
         }
     }
 
@@ -90,6 +91,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(CANCEL);
                 out.put_u64_le(job.0);
             }
+            Self::Eject => out.put_u8(EJECT),
         }
     }
 }
@@ -123,6 +125,7 @@ impl Decode for ToServer<Bytes> {
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             COLLECT if version >= Version::V3 => Self::Collect(get_tag(rest)?),
+            EJECT if version >= Version::V3 => Self::Eject,
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };
@@ -131,7 +134,7 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, _version: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         out.put_u16_le(self.load.others);
         out.put_u8(self.load.busy_percent);
         out.put_u8(self.load.extra_percent);
@@ -167,7 +170,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Busy => 0,
                     DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
-                    DropReason::Failed => 3,
+                    DropReason::Lost if version >= Version::V3 => 4,
+                    DropReason::Failed | DropReason::Lost => 3,
                 });
             }
             News::Pulse => out.put_u8(PULSE),
@@ -214,6 +218,7 @@ impl Decode for ToFrontend<Output> {
                     1 => DropReason::Cancelled,
                     2 => DropReason::NotServing,
                     3 => DropReason::Failed,
+                    4 if version >= Version::V3 => DropReason::Lost,
                     _ => return Err(LinkError::Malformed),
                 },
             },

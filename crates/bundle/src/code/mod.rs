@@ -25,7 +25,7 @@ pub use self::query::ParityInput;
 use self::query::Query;
 use crate::manifest::{SizeSpec, require};
 use crate::others::{self, Tensor};
-use crate::{Bundle, CodeName, Manifest, Output};
+use crate::{Bundle, CodeName, Manifest, Output, likeness};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
@@ -205,6 +205,22 @@ impl Code for Bundle {
         output.len() == self.output_values(role)
             && output.iter().all(|score| score.abs() <= MAX_SCORE)
             && (role.is_parity() || self.others(output).is_some())
+    }
+
+    fn is_random(&self, role: Role) -> bool {
+        self.graph(role).is_random
+    }
+
+    fn distance(&self, a: &Output, b: &Output) -> f32 {
+        likeness::distance(self, a, b)
+    }
+
+    fn sample(&self, input: &Input) -> u64 {
+        likeness::sample(self.digest(), input.as_ref())
+    }
+
+    fn hash(&self, input: &Input) -> Digest {
+        likeness::hash(self.digest(), input.as_ref())
     }
 
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Claim, Ring, Tenant, VersionStatus};
+use super::{Claim, Ring, ServerInfo, Suspect, Tenant, VersionStatus};
 use crate::protocol::{ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
 
@@ -42,6 +42,8 @@ pub enum Event<C: Code, T> {
     LinkDown(LinkId),
     /// The fleet's membership, at the start and whenever it changes.
     Fleet(Arc<Ring>),
+    /// All that the other frontends say in [`Action::Share`], whenever that changes.
+    Suspects(Vec<Suspect>),
     /// The time from [`Frontend::next_tick`](super::Frontend::next_tick) has come. Deliver any
     /// waiting messages first, or a pause of our own will look like every server's silence.
     Tick,
@@ -64,6 +66,14 @@ pub enum Action<C: Code, T> {
     },
     /// A version's reconstructions have just been stopped or resumed. Only the operator cares.
     CrossedFloor(VersionStatus<C>),
+    /// The inputs that other frontends should beware of. It replaces the last list.
+    Share(Vec<Suspect>),
+    /// A server gave a wrong output. It has been ejected, unless too many are out already.
+    Convicted {
+        server: ServerInfo,
+        code: Arc<C>,
+        ejected: bool,
+    },
 }
 
 /// Why a link is closed from our side.
@@ -122,15 +132,24 @@ pub enum Refusal {
     Unavailable,
     #[error("no answer was ready by the deadline; retry, or allow a longer `timeout`")]
     Deadline,
+    #[error("the model fails on this input, or gives NaN or infinity for it; do not retry it")]
+    ModelFailed,
+    #[error("model servers crashed or hung while they ran this input; do not retry it")]
+    Poison,
 }
 
 impl Refusal {
+    pub const ALL: [Self; 5] =
+        [Self::Overloaded, Self::Unavailable, Self::Deadline, Self::ModelFailed, Self::Poison];
+
     /// The word that programs read.
     pub fn reason(self) -> &'static str {
         match self {
             Self::Overloaded => "overloaded",
             Self::Unavailable => "unavailable",
             Self::Deadline => "deadline",
+            Self::ModelFailed => "model_failed",
+            Self::Poison => "poison",
         }
     }
 }

@@ -52,6 +52,10 @@ impl<C: Code> Group<C> {
         &self.members
     }
 
+    pub fn inputs(&self) -> &[C::Input] {
+        &self.inputs
+    }
+
     /// Where the jobs of its members and its parity run.
     pub fn places(&self) -> &[Place] {
         &self.places

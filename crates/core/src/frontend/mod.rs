@@ -6,14 +6,19 @@
 //! 4. An output is checked, and answers its query exactly.
 //! 5. If its server stalls, it is sent to another while there is time. If it is overdue all the
 //!    same, its group rebuilds it. At the deadline it is refused.
+//!
+//! All along, the [`quarantine`] keeps a harmful input from spreading, and the [`crosscheck`] looks
+//! for a server whose outputs are wrong.
 
 mod agreement;
 mod api;
 mod budget;
 mod collection;
+mod crosscheck;
 mod groups;
 mod latency;
 mod policy;
+mod quarantine;
 mod servers;
 mod status;
 mod tasks;
@@ -30,9 +35,13 @@ pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, 
 use budget::Budget;
 use collection::Collection;
 pub use collection::{Claim, ServerId};
+pub use crosscheck::Checks;
+use crosscheck::{Case, Crosscheck, Step};
 use groups::{Group, GroupId, Groups};
 use latency::Schedule;
 pub use policy::{Policy, UnknownPolicy};
+pub use quarantine::Suspect;
+use quarantine::{Ending, Exposure, Held, Quarantine};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use servers::{Chore, Flight, Needs, Place, Route, Servers, Watch};
@@ -51,6 +60,8 @@ use crate::{Code, Digest, Role, Time};
 const MOST_TRIES: usize = 5;
 /// From this try on a job waits as long as it can, instead of hoping for a free lane elsewhere.
 const PATIENT_TRY: usize = 3;
+/// No client waits for a check, so it has this long.
+const CHECK_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -91,6 +102,8 @@ pub struct Frontend<C: Code, T> {
     tasks: Tasks<C, T>,
     groups: Groups<C>,
     collection: Collection<C, T>,
+    quarantine: Quarantine<C>,
+    crosscheck: Crosscheck<C>,
     timers: Timers,
     budget: Budget,
     stats: Stats,
@@ -107,6 +120,8 @@ impl<C: Code, T> Frontend<C, T> {
             tasks: Tasks::new(),
             groups: Groups::new(),
             collection: Collection::new(),
+            quarantine: Quarantine::new(),
+            crosscheck: Crosscheck::new(),
             timers: Timers::default(),
             budget: Budget::new(config.policy, config.spare),
             stats: Stats::default(),
@@ -137,6 +152,7 @@ impl<C: Code, T> Frontend<C, T> {
                 self.servers.set_ring(ring);
                 self.upkeep(now);
             }
+            Event::Suspects(suspects) => self.quarantine.hear(suspects),
             Event::Tick => {
                 self.collection.tick(now, &mut self.actions);
                 self.tick(now);
@@ -157,6 +173,7 @@ impl<C: Code, T> Frontend<C, T> {
         let timer = self.timers.first().map(|(at, _)| at);
         [timer, self.servers.next_alarm(), self.servers.next_upkeep(), self.collection.next_tick()]
             .into_iter()
+            .chain([self.quarantine.next_review()])
             .flatten()
             .min()
     }
@@ -188,6 +205,8 @@ impl<C: Code, T> Frontend<C, T> {
             stats: Stats {
                 suspicions: self.servers.suspicions(),
                 collected: self.collection.collected(),
+                checks: self.crosscheck.checks(),
+                poisons: self.quarantine.poisons(),
                 ..self.stats.clone()
             },
             cover: self.budget.cover(),
@@ -219,16 +238,28 @@ impl<C: Code, T> Frontend<C, T> {
         };
         self.budget.earn_resend();
 
-        let group =
-            plan.parity.then(|| joins.unwrap_or_else(|| self.open_group(&code, tenant, now)));
         let hold_until = if self.config.policy.rebuilds_at_once() { now } else { expires };
         let waiting = Some(Waiting::new(client, deadline, min_confidence, hold_until, claim));
         let (role, tried) = (Role::Model, SmallVec::new());
-        let id = self.add_task(Task { code, role, input, schedule, group, waiting, tried });
+        let id = self.add_task(Task {
+            code: code.clone(),
+            role,
+            input,
+            schedule,
+            group: None,
+            waiting,
+            tried,
+        });
+        if !self.quarantine.lets_through(id, &self.servers) {
+            return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
+        }
 
         // Members never wait for their group: only the parity query does.
         self.send(id, route, now);
-        if let Some(group) = group {
+        if plan.parity && self.quarantine.may_join_group(id, &self.servers) {
+            let group = joins.unwrap_or_else(|| self.open_group(&code, tenant, now));
+            self.tasks.get_mut(id).expect("it was just sent").group = Some(group);
+            self.groups.get_mut(group).expect("it is open").job_sent(route.place);
             self.join_group(group, id, now);
         }
         match plan.copy_at {
@@ -236,7 +267,6 @@ impl<C: Code, T> Frontend<C, T> {
             Some(_) => self.copy(id, now),
             None => {}
         }
-        self.probe_a_slow_server(id, now);
     }
 
     /// Finds the query a server, and says whether that lets it join `group`.
@@ -277,20 +307,32 @@ impl<C: Code, T> Frontend<C, T> {
         let expires = task.schedule.expires;
         let id = self.tasks.add(task);
         self.timers.set(expires, Timer::Expire(id));
+        let task = self.tasks.get(id).expect("it was just added");
+        match task.group.and_then(|group| self.groups.get(group)).filter(|_| task.role.is_parity())
+        {
+            Some(group) => {
+                self.quarantine.add_parity(id, &task.code, group.members(), group.inputs())
+            }
+            None => self.quarantine.add_query(id, &task.code, &task.input),
+        }
         id
     }
 
     /// A server for one more job of the task, if there is one with room and time left to use it.
     fn route_again(&mut self, id: JobId, now: Time) -> Option<Route> {
         let task = self.tasks.get(id)?;
-        if task.tried.len() >= MOST_TRIES || now >= task.schedule.last_start {
+        if !self.quarantine.lets_through(id, &self.servers)
+            || task.tried.len() >= MOST_TRIES
+            || now >= task.schedule.last_start
+        {
             return None;
         }
         let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
-        let places: SmallVec<[Place; 8]> = match self.group_of(id) {
+        let mut places: SmallVec<[Place; 8]> = match self.group_of(id) {
             Some(group) => group.places().into(),
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
+        places.extend(self.quarantine.keep_from(id));
         let needs = Needs { tried: &task.tried, ..self.needs(task.code.digest(), &task.schedule) };
         // In a small fleet, sharing a server with the group beats not running at all.
         (self.servers.route(&Needs { apart_from: &places, ..needs }, &mut self.rng, now))
@@ -346,6 +388,7 @@ impl<C: Code, T> Frontend<C, T> {
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
         let (sent_at, start_by) = (now, last_start);
         let flight = Flight { job: id, bundle, role, sent_at, expires, watch, written_off: false };
+        self.quarantine.launched(Exposure::of(&flight, route.place));
         self.servers.launch(link, flight);
         let keep = task.keep();
         let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
@@ -426,16 +469,6 @@ impl<C: Code, T> Frontend<C, T> {
             None => self.give_up_if_hopeless(task, Refusal::Overloaded, now),
         }
     }
-
-    fn probe_a_slow_server(&mut self, id: JobId, now: Time) {
-        if let Some(task) = self.tasks.get(id)
-            && let Some(route) = self.servers.due_a_probe(task.code.digest(), now)
-            && self.budget.spend_resend()
-        {
-            self.servers.probed(route.place.link, now);
-            self.send(id, route, now);
-        }
-    }
 }
 
 /// What comes back from servers, and the way back to the client.
@@ -455,6 +488,7 @@ impl<C: Code, T> Frontend<C, T> {
                     return self.cut_off(link, fault, now);
                 }
                 self.time_job(link, job, queued, ran, now);
+                self.vet(link, job, &output, now);
                 self.take_output(job, output, now);
             }
             News::Dropped { job, why } => self.job_dropped(link, job, why, now),
@@ -470,8 +504,9 @@ impl<C: Code, T> Frontend<C, T> {
         bundle: Digest,
         output: &C::Output,
     ) -> Option<Disconnect> {
-        let is_plausible =
-            |role| self.tasks.get(job).is_none_or(|task| task.code.is_plausible(role, output));
+        let code = self.tasks.get(job).map(|task| &task.code);
+        let code = code.or_else(|| Some(&self.versions.get(bundle)?.code));
+        let is_plausible = |role| code.is_none_or(|code| code.is_plausible(role, output));
         match self.servers.flight(link, job) {
             Some((_, flight)) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
             Some((_, flight)) if is_plausible(flight.role) => None,
@@ -524,6 +559,7 @@ impl<C: Code, T> Frontend<C, T> {
         let member = group.members()[slot];
         let waiting = self.tasks.get(member)?.waiting.as_ref()?;
         if now < waiting.hold_until
+            || self.quarantine.blame(member, &self.servers).is_some()
             || self.versions.get(group.code().digest())?.tenants.get(group.tenant()).is_too_low()
         {
             return None;
@@ -549,6 +585,9 @@ impl<C: Code, T> Frontend<C, T> {
     fn finish(&mut self, id: JobId, outcome: Result<Answer<C>, Refusal>, now: Time) {
         let unwanted: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
         let Some(task) = self.tasks.remove(id) else { return };
+        let outcome =
+            outcome.map_err(|why| self.quarantine.blame(id, &self.servers).unwrap_or(why));
+        self.quarantine.leave(id);
         for link in unwanted {
             self.actions.push_back(Action::Send { link, message: ToServer::Cancel(id) });
         }
@@ -571,16 +610,22 @@ impl<C: Code, T> Frontend<C, T> {
         if let Some(group) = self.tasks.get(id).and_then(|task| self.groups.get_mut(task.group?)) {
             group.job_dropped(link);
         }
-        if why == DropReason::Failed && self.config.policy.resends() && self.tasks.contains(id) {
-            self.servers.failed_job(link, now);
-        }
+        let ending = match why {
+            DropReason::Failed => Ending::Failed,
+            DropReason::Lost => Ending::Lost,
+            _ => Ending::Other,
+        };
+        let held = self.job_gave_nothing(link, id, ending, now);
         match why {
             // It was replaced when it was written off, or was only a probe.
             _ if flight.written_off && self.counted_on(id) > 0 => {}
             DropReason::Busy => self.job_turned_away(id, Refusal::Overloaded, now),
             DropReason::NotServing => self.job_turned_away(id, Refusal::Unavailable, now),
-            DropReason::Cancelled | DropReason::Failed => self.job_in_trouble(id, now),
+            DropReason::Cancelled | DropReason::Failed | DropReason::Lost => {
+                self.job_in_trouble(id, now)
+            }
         }
+        self.resume(held, now);
     }
 
     /// The server would not take the job. Sending it on is no extra work, as it never started.
@@ -611,11 +656,12 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Turns to the group for a task in trouble, or refuses it if nothing is left that could answer.
     fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
-        let in_flight = self.flights_of(id).next().is_some();
+        let in_flight = self.flights_of(id).next().is_some() || self.quarantine.is_holding(id);
+        let is_blamed = self.quarantine.blame(id, &self.servers).is_some();
         let Some(task) = self.tasks.get_mut(id) else { return };
         let group = task.group.and_then(|group| self.groups.get_mut(group));
         match (&mut task.waiting, group) {
-            (Some(waiting), Some(group)) if group.may_rebuild() => {
+            (Some(waiting), Some(group)) if group.may_rebuild() && !is_blamed => {
                 waiting.hold_until = waiting.hold_until.min(task.schedule.overdue_at);
                 return self.timers.set(waiting.hold_until, Timer::Release(id));
             }
@@ -639,9 +685,114 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     fn link_down(&mut self, link: LinkId, now: Time) {
-        for flight in self.servers.link_down(link, now) {
+        let ending = if self.servers.was_alive(link, now) { Ending::Lost } else { Ending::Other };
+        if ending == Ending::Lost {
+            self.quarantine.server_lost(link, now);
+        }
+        self.crosscheck.link_down(link);
+        // All at once, so that each is known to be a suspect before the first is sent again.
+        let lost = self.servers.link_down(link, now);
+        let held: Vec<JobId> =
+            lost.iter().flat_map(|it| self.job_gave_nothing(link, it.job, ending, now)).collect();
+        for flight in lost {
             self.job_in_trouble(flight.job, now);
         }
+        self.resume(held, now);
+    }
+}
+
+/// Inputs that harm servers, and servers whose outputs are wrong.
+impl<C: Code, T> Frontend<C, T> {
+    /// Learns from an output, before its task ends.
+    fn vet(&mut self, link: LinkId, job: JobId, output: &C::Output, now: Time) {
+        let has_copy = self.flights_of(job).next().is_some();
+        let step = match self.tasks.get(job) {
+            Some(Task { code, role, input, .. }) => {
+                let case = || Case::new(code, *role, input, link, output);
+                self.crosscheck.first_output(job, has_copy, case)
+            }
+            None => self.crosscheck.later_output(job, link, output),
+        };
+        match step {
+            Some(Step::Ask(case, server)) => self.check(case, server, now),
+            Some(Step::Convict(link, code)) => self.convict(link, code),
+            None => self.probe_a_slow_server(link, job, output, now),
+        }
+
+        let Some(is_parity) = self.quarantine.is_parity(job) else { return };
+        // Now we know that those failures were not the input's fault.
+        for failed in self.quarantine.take_failures(job) {
+            if self.config.policy.resends() {
+                self.servers.failed_job(failed, now);
+            }
+        }
+        let held = self.quarantine.landed(job, link, Ending::Answered, now);
+        if is_parity {
+            return self.resume(held, now);
+        }
+        // They have the very same input, so this is their output too.
+        for twin in held.into_iter().filter(|&twin| twin != job) {
+            self.take_output(twin, output.clone(), now);
+        }
+    }
+
+    /// Returns the tasks to [`resume`](Self::resume), once the job's own has been seen to.
+    fn job_gave_nothing(&mut self, link: LinkId, job: JobId, ending: Ending, now: Time) -> Held {
+        self.crosscheck.job_dropped(job);
+        self.quarantine.landed(job, link, ending, now)
+    }
+
+    /// Tries again for tasks that the quarantine held back.
+    fn resume(&mut self, held: impl IntoIterator<Item = JobId>, now: Time) {
+        for id in held {
+            if self.counted_on(id) == 0 && self.is_still_needed(id) {
+                match self.route_again(id, now) {
+                    Some(route) => self.send(id, route, now),
+                    None => self.give_up_if_hopeless(id, Refusal::Unavailable, now),
+                }
+            }
+        }
+    }
+
+    /// With an input that has just been answered, and so is known to be harmless.
+    fn probe_a_slow_server(&mut self, link: LinkId, job: JobId, output: &C::Output, now: Time) {
+        if let Some(Task { code, role: Role::Model, input, .. }) = self.tasks.get(job)
+            && let Some(Route { place, .. }) = self.servers.due_a_probe(code.digest(), now)
+            && place.link != link
+            && self.budget.spend_resend()
+        {
+            self.servers.probed(place.link, now);
+            self.check(Case::new(code, Role::Model, input, link, output), Some(place.link), now);
+        }
+    }
+
+    /// Runs an input once more, on `server` or on one that has not had it.
+    fn check(&mut self, case: Case<C>, server: Option<LinkId>, now: Time) {
+        let (bundle, role, expires) = (case.code.digest(), case.role, now + CHECK_TIME);
+        let witnesses = case.witnesses();
+        let link = server.filter(|&link| self.servers.is_in_service(link)).or_else(|| {
+            self.servers.any_healthy(bundle, &witnesses, &mut self.rng).filter(|_| server.is_none())
+        });
+        let Some(link) = link else { return self.crosscheck.give_up(&case) };
+        let (id, input, sent_at) = (self.tasks.fresh_id(), case.input.clone(), now);
+        // A spot check takes no lane that a query could want. A dispute is worth a wait.
+        let patience = if witnesses.len() > 1 { CHECK_TIME } else { Duration::ZERO };
+        self.crosscheck.wait_for(id, case);
+        let flight =
+            Flight { job: id, bundle, role, sent_at, expires, watch: None, written_off: true };
+        self.servers.launch(link, flight);
+        let (start_by, extra, pulse, keep) = (expires, true, None, None);
+        let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
+        self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
+    }
+
+    fn convict(&mut self, link: LinkId, code: Arc<C>) {
+        let Some(server) = self.servers.info(link).cloned() else { return };
+        let ejected = self.servers.eject(link);
+        if ejected {
+            self.actions.push_back(Action::Send { link, message: ToServer::Eject });
+        }
+        self.actions.push_back(Action::Convicted { server, code, ejected });
     }
 }
 
@@ -664,7 +815,9 @@ impl<C: Code, T> Frontend<C, T> {
                 }
             }
         }
-        if self.servers.upkeep_is_due(now) {
+        if self.servers.upkeep_is_due(now)
+            || self.quarantine.next_review().is_some_and(|at| at <= now)
+        {
             self.upkeep(now);
         }
     }
@@ -680,6 +833,7 @@ impl<C: Code, T> Frontend<C, T> {
         }
         let unwanted = self.servers.drop_unwanted().into_iter();
         self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
+        self.actions.extend(self.quarantine.review(&self.servers, now).map(Action::Share));
         self.versions.forget_unused();
         self.budget.review(self.servers.usage(now));
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Checks;
 use super::ServerInfo;
 
 /// Counts since the frontend started.
@@ -25,6 +26,12 @@ pub struct Stats {
     /// Queries answered with the output of another frontend's job.
     #[serde(default)]
     pub collected: u64,
+    /// Comparisons of servers' outputs.
+    #[serde(default)]
+    pub checks: Checks,
+    /// Inputs that are in quarantine now.
+    #[serde(default)]
+    pub poisons: usize,
 }
 
 impl Stats {

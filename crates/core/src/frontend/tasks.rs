@@ -76,8 +76,13 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn add(&mut self, task: Task<C, T>) -> JobId {
+        let id = self.fresh_id();
+        self.table.insert(id, task);
+        id
+    }
+
+    pub fn fresh_id(&mut self) -> JobId {
         self.last_id += 1;
-        self.table.insert(JobId(self.last_id), task);
         JobId(self.last_id)
     }
 

@@ -1,6 +1,6 @@
 //! What a driver hands to a [`Server`](super::Server), and what it gets back.
 
-use crate::protocol::{ToFrontend, ToServer};
+use crate::protocol::{DropReason, ToFrontend, ToServer};
 use crate::{Digest, Role};
 
 /// One connection from a frontend. The driver never reuses an id.
@@ -17,7 +17,7 @@ pub enum Event<I, O> {
     /// A lane's inference ended: with the bundle that really ran and its output, or in failure.
     Finished {
         lane: usize,
-        result: Option<(Digest, O)>,
+        result: Result<(Digest, O), DropReason>,
     },
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),

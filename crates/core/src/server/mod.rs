@@ -30,8 +30,11 @@ const SHORTEST_PULSE: Duration = Duration::from_micros(500);
 /// [`next_tick`](Self::next_tick).
 pub struct Server<I, O> {
     bundles: Vec<Digest>,
+    is_ejected: bool,
     peers: Vec<Peer>,
     queue: VecDeque<Queued<I>>,
+    /// The most that queued inputs may weigh, and how to weigh one.
+    room: (usize, fn(&I) -> usize),
     lanes: Lanes,
     retained: Retained<O>,
     outbox: VecDeque<Action<I, O>>,
@@ -99,8 +102,10 @@ impl<I, O: Clone> Server<I, O> {
     fn on(lanes: Lanes) -> Self {
         Self {
             bundles: Vec::new(),
+            is_ejected: false,
             peers: Vec::new(),
             queue: VecDeque::new(),
+            room: (usize::MAX, |_| 0),
             lanes,
             retained: Retained::new(),
             outbox: VecDeque::new(),
@@ -111,6 +116,11 @@ impl<I, O: Clone> Server<I, O> {
     pub fn measuring_outputs(mut self, bytes_of: fn(&O) -> usize) -> Self {
         self.retained.bytes_of = bytes_of;
         self
+    }
+
+    /// Turns jobs away while those that wait for a lane hold this many bytes.
+    pub fn queueing_at_most(self, bytes: usize, bytes_of: fn(&I) -> usize) -> Self {
+        Self { room: (bytes, bytes_of), ..self }
     }
 
     /// `now` must never go backwards.
@@ -136,8 +146,13 @@ impl<I, O: Clone> Server<I, O> {
                 self.collect(peer, tag, now)
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
+            Event::Message { message: ToServer::Eject, .. } => {
+                self.is_ejected = true;
+                self.drop_queued(|_| true, DropReason::NotServing, now);
+                self.handle(Event::Serving(Vec::new()), now);
+            }
             Event::Serving(bundles) => {
-                self.bundles = bundles;
+                self.bundles = if self.is_ejected { Vec::new() } else { bundles };
                 for index in 0..self.peers.len() {
                     self.announce(self.peers[index].id, now);
                 }
@@ -194,8 +209,12 @@ impl<I, O: Clone> Server<I, O> {
                 now,
             );
         }
+        let (room, bytes_of) = self.room;
+        let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
+        let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();
         // Saying no at once leaves the frontend time to ask elsewhere.
         if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
+            || queued_bytes >= room
             || self.lanes.expected_start(self.queue.len(), now) > start_by
         {
             return self.tell(from, News::Dropped { job: job.id, why: DropReason::Busy }, now);
@@ -223,19 +242,20 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    fn finish(&mut self, lane: usize, result: Option<(Digest, O)>, now: Time) {
+    fn finish(&mut self, lane: usize, result: Result<(Digest, O), DropReason>, now: Time) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
-        if result.is_some() {
+        if result.is_ok() {
             self.lanes.learn(now - running.started);
         }
-        self.pass_on(&running.job, result.as_ref(), now);
+        let result = if self.is_ejected { Err(DropReason::NotServing) } else { result };
+        self.pass_on(&running.job, result.as_ref().ok(), now);
         let job = running.job.id;
         let news = match result {
-            Some((bundle, output)) => {
+            Ok((bundle, output)) => {
                 let queued = running.started - running.job.received;
                 News::Done { job, bundle, output, queued, ran: now - running.started }
             }
-            None => News::Dropped { job, why: DropReason::Failed },
+            Err(why) => News::Dropped { job, why },
         };
         self.tell(running.job.peer, news, now);
     }

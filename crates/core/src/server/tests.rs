@@ -38,7 +38,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
 }
 
 fn finished() -> Event<u64, ()> {
-    Event::Finished { lane: 0, result: Some((BUNDLE, ())) }
+    Event::Finished { lane: 0, result: Ok((BUNDLE, ())) }
 }
 
 fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
@@ -103,7 +103,7 @@ fn a_batch_is_of_one_model_and_nothing_starts_until_it_has_ended() {
     assert_eq!(drain(&mut server, 20), ["start 2", "start 4", "done 1"]);
     server.handle(finished(), at(40));
     assert_eq!(drain(&mut server, 40), ["done 2"]);
-    server.handle(Event::Finished { lane: 1, result: Some((BUNDLE, ())) }, at(40));
+    server.handle(Event::Finished { lane: 1, result: Ok((BUNDLE, ())) }, at(40));
     assert_eq!(drain(&mut server, 40), ["start 3", "done 4"]);
 
     // A lane is free, but not the device.

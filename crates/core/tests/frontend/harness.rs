@@ -9,12 +9,14 @@ use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToS
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
+const CHECK_TIME: Duration = Duration::from_secs(1);
 pub const LANES: u16 = 10;
 
 /// The model multiplies by the version. Being linear, it is its own perfect parity model.
 pub struct Multiply {
     pub version: u8,
     pub agreement: f32,
+    pub is_random: bool,
 }
 
 impl Code for Multiply {
@@ -52,6 +54,25 @@ impl Code for Multiply {
         *output >= 0
     }
 
+    fn is_random(&self, _: Role) -> bool {
+        self.is_random
+    }
+
+    fn distance(&self, a: &i64, b: &i64) -> f32 {
+        a.abs_diff(*b) as f32 / *a.max(b).max(&1) as f32
+    }
+
+    /// Coarse, so that different inputs often share one.
+    fn sample(&self, input: &i64) -> u64 {
+        *input as u64 % 7
+    }
+
+    fn hash(&self, input: &i64) -> Digest {
+        let mut hash = self.digest();
+        hash.0[..8].copy_from_slice(&input.to_le_bytes());
+        hash
+    }
+
     fn encode(&self, _: SizeId, members: &[i64]) -> i64 {
         members.iter().sum()
     }
@@ -86,6 +107,10 @@ pub struct Harness {
     /// What every server reports of itself.
     pub load: Load,
     pub disconnected: Vec<(LinkId, Disconnect)>,
+    /// Whether spot checks are among the jobs `sent`. If not, they get true answers at once.
+    pub shows_checks: bool,
+    pub ejected: Vec<usize>,
+    pub shared: Vec<Suspect>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
     pub outcomes: BTreeMap<i64, (Outcome, u64)>,
 }
@@ -104,7 +129,8 @@ impl Harness {
         };
         let mut harness = Self {
             frontend: Frontend::new(config),
-            versions: [1, 2].map(|version| Arc::new(Multiply { version, agreement: 0.9 })),
+            versions: [1, 2]
+                .map(|version| Arc::new(Multiply { version, agreement: 0.9, is_random: false })),
             now: Time::ZERO,
             servers: BTreeMap::new(),
             sent: Vec::new(),
@@ -112,6 +138,9 @@ impl Harness {
             asked_to_collect: Vec::new(),
             load: Load::default(),
             disconnected: Vec::new(),
+            shows_checks: false,
+            ejected: Vec::new(),
+            shared: Vec::new(),
             outcomes: BTreeMap::new(),
         };
         let server = |index: usize| ServerInfo {
@@ -224,13 +253,23 @@ impl Harness {
                 }
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {
-                    self.sent.push(Sent { link, server: self.servers[&link], job });
+                    let is_check = job.extra && job.start_by - job.sent_at == CHECK_TIME;
+                    let sent = Sent { link, server: self.servers[&link], job };
+                    if is_check && !self.shows_checks {
+                        self.complete(&sent);
+                    } else {
+                        self.sent.push(sent);
+                    }
                 }
                 Action::Send { message: ToServer::Cancel(job), .. } => self.cancelled.push(job),
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }
-                Action::CrossedFloor(_) => {}
+                Action::Send { link, message: ToServer::Eject } => {
+                    self.ejected.push(self.servers[&link])
+                }
+                Action::Share(suspects) => self.shared = suspects,
+                Action::CrossedFloor(_) | Action::Convicted { .. } => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {
                         Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),

@@ -3,7 +3,9 @@
 
 mod coding;
 mod collection;
+mod crosscheck;
 mod harness;
+mod quarantine;
 mod recovery;
 mod rescue;
 mod spending;

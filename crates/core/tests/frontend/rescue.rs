@@ -65,7 +65,9 @@ fn a_slow_server_gets_only_probes_until_one_is_prompt() {
     h.answer(1);
     assert_eq!(count(&h, Health::Slow), 1);
 
+    h.shows_checks = true;
     (2..10).for_each(|input| h.query(input));
+    (2..10).for_each(|input| h.answer(input));
     let probes: Vec<_> = h.sent[1..].iter().filter(|sent| sent.link == slow).cloned().collect();
     let [probe] = &probes[..] else { panic!("expected one probe") };
     assert!(probe.job.extra);
@@ -95,6 +97,7 @@ fn a_model_that_has_slowed_is_relearned_even_if_most_servers_are_out() {
 fn a_server_that_fails_every_job_at_once_does_not_draw_all_the_traffic() {
     let mut h = Harness::new(Policy::Resend, 4, 4);
     let mut now = h.warm_up(10);
+    h.shows_checks = true;
     for burst in 0..100 {
         for input in 10 * burst..10 * (burst + 1) {
             h.query(input);
@@ -106,25 +109,30 @@ fn a_server_that_fails_every_job_at_once_does_not_draw_all_the_traffic() {
         h.run_until(now, &[]);
         let sent = std::mem::take(&mut h.sent);
         sent.iter().filter(|sent| sent.server != 0).for_each(|sent| h.complete(sent));
+        for check in std::mem::take(&mut h.sent) {
+            let failed = News::Dropped { job: check.job.id, why: DropReason::Failed };
+            if check.server == 0 { h.tell(check.link, failed) } else { h.complete(&check) }
+        }
     }
     let exact = (0..1000).filter(|&input| h.outcome(input) == Some(&Outcome::Exact(input)));
     assert_eq!(exact.count(), 1000);
 
     h.run_until(now + 200, &[]);
     h.query(1000);
-    h.jobs(1000).iter().for_each(|sent| h.complete(sent));
+    while let Some(sent) = h.sent.pop() {
+        h.complete(&sent);
+    }
     assert_eq!(count(&h, Health::Healthy), 4);
 }
 
 #[test]
 fn a_query_that_fails_everywhere_puts_no_server_under_suspicion() {
     let mut h = Harness::new(Policy::Resend, 3, 3);
-    h.query(1);
-    for attempt in 0..3 {
-        let Sent { link, job, .. } = h.jobs(1).remove(attempt);
+    (1..10).for_each(|input| h.query(input));
+    while let Some(Sent { link, job, .. }) = h.sent.pop() {
         h.tell(link, News::Dropped { job: job.id, why: DropReason::Failed });
     }
-    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Unavailable)));
+    assert!((1..10).all(|it| h.outcome(it) == Some(&Outcome::Refused(Refusal::ModelFailed))));
     assert_eq!(count(&h, Health::Healthy), 3);
 }
 

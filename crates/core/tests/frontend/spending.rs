@@ -61,7 +61,7 @@ fn a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed() {
 fn a_version_that_was_below_the_floor_in_training_gets_no_parity() {
     for policy in Policy::ALL {
         let mut h = Harness::new(policy, 12, 6);
-        h.versions[0] = Arc::new(Multiply { version: 1, agreement: 0.59 });
+        h.versions[0] = Arc::new(Multiply { version: 1, agreement: 0.59, is_random: false });
         (1..=8).for_each(|input| h.query(input));
         h.run_until(DEADLINE_MS, &[]);
         assert_eq!(parity_jobs(&h), 0, "{policy}");

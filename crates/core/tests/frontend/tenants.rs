@@ -13,12 +13,12 @@ fn ask(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
 #[test]
 fn interleaved_tenants_fill_groups_of_their_own() {
     let mut h = Harness::new(Policy::Coded, 12, 6);
-    for _ in 0..4 {
-        ask(&mut h, 1, 1..2);
-        ask(&mut h, 2, 100..101);
+    for turn in 0..4 {
+        ask(&mut h, 1, 1 + turn..2 + turn);
+        ask(&mut h, 2, 100 + turn..101 + turn);
     }
     let parities = h.sent.iter().filter(|sent| sent.job.role.is_parity());
-    assert_eq!(parities.map(|sent| sent.job.input).collect::<Vec<_>>(), [4, 400]);
+    assert_eq!(parities.map(|sent| sent.job.input).collect::<Vec<_>>(), [10, 406]);
 }
 
 #[test]

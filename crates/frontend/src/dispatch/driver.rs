@@ -219,6 +219,10 @@ impl Driver {
                         self.reporter.disconnected(&peer.address, why);
                     }
                 }
+                Action::Share(_) => {}
+                Action::Convicted { server, code, ejected } => {
+                    self.reporter.convicted(&server, &code, ejected)
+                }
                 Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
                 Action::Send { link, message } => {
                     if let (Some(tracer), ToServer::Run(job)) = (&mut self.tracer, &message)

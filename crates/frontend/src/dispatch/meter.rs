@@ -14,12 +14,13 @@ use tailcut_observe::metrics::{Histogram, Outcomes};
 
 use super::{Prediction, Refusal};
 
-const REFUSALS: [Refusal; 3] = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline];
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
-const ERRORS: [&str; 11] = [
+const ERRORS: [&str; 13] = [
     "overloaded",
     "unavailable",
     "deadline",
+    "model_failed",
+    "poison",
     "unauthenticated",
     "bad_input",
     "too_large",
@@ -49,7 +50,7 @@ struct Version {
 struct Counts {
     exact: AtomicU64,
     reconstructed: AtomicU64,
-    refused: [AtomicU64; REFUSALS.len()],
+    refused: [AtomicU64; Refusal::ALL.len()],
     latency: [AtomicU64; Histogram::BUCKETS],
     latency_sum_us: AtomicU64,
 }
@@ -72,7 +73,7 @@ impl Meter {
             let counter = match row {
                 Ok(Prediction { reconstructed: None, .. }) => &version.counts.exact,
                 Ok(_) => &version.counts.reconstructed,
-                Err(refusal) => &version.counts.refused[place_of(*refusal)],
+                Err(refusal) => &version.counts.refused[*refusal as usize],
             };
             counter.fetch_add(1, Relaxed);
         }
@@ -115,8 +116,8 @@ impl Meter {
             version: version.name.clone(),
             exact: read(&version.counts.exact),
             reconstructed: read(&version.counts.reconstructed),
-            refused: REFUSALS
-                .map(|why| (why.reason().into(), read(&version.counts.refused[place_of(why)])))
+            refused: Refusal::ALL
+                .map(|why| (why.reason().into(), read(&version.counts.refused[why as usize])))
                 .into(),
             latency: Histogram {
                 counts: version.counts.latency.each_ref().map(read),
@@ -124,13 +125,5 @@ impl Meter {
             },
         };
         self.versions.load().iter().map(outcomes).collect()
-    }
-}
-
-fn place_of(refusal: Refusal) -> usize {
-    match refusal {
-        Refusal::Overloaded => 0,
-        Refusal::Unavailable => 1,
-        Refusal::Deadline => 2,
     }
 }

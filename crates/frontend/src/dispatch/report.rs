@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Manifest};
 use tailcut_core::Code;
-use tailcut_core::frontend::{Disconnect, Status, VersionStatus};
+use tailcut_core::frontend::{Disconnect, ServerInfo, Status, VersionStatus};
 use tailcut_observe::metrics::{Agreement, FrontendSnapshot, ServerHealth};
 use tailcut_wire::LinkError;
 
@@ -42,6 +42,16 @@ impl Reporter {
         if let Some((_, count)) = self.cut_offs.iter_mut().find(|(known, _)| *known == why) {
             *count += 1;
         }
+    }
+
+    pub fn convicted(&self, server: &ServerInfo, bundle: &Bundle, ejected: bool) {
+        let Manifest { model, version, .. } = bundle.manifest();
+        let fate = match ejected {
+            true => "it is out until it is restarted; check its hardware and its backend",
+            false => "too many are out already, so it stays; check what they have in common",
+        };
+        let server = &*server.name;
+        tracing::error!(server, model, version, "two servers showed an output to be wrong: {fate}");
     }
 
     pub fn crossed_floor(&self, status: &VersionStatus<Bundle>) {

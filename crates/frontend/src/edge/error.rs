@@ -60,6 +60,9 @@ impl Reason {
             }
             Self::Refused(Refusal::Unavailable) => (Http::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Refused(Refusal::Deadline) => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+            Self::Refused(Refusal::ModelFailed | Refusal::Poison) => {
+                (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition)
+            }
             Self::Unauthenticated => (Http::UNAUTHORIZED, Code::Unauthenticated),
             Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
             // Not `ResourceExhausted`, which would invite a retry that cannot succeed.

@@ -70,6 +70,7 @@ impl Snapshot for FrontendSnapshot {
         self.write_groups(text);
         self.write_agreement(text);
         self.write_servers(text);
+        self.write_trust(text);
     }
 }
 
@@ -145,6 +146,17 @@ impl FrontendSnapshot {
         each(text.gauge("tailcut_reconstructions_withheld", help), |it| {
             u8::from(it.withheld).to_string()
         });
+    }
+
+    fn write_trust(&self, text: &mut Text) {
+        let checks = &self.stats.checks;
+        text.counter("tailcut_cross_checks_total", "Comparisons of servers' outputs, by result.")
+            .with(&[("result", "agreed")], checks.agreed)
+            .with(&[("result", "differed")], checks.differed)
+            .with(&[("result", "unsettled")], checks.unsettled)
+            .with(&[("result", "convicted")], checks.convicted);
+        text.gauge("tailcut_poison_inputs", "Inputs that are refused for having cost two servers.")
+            .value(self.stats.poisons);
     }
 
     fn write_servers(&self, text: &mut Text) {

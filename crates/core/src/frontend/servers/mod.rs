@@ -11,6 +11,7 @@ use std::time::Duration;
 pub use link::{Flight, Place, Watch};
 use link::{Link, State};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
 
@@ -26,6 +27,8 @@ const OWN_SHARE: f32 = 0.4;
 const PEAK_DECAY: f32 = 0.995;
 /// With more of its servers out than this, the trouble is more likely at the frontend's end.
 const MOST_STAND_INS: usize = 64;
+/// No server is ejected while more than one in this many is out of service.
+const LINKS_PER_EJECTION: usize = 8;
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -278,6 +281,51 @@ impl Servers {
         if let Some(link) = self.link_mut(id) {
             link.condition.probed(now);
         }
+    }
+}
+
+/// Which of them are to blame for a job's fate.
+impl Servers {
+    pub fn is_silent(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.condition.is_silent())
+    }
+
+    pub fn is_in_service(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.state == State::Up && !link.is_out())
+    }
+
+    /// Whether it showed signs of life until lately, and so was not frozen or cut off.
+    pub fn was_alive(&self, id: LinkId, now: Time) -> bool {
+        self.link(id).is_some_and(|link| {
+            let asked = link.flights.first().map_or(now, |oldest| oldest.sent_at);
+            let is_heard = now - asked.max(link.last_heard) < STUCK_AFTER;
+            link.state == State::Up && !link.condition.is_silent() && is_heard
+        })
+    }
+
+    /// One at random, whatever its load, so that each is checked as often as another.
+    pub fn any_healthy(
+        &self,
+        bundle: Digest,
+        except: &[LinkId],
+        rng: &mut impl Rng,
+    ) -> Option<LinkId> {
+        let healthy =
+            self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy);
+        healthy.map(|link| link.id).filter(|id| !except.contains(id)).choose(rng)
+    }
+
+    /// The jobs that servers still hold past their deadlines.
+    pub fn late_jobs(&self, now: Time) -> impl Iterator<Item = JobId> {
+        let flights = self.links.iter().flat_map(|link| &link.flights);
+        flights.filter(move |flight| now > flight.expires).map(|flight| flight.job)
+    }
+
+    /// Stops using a server, unless so many are out that the fault may be ours, or the model's.
+    pub fn eject(&mut self, id: LinkId) -> bool {
+        let withdrawn = self.links.iter().filter(|it| it.state == State::Up && it.is_out()).count();
+        let may_eject = withdrawn * LINKS_PER_EJECTION < self.links.len();
+        self.link_mut(id).filter(|_| may_eject).map(|link| link.bundles.clear()).is_some()
     }
 }
 

@@ -1,0 +1,502 @@
+//! Keeps one input from taking down server after server.
+//!
+//! There is one rule: until the model has answered an input, that input may reach two servers. That
+//! counts those that run it now, alone or in a parity query, and those that died, hung or failed
+//! with it. A server that is silent does not count, since a model that hangs stops no heartbeat.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::servers::{Flight, Place, Servers};
+use super::{LinkId, Refusal};
+use crate::protocol::JobId;
+use crate::{Code, Digest, Time};
+
+const MOST_SERVERS: usize = 2;
+/// Losses at different frontends are weaker evidence: a popular input is in many places at once.
+const MOST_IN_THE_FLEET: usize = 3;
+/// More servers lost within this time than one input can cost us are an outage.
+const OUTAGE: Duration = Duration::from_millis(100);
+/// A job that one server holds this long past its deadline is worth a warning to other frontends.
+const HUNG_AFTER: Duration = Duration::from_millis(500);
+/// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
+const MOST_REMEMBERED: usize = 4096;
+/// Every frontend reads every other's list.
+const MOST_SHARED: usize = 16;
+
+/// What one frontend tells the others of an input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    sample: u64,
+    hash: [u8; 32],
+    /// Servers that died or hung with it.
+    lost: usize,
+    /// Servers that are alive, and have not ended it long after its deadline.
+    stuck: usize,
+}
+
+/// How a job ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Answered,
+    /// The model raised an error or gave NaN, and its server goes on.
+    Failed,
+    /// Its server died or hung.
+    Lost,
+    /// It says nothing about the input.
+    Other,
+}
+
+/// An input's record goes by the id of the first task that had it.
+type RecordId = JobId;
+pub type Held = SmallVec<[JobId; 2]>;
+
+pub struct Quarantine<C: Code> {
+    records: FxHashMap<RecordId, Record<C>>,
+    by_sample: FxHashMap<u64, SmallVec<[RecordId; 1]>>,
+    /// Kept until a task and all of its jobs have ended.
+    tasks: FxHashMap<JobId, Carrier>,
+    /// The records that outlive their tasks, oldest first.
+    suspected: VecDeque<RecordId>,
+    repeated: VecDeque<RecordId>,
+    /// The servers lost within [`OUTAGE`] of the first of them.
+    recent_losses: Vec<(LinkId, Time)>,
+    shared: Vec<Suspect>,
+    elsewhere: FxHashMap<u64, Vec<Suspect>>,
+}
+
+/// A task, and the inputs in it: its own, or its group's.
+struct Carrier {
+    records: SmallVec<[RecordId; 4]>,
+    is_parity: bool,
+    /// Its model has failed on it.
+    failed: bool,
+    /// The task itself, and each of its jobs.
+    users: usize,
+}
+
+struct Record<C: Code> {
+    sample: u64,
+    identity: Identity<C>,
+    /// The carriers and lists that name it.
+    users: usize,
+    answered: bool,
+    is_suspected: bool,
+    is_repeated: bool,
+    running: SmallVec<[Exposure; 2]>,
+    lost: Vec<(Exposure, Time)>,
+    failed: Vec<LinkId>,
+    /// Tasks that the rule has kept from a server.
+    held: Held,
+}
+
+/// An input is read in full only once it is suspected, or its sample is like another's.
+enum Identity<C: Code> {
+    Unhashed(Arc<C>, C::Input),
+    Hashed(Digest),
+}
+
+#[derive(Clone, Copy)]
+pub struct Exposure {
+    job: JobId,
+    place: Place,
+    is_parity: bool,
+    expires: Time,
+}
+
+impl Exposure {
+    pub fn of(&Flight { job, role, expires, .. }: &Flight, place: Place) -> Self {
+        Self { job, place, is_parity: role.is_parity(), expires }
+    }
+}
+
+impl<C: Code> Record<C> {
+    fn hash(&mut self) -> Digest {
+        let hash = match &self.identity {
+            Identity::Unhashed(code, input) => code.hash(input),
+            Identity::Hashed(hash) => *hash,
+        };
+        self.identity = Identity::Hashed(hash);
+        hash
+    }
+
+    fn live<'a>(&'a self, servers: &'a Servers) -> impl Iterator<Item = &'a Exposure> {
+        self.running.iter().filter(|job| !servers.is_silent(job.place.link))
+    }
+
+    fn suspect(&mut self, servers: &Servers, now: Time) -> Option<Suspect> {
+        let late = |by| self.live(servers).filter(|job| now > job.expires + by).count();
+        // One server that is late is an everyday matter, and two with the same input are not.
+        let stuck = late(if late(Duration::ZERO) > 1 { Duration::ZERO } else { HUNG_AFTER });
+        let (sample, lost) = (self.sample, self.lost.len());
+        (!self.answered && lost + stuck > 0).then(|| Suspect {
+            sample,
+            hash: self.hash().0,
+            lost,
+            stuck,
+        })
+    }
+}
+
+/// Following inputs.
+impl<C: Code> Quarantine<C> {
+    pub fn new() -> Self {
+        Self {
+            records: FxHashMap::default(),
+            by_sample: FxHashMap::default(),
+            tasks: FxHashMap::default(),
+            suspected: VecDeque::new(),
+            repeated: VecDeque::new(),
+            recent_losses: Vec::new(),
+            shared: Vec::new(),
+            elsewhere: FxHashMap::default(),
+        }
+    }
+
+    pub fn add_query(&mut self, task: JobId, code: &Arc<C>, input: &C::Input) {
+        let record = self.find_or_add(task, code, input, false);
+        self.add_carrier(task, [record].into_iter().collect(), false);
+    }
+
+    /// The members that have been answered count too: the parity model may not bear what the model did.
+    pub fn add_parity(
+        &mut self,
+        task: JobId,
+        code: &Arc<C>,
+        members: &[JobId],
+        inputs: &[C::Input],
+    ) {
+        let record = |(member, input): (&JobId, _)| match self.tasks.get(member) {
+            Some(carrier) => carrier.records[0],
+            None => self.find_or_add(*member, code, input, true),
+        };
+        let mut records: SmallVec<_> = members.iter().zip(inputs).map(record).collect();
+        records.sort_unstable();
+        records.dedup();
+        self.add_carrier(task, records, true);
+    }
+
+    fn find_or_add(
+        &mut self,
+        id: RecordId,
+        code: &Arc<C>,
+        input: &C::Input,
+        answered: bool,
+    ) -> RecordId {
+        let sample = code.sample(input);
+        let mut record = Record {
+            sample,
+            identity: Identity::Unhashed(code.clone(), input.clone()),
+            users: 0,
+            answered,
+            is_suspected: false,
+            is_repeated: false,
+            running: SmallVec::new(),
+            lost: Vec::new(),
+            failed: Vec::new(),
+            held: Held::new(),
+        };
+        if self.elsewhere.contains_key(&sample) {
+            record.hash();
+        }
+        let alike = self.by_sample.entry(sample).or_default();
+        let is_same =
+            |id: &&RecordId| self.records.get_mut(id).map(Record::hash) == Some(record.hash());
+        let Some(&known) = alike.iter().find(is_same) else {
+            alike.push(id);
+            self.records.insert(id, record);
+            return id;
+        };
+        // Otherwise each burst of a load test's one input would wait for its first answer.
+        if !std::mem::replace(&mut self.record(known).is_repeated, true) {
+            self.record(known).users += 1;
+            self.repeated.push_back(known);
+        }
+        known
+    }
+
+    fn add_carrier(&mut self, task: JobId, records: SmallVec<[RecordId; 4]>, is_parity: bool) {
+        records.iter().for_each(|&id| self.record(id).users += 1);
+        self.tasks.insert(task, Carrier { records, is_parity, failed: false, users: 1 });
+        self.forget_the_oldest();
+    }
+
+    pub fn launched(&mut self, job: Exposure) {
+        let Some(carrier) = self.tasks.get_mut(&job.job) else { return };
+        carrier.users += 1;
+        for id in carrier.records.clone() {
+            let record = self.record(id);
+            record.held.retain(|held| *held != job.job);
+            if job.is_parity || !record.answered {
+                record.running.push(job);
+            }
+        }
+    }
+
+    /// Returns the tasks that were held back, and may now be able to go on. A query's first output
+    /// also names those that stood in for each other's redundancy, by running the same input.
+    pub fn landed(&mut self, job: JobId, link: LinkId, ending: Ending, now: Time) -> Held {
+        if ending == Ending::Lost {
+            self.server_lost(link, now);
+        }
+        let Some(carrier) = self.tasks.get_mut(&job) else { return Held::new() };
+        carrier.failed |= ending == Ending::Failed;
+        let (is_parity, mut held) = (carrier.is_parity, Held::new());
+        for id in carrier.records.clone() {
+            let record = self.record(id);
+            held.extend(record.held.drain(..));
+            let index = record.running.iter().position(|it| (it.job, it.place.link) == (job, link));
+            let Some(exposure) = index.map(|index| record.running.remove(index)) else { continue };
+            match ending {
+                Ending::Answered => {
+                    if !is_parity {
+                        record.answered = true;
+                        held.extend(
+                            record.running.iter().filter(|it| !it.is_parity).map(|it| it.job),
+                        );
+                    }
+                    record.lost.retain(|(lost, _)| lost.is_parity != is_parity);
+                }
+                Ending::Failed if !is_parity => record.failed.push(link),
+                Ending::Lost if is_parity || !record.answered => {
+                    record.lost.push((exposure, now));
+                    record.hash();
+                    if !std::mem::replace(&mut record.is_suspected, true) {
+                        record.users += 1;
+                        self.suspected.push_back(id);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.leave(job);
+        held
+    }
+
+    /// The task, or one of its jobs, has ended.
+    pub fn leave(&mut self, task: JobId) {
+        let Some(carrier) = self.tasks.get_mut(&task) else { return };
+        carrier.users -= 1;
+        if carrier.users == 0 {
+            let records = std::mem::take(&mut carrier.records);
+            self.tasks.remove(&task);
+            records.into_iter().for_each(|id| self.release(id));
+        }
+    }
+
+    fn forget_the_oldest(&mut self) {
+        if self.repeated.len() > MOST_REMEMBERED {
+            let id = self.repeated.pop_front().expect("it is not empty");
+            self.record(id).is_repeated = false;
+            self.release(id);
+        }
+        if self.suspected.len() > MOST_REMEMBERED {
+            let is_unproven = |id: &RecordId| self.records[id].lost.len() < MOST_SERVERS;
+            let index = self.suspected.iter().position(is_unproven).unwrap_or(0);
+            let id = self.suspected.remove(index).expect("it is not empty");
+            self.record(id).is_suspected = false;
+            self.release(id);
+        }
+    }
+
+    fn release(&mut self, id: RecordId) {
+        let record = self.record(id);
+        record.users -= 1;
+        // A failure costs no server, so it is held against an input only while somebody waits.
+        if record.users == usize::from(record.is_suspected) + usize::from(record.is_repeated) {
+            record.failed.clear();
+            record.held.clear();
+        }
+        if record.users == 0 {
+            let sample = record.sample;
+            self.records.remove(&id);
+            let alike = self.by_sample.get_mut(&sample).expect("each record is listed");
+            alike.retain(|other| *other != id);
+            if alike.is_empty() {
+                self.by_sample.remove(&sample);
+            }
+        }
+    }
+
+    fn record(&mut self, id: RecordId) -> &mut Record<C> {
+        self.records.get_mut(&id).expect("a record outlives its users")
+    }
+
+    fn records_of(&self, task: JobId) -> impl Iterator<Item = &Record<C>> {
+        let carrier = self.tasks.get(&task);
+        carrier.into_iter().flat_map(|carrier| &carrier.records).map(|id| &self.records[id])
+    }
+}
+
+/// The rule.
+impl<C: Code> Quarantine<C> {
+    /// Whether the task may go to one more server. If not, it is held until [`landed`](Self::landed)
+    /// names it.
+    pub fn lets_through(&mut self, task: JobId, servers: &Servers) -> bool {
+        let Some(carrier) = self.tasks.get(&task) else { return true };
+        if carrier.is_parity {
+            return !carrier.failed && self.may_join_group(task, servers);
+        }
+        let (id, record) = (carrier.records[0], &self.records[&carrier.records[0]]);
+        let passes = record.answered || self.has_room(record, servers);
+        if !passes && !record.held.contains(&task) {
+            self.record(id).held.push(task);
+        }
+        passes
+    }
+
+    /// Whether a parity query that holds the task's input could be sent.
+    pub fn may_join_group(&self, task: JobId, servers: &Servers) -> bool {
+        self.records_of(task).all(|record| self.has_room(record, servers))
+    }
+
+    fn has_room(&self, record: &Record<C>, servers: &Servers) -> bool {
+        let (mut reached, mut is_barred) = (record.lost.len(), false);
+        if !record.answered {
+            reached += record.live(servers).count() + record.failed.len();
+            is_barred = self.is_barred(record, |it| it.lost + it.stuck);
+        }
+        reached < MOST_SERVERS && !is_barred
+    }
+
+    fn is_barred(&self, record: &Record<C>, count: impl Fn(&Suspect) -> usize) -> bool {
+        let is_same =
+            |it: &&Suspect| matches!(record.identity, Identity::Hashed(hash) if hash.0 == it.hash);
+        let elsewhere = self.elsewhere.get(&record.sample).into_iter().flatten().filter(is_same);
+        let counts = elsewhere.map(count).chain([record.lost.len()]);
+        let (most, all) = counts.fold((0, 0), |(most, all), count| (count.max(most), all + count));
+        most >= MOST_SERVERS || all >= MOST_IN_THE_FLEET
+    }
+
+    /// Why the query has no answer and should get no reconstruction, if its input is to blame.
+    pub fn blame(&self, task: JobId, servers: &Servers) -> Option<Refusal> {
+        let carrier = self.tasks.get(&task).filter(|carrier| !carrier.is_parity)?;
+        let record = Some(&self.records[&carrier.records[0]]).filter(|record| !record.answered)?;
+        // A server whose model fails on everything finds that out, and withdraws.
+        if record.failed.iter().any(|&link| servers.is_in_service(link)) {
+            return Some(Refusal::ModelFailed);
+        }
+        let is_excused = self.is_outage() && record.lost.iter().any(|it| self.is_in_outage(it.1));
+        (!is_excused && self.is_barred(record, |it| it.lost)).then_some(Refusal::Poison)
+    }
+
+    /// Whether the task is held back for a job that has not ended.
+    pub fn is_holding(&self, task: JobId) -> bool {
+        self.records_of(task)
+            .any(|record| record.held.contains(&task) && !record.running.is_empty())
+    }
+
+    /// `None` for a job that is no task's.
+    pub fn is_parity(&self, job: JobId) -> Option<bool> {
+        self.tasks.get(&job).map(|carrier| carrier.is_parity)
+    }
+
+    /// The servers that failed on the query's input.
+    pub fn take_failures(&mut self, job: JobId) -> Vec<LinkId> {
+        let query = self.tasks.get(&job).filter(|carrier| !carrier.is_parity);
+        let record = query.and_then(|carrier| self.records.get_mut(&carrier.records[0]));
+        record.map(|record| std::mem::take(&mut record.failed)).unwrap_or_default()
+    }
+
+    /// Where the next job of a task should not go, once it has lost a server. The rest of that rack
+    /// may be down too. And if it stays with the inputs that shared that server, whichever of them
+    /// was to blame will have them all blamed.
+    pub fn keep_from(&self, task: JobId) -> Vec<Place> {
+        let lost = self.records_of(task).flat_map(|record| &record.lost);
+        let mut places: Vec<Place> = lost.map(|(job, _)| job.place).collect();
+        let lately = self.suspected.iter().rev().take(if places.is_empty() { 0 } else { 64 });
+        let shared_one = |other: &&Record<C>| {
+            other.lost.iter().any(|(job, _)| places.iter().any(|it| it.link == job.place.link))
+        };
+        let others = lately.map(|id| &self.records[id]).filter(shared_one);
+        let others = others.flat_map(|other| &other.running);
+        let others: Vec<Place> = others.map(|job| Place { rack: u32::MAX, ..job.place }).collect();
+        places.extend(others);
+        places
+    }
+}
+
+/// Outages, and other frontends.
+impl<C: Code> Quarantine<C> {
+    /// Also for a server that held no job.
+    pub fn server_lost(&mut self, link: LinkId, now: Time) {
+        self.excuse_an_outage(now);
+        if self.recent_losses.iter().all(|&(known, _)| known != link) {
+            self.recent_losses.push((link, now));
+        }
+    }
+
+    fn is_outage(&self) -> bool {
+        self.recent_losses.len() > MOST_SERVERS
+    }
+
+    fn is_in_outage(&self, at: Time) -> bool {
+        self.recent_losses.first().is_some_and(|&(_, began)| at >= began)
+    }
+
+    /// No input is blamed for the first server that it lost in an outage. It is for a second, or
+    /// two poisons at once would excuse each other for ever.
+    fn excuse_an_outage(&mut self, now: Time) {
+        let Some(&(_, began)) = self.recent_losses.first() else { return };
+        if now < began + OUTAGE {
+            return;
+        }
+        if self.is_outage() {
+            for id in self.suspected.clone() {
+                let lost = &mut self.record(id).lost;
+                if let Some(first) = lost.iter().position(|&(_, at)| at >= began) {
+                    lost.remove(first);
+                }
+            }
+        }
+        self.recent_losses.clear();
+    }
+
+    /// What the other frontends should know, if that has changed.
+    pub fn review(&mut self, servers: &Servers, now: Time) -> Option<Vec<Suspect>> {
+        self.excuse_an_outage(now);
+        if self.is_outage() {
+            return None;
+        }
+        let late = servers.late_jobs(now).filter_map(|job| self.tasks.get(&job));
+        let late = late.flat_map(|carrier| &carrier.records).chain(&self.suspected);
+        let mut ids: Vec<RecordId> = late.copied().collect();
+        ids.sort_unstable_by(|a, b| b.cmp(a));
+        ids.dedup();
+        let mut suspects: Vec<_> =
+            ids.into_iter().filter_map(|id| self.record(id).suspect(servers, now)).collect();
+        suspects.sort_by_key(|it| it.lost + it.stuck < MOST_SERVERS);
+        suspects.truncate(MOST_SHARED);
+        (suspects != self.shared).then(|| {
+            self.shared.clone_from(&suspects);
+            suspects
+        })
+    }
+
+    /// When [`review`](Self::review) is next needed, if no job is in flight to prompt it.
+    pub fn next_review(&self) -> Option<Time> {
+        self.recent_losses.first().map(|&(_, began)| began + OUTAGE)
+    }
+
+    /// Replaces what the other frontends suspect.
+    pub fn hear(&mut self, suspects: Vec<Suspect>) {
+        self.elsewhere.clear();
+        for suspect in suspects {
+            for id in self.by_sample.get(&suspect.sample).cloned().unwrap_or_default() {
+                self.record(id).hash();
+            }
+            self.elsewhere.entry(suspect.sample).or_default().push(suspect);
+        }
+    }
+
+    /// How many inputs this frontend has found to be poison.
+    pub fn poisons(&self) -> usize {
+        let is_poison = |it: &&Record<C>| !it.answered && it.lost.len() >= MOST_SERVERS;
+        self.suspected.iter().map(|id| &self.records[id]).filter(is_poison).count()
+    }
+}

@@ -1,0 +1,171 @@
+//! Inputs that crash, hang or fail the model.
+
+use std::collections::BTreeSet;
+
+use tailcut_core::frontend::{Event, Policy, Refusal};
+use tailcut_core::protocol::{DropReason, News, Version};
+
+use crate::harness::{Harness, LANES, Outcome, Sent};
+
+/// A parity query is the sum of its members, so this shows in any that holds it.
+const POISON: i64 = 1 << 40;
+const SERVICE_MS: u64 = 32;
+
+/// Sends the poison `count` times at once, for `rounds` rounds, among other queries. Returns the
+/// links that it reached, on each of which `harm` has been done.
+fn send_poison(h: &mut Harness, rounds: i64, count: i64, harm: fn(&mut Harness, &Sent)) -> usize {
+    let mut reached = BTreeSet::new();
+    for round in 0..rounds {
+        (0..3).for_each(|index| h.query(1 + 3 * round + index));
+        (0..count)
+            .for_each(|index| h.query_with(-1 - round * count - index, |it| it.input = POISON));
+        for _ in 0..70 {
+            h.run_until(h.now_ms() + 1, &[]);
+            let now = h.now_ms();
+            let is_due = |it: &mut Sent| now >= it.job.sent_at.as_nanos() / 1_000_000 + 5;
+            for sent in h.sent.extract_if(.., is_due).collect::<Vec<_>>() {
+                if sent.job.input < POISON {
+                    h.complete(&sent);
+                } else if reached.insert(sent.link) {
+                    harm(h, &sent);
+                }
+            }
+        }
+    }
+    reached.len()
+}
+
+fn crash(h: &mut Harness, sent: &Sent) {
+    h.handle(Event::LinkDown(sent.link));
+}
+
+fn fail(h: &mut Harness, sent: &Sent) {
+    h.tell(sent.link, News::Dropped { job: sent.job.id, why: DropReason::Failed });
+}
+
+#[test]
+fn however_often_an_input_is_sent_it_crashes_two_servers() {
+    for (policy, count) in Policy::ALL.into_iter().flat_map(|it| [(it, 1), (it, 8)]) {
+        let h = &mut Harness::new(policy, 10, 5);
+        h.warm_up(SERVICE_MS);
+        assert_eq!(send_poison(h, 10, count, crash), 2, "{policy}, {count} at once");
+        assert_eq!(h.outcome(-10 * count), Some(&Outcome::Refused(Refusal::Poison)), "{policy}");
+        assert_eq!(h.outcome(30), Some(&Outcome::Exact(30)), "{policy}");
+    }
+}
+
+#[test]
+fn however_often_an_input_is_sent_it_hangs_two_servers() {
+    for policy in [Policy::Auto, Policy::Coded, Policy::Resend, Policy::Hedge, Policy::Replicate] {
+        let h = &mut Harness::new(policy, 10, 5);
+        h.warm_up(SERVICE_MS);
+        assert_eq!(send_poison(h, 60, 1, |_, _| {}), 2, "{policy}");
+        assert_eq!(h.outcome(-60), Some(&Outcome::Refused(Refusal::Poison)), "{policy}");
+    }
+}
+
+#[test]
+fn an_input_that_crashes_only_the_parity_model_loses_its_seat() {
+    let h = &mut Harness::new(Policy::Parm, 10, 5);
+    let mut crashes = 0;
+    for round in 0..20 {
+        h.query_with(-1 - round, |it| it.input = POISON);
+        (1..4).for_each(|index| h.query(3 * round + index));
+        let (parity, members): (Vec<_>, _) =
+            h.sent.drain(..).partition(|it| it.job.role.is_parity());
+        members.iter().for_each(|sent| h.complete(sent));
+        for sent in parity {
+            crashes += usize::from(sent.job.input >= POISON);
+            if sent.job.input >= POISON { crash(h, &sent) } else { h.complete(&sent) }
+        }
+        h.run_until(h.now_ms() + 200, &[]);
+    }
+    assert_eq!((crashes, h.outcome(-20)), (2, Some(&Outcome::Exact(POISON))));
+}
+
+#[test]
+fn another_frontend_is_warned() {
+    let (first, second) =
+        (&mut Harness::new(Policy::Auto, 10, 5), &mut Harness::new(Policy::Auto, 10, 5));
+    send_poison(first, 4, 1, crash);
+    second.handle(Event::Suspects(first.shared.clone()));
+    assert_eq!(send_poison(second, 1, 1, crash), 0);
+    assert_eq!(second.outcome(-1), Some(&Outcome::Refused(Refusal::Poison)));
+    assert_eq!(second.outcome(1), Some(&Outcome::Exact(1)));
+}
+
+#[test]
+fn the_inputs_that_shared_a_server_with_it_are_not_blamed() {
+    let h = &mut Harness::new(Policy::Resend, 8, 1);
+    (1..24).for_each(|input| h.query(input));
+    h.query(POISON);
+    for turn in 0..2 {
+        crash(h, &h.jobs(POISON)[turn]);
+    }
+    h.sent.clone().iter().for_each(|sent| h.complete(sent));
+    assert!((1..24).all(|input| h.outcome(input) == Some(&Outcome::Exact(input))));
+}
+
+#[test]
+fn an_outage_puts_no_input_in_quarantine() {
+    let h = &mut Harness::new(Policy::Auto, 10, 5);
+    (1..30).for_each(|input| h.query(input));
+    while let Some(sent) = h.sent.pop() {
+        crash(h, &sent);
+    }
+    h.run_until(2000, &[]);
+    for input in 1..30 {
+        h.query_with(-input, |it| it.input = input);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(-input), Some(&Outcome::Exact(input)));
+    }
+}
+
+#[test]
+fn a_burst_of_one_input_shares_the_first_output_and_is_then_run_in_full() {
+    let h = &mut Harness::new(Policy::Plain, 10, 5);
+    for (burst, jobs) in [(0..64, 2), (64..128, 64)] {
+        burst.clone().for_each(|client| h.query_with(client, |it| it.input = 7));
+        assert_eq!(h.sent.len(), jobs);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert!(burst.into_iter().all(|client| h.outcome(client) == Some(&Outcome::Exact(7))));
+    }
+}
+
+#[test]
+fn an_input_that_fails_is_tried_twice_at_most_and_never_rebuilt() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::new(policy, 10, 5);
+        let start = h.warm_up(SERVICE_MS);
+        [1, 2, 4, POISON].into_iter().for_each(|input| h.query(input));
+        h.run_until(start + SERVICE_MS, &[]);
+        while let Some(index) =
+            h.sent.iter().position(|it| it.job.input == POISON).or(h.sent.len().checked_sub(1))
+        {
+            let sent = h.sent.remove(index);
+            if sent.job.input == POISON { fail(h, &sent) } else { h.complete(&sent) }
+        }
+        h.run_until(start + 100, &[]);
+        assert_eq!(h.outcome(POISON), Some(&Outcome::Refused(Refusal::ModelFailed)), "{policy}");
+        assert!([1, 2, 4].iter().all(|&input| h.outcome(input) == Some(&Outcome::Exact(input))));
+
+        let h = &mut Harness::new(policy, 10, 5);
+        assert!(send_poison(h, 1, 1, fail) <= 3, "{policy}");
+    }
+}
+
+#[test]
+fn a_sick_server_does_not_get_an_input_blamed() {
+    let h = &mut Harness::new(Policy::Auto, 10, 5);
+    h.query(1);
+    fail(h, &h.jobs(1)[0]);
+    h.complete(&h.jobs(1)[1]);
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+
+    h.query(2);
+    let sick = &h.jobs(2)[0];
+    fail(h, sick);
+    h.tell(sick.link, News::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
+    h.run_until(100, &[]);
+    assert_eq!(h.outcome(2), Some(&Outcome::Refused(Refusal::Deadline)));
+}
