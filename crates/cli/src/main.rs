@@ -52,6 +52,8 @@ enum Command {
     Server(tailcut_server::Args),
     /// Runs a frontend, which answers clients over HTTP and gRPC.
     Frontend(tailcut_frontend::Args),
+    /// Runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
+    Proxy(tailcut_proxy::Args),
     /// Prints a shell's completion script, as in `source <(tailcut completions bash)`.
     Completions { shell: clap_complete::Shell },
 }
@@ -76,6 +78,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Watch(args) => tailcut_observe::live::command::run(args),
         Command::Server(args) => tailcut_server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),
+        Command::Proxy(args) => tailcut_proxy::run(args),
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -10,7 +10,7 @@ use clap::{Arg, Command, value_parser};
 use toml::{Table, Value};
 
 /// The commands that run for long, and so take every flag from the environment too.
-const NODES: [&str; 2] = ["server", "frontend"];
+const NODES: [&str; 3] = ["server", "frontend", "proxy"];
 
 pub fn with_environment(mut command: Command) -> Command {
     for node in NODES {

@@ -122,7 +122,7 @@ fn a_healthy_call_costs_no_ping() {
     scene.wait_ms(35);
     scene.respond(0, "answer", None);
     assert_eq!(scene.outcomes, [Ok("answer")]);
-    assert_eq!((scene.client.stats().pings, scene.client.next_tick()), (0, None));
+    assert_eq!((scene.client.status(scene.now).stats.pings, scene.client.next_tick()), (0, None));
 }
 
 #[test]

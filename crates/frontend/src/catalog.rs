@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
+use tailcut_core::Digest;
 use tailcut_fleet::{Defaults, Served};
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
@@ -14,6 +15,7 @@ use tailcut_fleet::{Defaults, Served};
 #[derive(Clone, Default)]
 pub struct Catalog {
     contents: Arc<ArcSwap<Contents>>,
+    preferred: Option<Digest>,
 }
 
 #[derive(Default)]
@@ -78,6 +80,11 @@ impl Catalog {
         self.contents.store(Arc::new(Contents { models, missing }));
     }
 
+    /// The same list, but a request that names no version gets this bundle if its model has it.
+    pub fn preferring(&self, preferred: Option<Digest>) -> Self {
+        Self { contents: self.contents.clone(), preferred }
+    }
+
     /// The bundle for one request, all of its rows included.
     pub fn resolve(&self, model: &str, version: Option<&str>) -> Result<Arc<Bundle>, NotFound> {
         let contents = self.contents.load();
@@ -92,7 +99,10 @@ impl Catalog {
                 NotFound::Model { model, known: names(models) }
             });
         };
-        let Some(version) = version else { return Ok(entry.choose().clone()) };
+        let Some(version) = version else {
+            let preferred = entry.versions.values().find(|it| Some(it.digest()) == self.preferred);
+            return Ok(preferred.unwrap_or_else(|| entry.choose()).clone());
+        };
         entry.versions.get(version).cloned().ok_or_else(|| NotFound::Version {
             model: model.into(),
             version: version.into(),

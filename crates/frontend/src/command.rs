@@ -12,7 +12,6 @@ use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
@@ -143,7 +142,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     if let Some(exporter) = Exporter::start(&args.traces, &name)? {
         dispatcher.trace_to(exporter);
     }
-    let signalled = shutdown_signal()?;
+    let signalled = runtime::shutdown_signal()?;
     let view = View { catalog: Catalog::default(), dispatcher };
     let mut member = Member::frontend(&name, &address.to_string());
     member.metrics = Some(metrics.advertised(&member.address));
@@ -205,17 +204,6 @@ impl View {
             );
         }
     }
-}
-
-fn shutdown_signal() -> std::io::Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
 }
 
 #[cfg(test)]

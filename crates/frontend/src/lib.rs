@@ -8,6 +8,6 @@ pub mod catalog;
 mod command;
 pub mod dispatch;
 pub mod edge;
-mod runtime;
+pub mod runtime;
 
 pub use command::{Args, run};

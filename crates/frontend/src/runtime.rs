@@ -5,6 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 
 thread_local! {
     static WOKE: Cell<Instant> = Cell::new(Instant::now());
@@ -22,6 +23,18 @@ pub fn build(gather: Duration) -> io::Result<Runtime> {
         });
     }
     builder.enable_all().build()
+}
+
+/// Ends at SIGTERM or SIGINT.
+pub fn shutdown_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
 }
 
 /// glibc gives freed memory back so eagerly that each photo's buffers are faulted in anew. Once it

@@ -160,6 +160,7 @@ impl Frontend {
             exact_only: false,
             min_confidence: 0.0,
             trace_parent: None,
+            tracking: None,
         })
     }
 }

@@ -88,8 +88,12 @@ pub fn member(dir: &Path) -> Result<(CertifiedKey, Arc<RootCertStore>)> {
 
 /// Whose signatures we trust: these only, and none of the system's.
 pub fn authorities(dir: &Path) -> Result<Arc<RootCertStore>> {
-    let (file, mut roots) = (dir.join(AUTHORITY), RootCertStore::empty());
-    for certificate in certificates(&file)? {
+    authorities_in(&dir.join(AUTHORITY))
+}
+
+pub fn authorities_in(file: &Path) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(file)? {
         roots.add(certificate).with_context(|| format!("`{}` is damaged", file.display()))?;
     }
     Ok(Arc::new(roots))

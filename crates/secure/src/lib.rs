@@ -1,6 +1,7 @@
 //! Who may talk to a node. `docs/security.md` is the operator's view of the same things.
 //!
-//! - Clients reach a frontend through [`EdgeTls`], and show one of its [`Tokens`].
+//! - Clients reach a frontend through [`EdgeTls`], and show one of its [`Tokens`]. A proxy
+//!   checks the frontend with [`CallerTls`].
 //! - Frontends and servers prove themselves to each other, with a [`Dialer`] and a [`Doorman`].
 //!   What comes of it is a [`Stream`].
 //! - [`Exposure`] keeps a node on loopback unless it has these.
@@ -8,6 +9,7 @@
 //! Every file is read again when it changes, so renewing a certificate or revoking a token needs
 //! no restart. Who may change a version is for etcd to decide, so that is not here.
 
+mod caller;
 mod certificates;
 mod cluster;
 mod edge;
@@ -16,6 +18,7 @@ mod reload;
 mod stream;
 mod tokens;
 
+pub use caller::CallerTls;
 pub use certificates::Pems;
 pub use cluster::{Dialer, Doorman};
 pub use edge::EdgeTls;

@@ -203,7 +203,7 @@ impl<'a> World<'a> {
         summary.violations = self.clients.violations;
         summary.rollouts_finished = self.rollouts_finished();
         let per_call = |count: fn(Stats) -> u64| {
-            let all = || self.proxies.iter().map(|proxy| proxy.core.stats());
+            let all = || self.proxies.iter().map(|proxy| proxy.core.status(self.now).stats);
             all().map(count).sum::<u64>() as f64
                 / all().map(|it| it.calls).sum::<u64>().max(1) as f64
         };

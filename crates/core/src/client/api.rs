@@ -105,6 +105,13 @@ pub enum FromFrontend<C: Cargo> {
     },
 }
 
+pub struct Status {
+    /// Frontends that have said that they are ready, and have not failed since.
+    pub ready: usize,
+    pub is_connecting: bool,
+    pub stats: Stats,
+}
+
 /// Counts since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {

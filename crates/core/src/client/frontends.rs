@@ -105,6 +105,11 @@ impl Frontend {
         std::mem::replace(&mut self.state, State::Silent) != State::Silent
     }
 
+    fn connect<C: Cargo>(&mut self, now: Time) -> [Action<C>; 2] {
+        self.state = State::Connecting;
+        [Action::Connect { link: self.link, address: self.address.clone() }, self.ping(now)]
+    }
+
     fn is_settled(&self) -> bool {
         self.wanted && self.state == State::Up { ready: true }
     }
@@ -162,14 +167,20 @@ impl Frontends {
         Some(&mut self.connected[index])
     }
 
-    pub fn link_down(&mut self, link: LinkId, now: Time) {
+    /// A frontend that was well is dialled again at once, since it may only have closed an idle
+    /// connection, and may be the only one.
+    pub fn link_down<C: Cargo>(&mut self, link: LinkId, now: Time, out: &mut VecDeque<Action<C>>) {
         self.last_link += 1;
         let fresh = LinkId(self.last_link);
         let Some(frontend) = self.get_mut(link) else { return };
         let wait = (FIRST_RETRY * (1 << frontend.failures.min(8))).min(SLOWEST_RETRY);
+        let was_well = frontend.is_settled();
         frontend.state = State::Down { retry_at: now + wait };
         frontend.failures = frontend.failures.saturating_add(1);
         (frontend.link, frontend.open_calls, frontend.pinged_at) = (fresh, 0, None);
+        if was_well {
+            out.extend(frontend.connect(now));
+        }
     }
 
     /// A client whose frontends are all well never wakes for them.
@@ -188,9 +199,7 @@ impl Frontends {
         for frontend in &mut self.connected {
             match (frontend.state, frontend.pinged_at) {
                 (State::Down { retry_at }, _) if now >= retry_at => {
-                    frontend.state = State::Connecting;
-                    let (link, address) = (frontend.link, frontend.address.clone());
-                    out.extend([Action::Connect { link, address }, frontend.ping(now)]);
+                    out.extend(frontend.connect(now))
                 }
                 (State::Up { ready: false }, None) => out.push_back(frontend.ping(now)),
                 (_, Some(at)) if now - at >= GIVE_UP_AFTER => stuck.push(frontend.link),

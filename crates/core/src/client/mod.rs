@@ -13,7 +13,7 @@ mod frontends;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use api::{Action, CallId, Cargo, Event, FromClient, FromFrontend, Reply, Stats};
+pub use api::{Action, CallId, Cargo, Event, FromClient, FromFrontend, Reply, Stats, Status};
 use budget::Budget;
 use calls::{Call, Calls};
 use frontends::{Frontends, Health};
@@ -122,13 +122,13 @@ impl<C: Cargo> Client<C> {
         self.calls.is_empty() && self.actions.is_empty()
     }
 
-    /// Whether some frontend has said that it is ready, and has not failed since.
-    pub fn is_ready(&self, now: Time) -> bool {
-        self.frontends.healths(now).any(|health| health <= Health::Resting)
-    }
-
-    pub fn stats(&self) -> Stats {
-        self.stats
+    pub fn status(&self, now: Time) -> Status {
+        let healths = || self.frontends.healths(now);
+        Status {
+            ready: healths().filter(|&health| health <= Health::Resting).count(),
+            is_connecting: healths().any(|health| health == Health::Connecting),
+            stats: self.stats,
+        }
     }
 
     fn hear(&mut self, link: LinkId, message: FromFrontend<C>, now: Time) {
@@ -176,7 +176,7 @@ impl<C: Cargo> Client<C> {
     }
 
     fn link_down(&mut self, link: LinkId, now: Time) {
-        self.frontends.link_down(link, now);
+        self.frontends.link_down(link, now, &mut self.actions);
         for id in self.calls.open_on(link) {
             let open = &mut self.calls.get_mut(id).expect("just listed").open;
             let was_counted_on = open.last() == Some(&link);

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring,
+    Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId,
 };
-use tailcut_core::protocol::{ToFrontend, ToServer};
+use tailcut_core::protocol::{Job, ToFrontend, ToServer};
 use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
@@ -48,6 +48,7 @@ pub struct Client {
     pub reply: oneshot::Sender<Response>,
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
+    pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
 
 /// A link that the core has asked for, connected or not.
@@ -229,6 +230,12 @@ impl Driver {
                         && let Some(status) = self.core.job_status(link, job.id)
                     {
                         tracer.sent(link, job.id, status, now);
+                    }
+                    if let ToServer::Run(Job { id, keep: Some(_), .. }) = message
+                        && let Some(status) = self.core.job_status(link, id)
+                        && let Some(Client { on_sent: Some(on_sent), .. }) = status.client
+                    {
+                        on_sent(ServerId::of(&status.server.address));
                     }
                     self.links.send(link.0, &message);
                 }

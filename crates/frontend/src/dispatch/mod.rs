@@ -16,7 +16,7 @@ use std::time::Instant;
 
 use tailcut_bundle::{Bundle, Input};
 pub use tailcut_core::frontend::Refusal;
-use tailcut_core::frontend::{Config, Query, Ring, Tenant};
+use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Tenant};
 use tailcut_core::{Digest, Output};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -40,6 +40,14 @@ pub struct Request {
     pub exact_only: bool,
     pub min_confidence: f32,
     pub trace_parent: Option<Parent>,
+    /// For a client that takes receipts.
+    pub tracking: Option<Tracking>,
+}
+
+pub struct Tracking {
+    pub claim: Claim,
+    /// Called for each job. What it wakes runs only after the job has been written to its server.
+    pub on_sent: Box<dyn Fn(ServerId) + Send>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,14 +91,24 @@ impl Dispatcher {
         &self,
         request: Request,
     ) -> impl Future<Output = Result<Prediction, Refusal>> + Send + use<> {
-        let Request { bundle, input, tenant, deadline, exact_only, min_confidence, trace_parent } =
-            request;
+        let Request {
+            bundle,
+            input,
+            tenant,
+            deadline,
+            exact_only,
+            min_confidence,
+            trace_parent,
+            tracking,
+        } = request;
+        let (claim, on_sent) = tracking.map(|it| (it.claim, it.on_sent)).unzip();
         let (reply, response) = oneshot::channel();
         self.send(Command::Query(Query {
             client: Client {
                 reply,
                 bundle: Arc::clone(&bundle),
                 ticket: Ticket::new(trace_parent),
+                on_sent,
             },
             code: bundle,
             input,
@@ -98,7 +116,7 @@ impl Dispatcher {
             deadline: tailcut_wire::time_of(deadline),
             exact_only,
             min_confidence,
-            claim: None,
+            claim,
         }));
         let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {

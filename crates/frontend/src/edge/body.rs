@@ -67,7 +67,7 @@ impl Edge {
 
 /// Memory is charged as bytes arrive. If it went by the declared length, a client could take all
 /// of it while sending nothing.
-async fn collect(
+pub(super) async fn collect(
     body: impl Body<Data = Bytes>,
     limit: usize,
     mut lease: Lease,
@@ -97,7 +97,7 @@ async fn collect(
     lease.attach(whole.into())
 }
 
-fn too_large(what: &str, limit: usize) -> Error {
+pub(super) fn too_large(what: &str, limit: usize) -> Error {
     let advice = format!(
         "{what} over {} MiB; send fewer rows or a smaller photo, or raise `--max-body-mb`",
         limit >> 20
@@ -126,7 +126,12 @@ impl Encoding {
     }
 
     /// Gives up beyond `limit`, so that a bomb costs no more than an honest body of that size.
-    fn decode(self, body: &[u8], limit: usize, mut lease: Lease) -> Result<Option<Bytes>, Error> {
+    pub(super) fn decode(
+        self,
+        body: &[u8],
+        limit: usize,
+        mut lease: Lease,
+    ) -> Result<Option<Bytes>, Error> {
         let mut decoder: Box<dyn Read> = match self {
             Self::Identity => Box::new(body),
             Self::Gzip => Box::new(MultiGzDecoder::new(body)),

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::activity::{Activity, Observer, State, Watched};
 use super::error::{Error, Reason};
 use super::hangup::SharedSocket;
-use super::{Edge, grpc, http};
+use super::{Edge, grpc, http, relay};
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -46,7 +47,7 @@ const TLS_HANDSHAKE: u8 = 22;
 trait Socket: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Protocol {
     Http,
     Grpc,
@@ -187,10 +188,15 @@ impl Acceptor {
         let activity = Arc::new(Activity::default());
         let shared = &SharedSocket::new(socket);
         let mut socket = shared;
+        let is_proxy = &AtomicBool::new(false);
         let service = service_fn(|request| {
             let (arrived, busy) = (Instant::now(), activity.start_request());
             async move {
                 let _busy = busy;
+                if let Some(response) = relay::upgrade(&request) {
+                    is_proxy.store(true, Relaxed);
+                    return Ok(response);
+                }
                 let mut response = http::handle(&self.edge, request, arrived, shared.gone()).await;
                 if self.edge.draining.load(Relaxed) {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -207,7 +213,11 @@ impl Acceptor {
                 service,
             );
         let ending = self.supervise(connection, |c| c.graceful_shutdown(), &activity).await;
-        if let Ending::StalledHead = ending {
+        if is_proxy.load(Relaxed) {
+            let mut stopping = self.stopping.clone();
+            let stop = async move { _ = stopping.wait_for(|&stopping| stopping).await };
+            Box::pin(relay::serve(&self.edge, socket, stop)).await;
+        } else if let Ending::StalledHead = ending {
             let advice = format!(
                 "the request's head was not complete after {} ms; send it at once, and end it \
                  with an empty line",

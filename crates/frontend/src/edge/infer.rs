@@ -9,6 +9,7 @@ use tailcut_fleet::Defaults;
 
 use super::batch::Batch;
 use super::error::Error;
+use super::relay::Escort;
 use super::reply::Reply;
 use super::request::Question;
 use super::workers::{TIMER_SLACK, Work};
@@ -67,9 +68,12 @@ impl Edge {
         let min_confidence =
             options.min_confidence.unwrap_or_else(|| self.defaults(bundle).min_confidence);
         // Every row is queued before the first is awaited.
+        let escort = Escort::current();
         let submit = |input| {
+            let track = |escort: &Arc<Escort>| escort.track(bundle, tenant, &input, deadline);
             self.dispatcher.submit(Request {
                 bundle: bundle.clone(),
+                tracking: escort.as_ref().map(track),
                 input,
                 tenant,
                 deadline,

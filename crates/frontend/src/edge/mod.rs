@@ -3,7 +3,7 @@
 //! A request passes through these modules in order:
 //!
 //! 1. [`connection`] accepts its socket, and closes it if the client stalls. [`access`] holds the
-//!    keys for TLS, and checks its token.
+//!    keys for TLS, and checks its token. A proxy's connection goes on to [`relay`].
 //! 2. [`body`] reads its bytes, within bounds of size, time and [`memory`].
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
 //!    would take long.
@@ -28,6 +28,7 @@ mod memory;
 mod metadata;
 mod options;
 mod photo;
+pub mod relay;
 mod reply;
 mod request;
 mod selection;
@@ -43,13 +44,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
-pub use connection::listen;
+pub use connection::{Protocol, listen};
 pub use settings::Settings;
 use tailcut_core::frontend::Tenant;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use self::connection::{Acceptor, Protocol};
+use self::connection::Acceptor;
 use self::memory::Memory;
 use self::workers::Workers;
 use crate::catalog::Catalog;
@@ -75,6 +76,14 @@ struct Edge {
 struct Caller {
     tenant: Tenant,
     arrived: Instant,
+}
+
+impl Edge {
+    /// The models as the request in hand should see them: one that has been to another frontend
+    /// keeps its version, or its output could not be collected.
+    fn catalog(&self) -> Catalog {
+        self.catalog.preferring(relay::Escort::current().and_then(|escort| escort.earlier_bundle()))
+    }
 }
 
 /// Serves until `shutdown` and through the drain after it. Then it stops accepting, and returns

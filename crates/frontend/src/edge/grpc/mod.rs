@@ -19,6 +19,7 @@ use http_body_util::{BodyExt, Limited};
 use hyper::HeaderMap;
 use hyper::body::Body;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::http::request::Parts;
 use prost::Message;
 use tailcut_observe::trace::Parent;
 use tonic::codec::{Codec, EncodeBody};
@@ -48,11 +49,21 @@ pub async fn handle(
 ) -> Response {
     respond(edge, request, arrived).await.unwrap_or_else(|error| {
         edge.dispatcher.meter.count_error(error.reason.word());
-        let (_, code) = error.reason.statuses();
-        let mut status = tonic::Status::new(code, error.to_string());
-        status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
-        status.into_http()
+        describe(&error).into_http()
     })
+}
+
+pub fn describe(error: &Error) -> tonic::Status {
+    let (_, code) = error.reason.statuses();
+    let mut status = tonic::Status::new(code, error.to_string());
+    status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
+    status
+}
+
+/// The sooner of a call's deadline and its request's `timeout`, without parsing all of it.
+pub fn glance_at_timeout(head: &Parts, message: &Bytes) -> Option<Duration> {
+    let named = head.uri.path().ends_with("Infer").then(|| infer::glance(message).1);
+    named.flatten().into_iter().chain(call_timeout(&head.headers).ok()?).min()
 }
 
 async fn respond(
@@ -79,7 +90,7 @@ async fn respond(
     match method {
         "ModelInfer" => {
             let sooner = |timeout: Option<Duration>| timeout.into_iter().chain(call_timeout).min();
-            let (catalog, max_batch) = (edge.catalog.clone(), edge.settings.max_batch);
+            let (catalog, max_batch) = (edge.catalog(), edge.settings.max_batch);
             let whole = message.clone();
             let parse = move || infer::request(&catalog, whole, max_batch);
             let glance = || {
@@ -129,7 +140,7 @@ async fn probe(edge: &Edge, method: &str, body: impl Body<Error: Into<BoxError>>
 }
 
 /// The one message of a unary call, still encoded.
-fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding), Error> {
+pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding), Error> {
     let encoding = match (body.try_get_u8(), body.try_get_u32()) {
         (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
         (Ok(1), Ok(length)) if length as usize == body.len() => {

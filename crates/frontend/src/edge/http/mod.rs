@@ -7,7 +7,7 @@ mod photo;
 mod values;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -123,6 +123,10 @@ pub async fn handle(
 
 fn error_response(edge: &Edge, error: &Error) -> Response {
     edge.dispatcher.meter.count_error(error.reason.word());
+    describe(error)
+}
+
+pub fn describe(error: &Error) -> Response {
     let (status, _) = error.reason.statuses();
     let mut response = json_response(status, error.to_json().into());
     if error.reason == Reason::Unauthenticated {
@@ -173,13 +177,24 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
         }
         Route::Metrics => return Box::pin(metrics(edge)).await,
         Route::Classify => (Action::Classify, photo::only_model(edge)?),
-        Route::Model { name, version, action } => (action, edge.catalog.resolve(name, version)?),
+        Route::Model { name, version, action } => (action, edge.catalog().resolve(name, version)?),
     };
     match action {
         Action::Infer => infer(edge, bundle, request).await,
         Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
         Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
         Action::Ready => Ok(readiness(edge.can_serve(&bundle).await)),
+    }
+}
+
+/// The `timeout` of a request, without parsing all of it.
+pub fn glance_at_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
+    match route(head).ok()? {
+        Route::Model { action: Action::Infer, .. } => {
+            let length = head.headers.get(&JSON_LENGTH).and_then(|it| decode::json_length(it).ok());
+            parameters::glance_at_timeout(length.and_then(|it| body.get(..it)).unwrap_or(body))
+        }
+        _ => photo::timeout_in(head.uri.query()?),
     }
 }
 

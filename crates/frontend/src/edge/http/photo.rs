@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::header::CONTENT_ENCODING;
@@ -53,7 +54,7 @@ struct Classified<'a> {
 pub fn only_model(edge: &Edge) -> Result<Arc<Bundle>, Error> {
     match edge.catalog.defaults().as_slice() {
         [] => Err(NotFound::Empty.into()),
-        [only] => Ok(edge.catalog.resolve(&only.manifest().model, None)?),
+        [only] => Ok(edge.catalog().resolve(&only.manifest().model, None)?),
         [first, ..] => {
             let model = &first.manifest().model;
             let advice = format!("there are several models; name one: /v2/models/{model}/classify");
@@ -93,6 +94,10 @@ pub async fn classify(
         json_response(StatusCode::OK, body)
     };
     edge.infer(batch, caller, write).await
+}
+
+pub fn timeout_in(query: &str) -> Option<Duration> {
+    Asked::parse(query).ok()?.options.timeout
 }
 
 impl Asked {

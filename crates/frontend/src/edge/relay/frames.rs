@@ -1,0 +1,187 @@
+//! What a proxy and a frontend send each other.
+//!
+//! A connection begins as HTTP/1.1 on the frontend's HTTP port, and is upgraded to [`PROTOCOL`].
+//! From then on each frame is two lengths of four little-endian bytes, a head in postcard's
+//! encoding, and a body: that of the request or the response that the head describes.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::edge::Protocol;
+
+/// Any change to the frames needs a new number here.
+pub const PROTOCOL: &str = "tailcut-relay/1";
+
+/// Room for a request's head and the receipt of a large batch.
+const MOST_HEAD_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 16 << 10;
+/// A body is read in pieces of up to this, and is copied into a shared write if it is no larger.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// Times are in nanoseconds on the proxy's clock.
+#[derive(Serialize, Deserialize)]
+pub enum FromProxy {
+    Call { id: u64, arrived: u64, sent_at: u64, receipt: Option<Bytes>, request: RequestHead },
+    Cancel { id: u64 },
+    Ping { sent_at: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ToProxy {
+    Alive { ready: bool, usual_timeout: Duration },
+    Receipt { id: u64, receipt: Bytes, timeout: Duration },
+    Response { id: u64, response: ResponseHead },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RequestHead {
+    pub protocol: Protocol,
+    pub method: Bytes,
+    pub target: Bytes,
+    pub headers: Headers,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ResponseHead {
+    pub status: u16,
+    pub headers: Headers,
+    pub trailers: Option<Headers>,
+}
+
+/// Lines of `name:value`, as neither can hold a line's end.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Headers(Bytes);
+
+impl Headers {
+    /// Leaves out those that are about one connection.
+    pub fn new(headers: &HeaderMap) -> Self {
+        let mut lines = Vec::with_capacity(256);
+        for (name, value) in headers {
+            let (name, value) = (name.as_str(), value.as_bytes());
+            if !matches!(name, "connection" | "upgrade" | "transfer-encoding" | "expect") {
+                [name.as_bytes(), b":", value, b"\n"].iter().for_each(|part| lines.extend(*part));
+            }
+        }
+        Self(lines.into())
+    }
+
+    pub fn parse(&self) -> io::Result<HeaderMap> {
+        let mut headers = HeaderMap::new();
+        for line in self.0.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()) {
+            let mut parts = line.splitn(2, |&byte| byte == b':');
+            let name = HeaderName::from_bytes(parts.next().unwrap_or_default());
+            let value = HeaderValue::from_bytes(parts.next().unwrap_or_default());
+            let added = headers.try_append(name.map_err(malformed)?, value.map_err(malformed)?);
+            added.map_err(malformed)?;
+        }
+        Ok(headers)
+    }
+}
+
+pub fn malformed(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+pub struct Reader<R> {
+    socket: R,
+    buffer: BytesMut,
+    /// Of the current frame's body.
+    unread: usize,
+}
+
+impl<R: AsyncRead + Unpin> Reader<R> {
+    pub fn new(socket: R) -> Self {
+        Self { socket, buffer: BytesMut::new(), unread: 0 }
+    }
+
+    /// The next frame's head. Whatever is left of the last one's body is skipped.
+    pub async fn head<H: DeserializeOwned>(&mut self) -> io::Result<H> {
+        while self.chunk().await?.is_some() {}
+        self.fill(8).await?;
+        let (length, body) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
+        if length > MOST_HEAD_BYTES {
+            return Err(malformed("a frame's head is too long"));
+        }
+        self.fill(length).await?;
+        let head = postcard::from_bytes(&self.buffer[..length]).map_err(malformed)?;
+        self.buffer.advance(length);
+        self.unread = body as usize;
+        Ok(head)
+    }
+
+    pub fn unread(&self) -> usize {
+        self.unread
+    }
+
+    /// The next piece of the body. A small one is copied, or it would keep the whole buffer alive.
+    pub async fn chunk(&mut self) -> io::Result<Option<Bytes>> {
+        if self.unread == 0 {
+            return Ok(None);
+        }
+        self.fill(1).await?;
+        let length = self.unread.min(self.buffer.len());
+        self.unread -= length;
+        if length >= READ_BYTES {
+            return Ok(Some(self.buffer.split_to(length).freeze()));
+        }
+        let chunk = Bytes::copy_from_slice(&self.buffer[..length]);
+        self.buffer.advance(length);
+        Ok(Some(chunk))
+    }
+
+    pub async fn body(&mut self) -> io::Result<Bytes> {
+        let first = self.chunk().await?.unwrap_or_default();
+        if self.unread == 0 {
+            return Ok(first);
+        }
+        let mut whole = Vec::from(first);
+        while let Some(chunk) = self.chunk().await? {
+            whole.extend_from_slice(&chunk);
+        }
+        Ok(whole.into())
+    }
+
+    async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+        while self.buffer.len() < bytes {
+            self.buffer.reserve(self.unread.clamp(READ_BYTES / 4, CHUNK_BYTES));
+            if self.socket.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes the frame of each message until there are no senders. Those that wait share a write.
+pub async fn write_all<M, H: Serialize>(
+    mut socket: impl AsyncWrite + Unpin,
+    mut messages: UnboundedReceiver<M>,
+    frame: impl Fn(M) -> (H, Bytes),
+) -> io::Result<()> {
+    let mut out = Vec::new();
+    while let Some(message) = messages.recv().await {
+        let (head, body) = frame(message);
+        let start = out.len();
+        out.extend([0; 4].into_iter().chain((body.len() as u32).to_le_bytes()));
+        postcard::to_io(&head, &mut out).map_err(malformed)?;
+        let length = (out.len() - start - 8) as u32;
+        out[start..][..4].copy_from_slice(&length.to_le_bytes());
+
+        let large = if body.len() > CHUNK_BYTES { &body[..] } else { &[] };
+        out.extend_from_slice(&body[large.len()..]);
+        if messages.is_empty() || out.len() + large.len() > CHUNK_BYTES {
+            socket.write_all_buf(&mut Buf::chain(&out[..], large)).await?;
+            socket.flush().await?;
+            out.clear();
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,225 @@
+//! A frontend's end of a connection from `tailcut proxy`.
+//!
+//! It carries many requests at once in [`frames`], and each is handled just as if it had come by
+//! HTTP or gRPC. What it adds is a [`receipt`] for each, and prompt answers to pings.
+
+pub mod frames;
+pub mod intake;
+mod receipt;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Frame, SizeHint};
+use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
+use hyper::{Method, StatusCode, Uri};
+use tailcut_core::{PeerClock, Time};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+use self::frames::{FromProxy, Headers, Reader, RequestHead, ResponseHead, ToProxy, malformed};
+pub(super) use self::receipt::Escort;
+use super::{Edge, Protocol, grpc, http};
+
+/// Requests whose responses have not been written. Beyond this we stop reading.
+const MOST_CALLS: u32 = 4096;
+/// While a long body keeps a ping from us, we say this often that we are reading.
+const PROGRESS_EVERY: Duration = Duration::from_millis(1);
+/// The proxy connects again. Without this, one whose machine has gone would keep its place for ever.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+enum Outgoing {
+    Frame(ToProxy, Bytes, OwnedSemaphorePermit),
+    Receipt(Arc<Escort>),
+}
+
+/// The response that accepts a proxy's connection, if that is what the request asks for.
+pub(super) fn upgrade<B>(request: &hyper::Request<B>) -> Option<hyper::Response<Full<Bytes>>> {
+    let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == frames::PROTOCOL)?;
+    let mut response = hyper::Response::default();
+    *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
+    response.headers_mut().insert(UPGRADE, protocol.clone());
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
+    Some(response)
+}
+
+/// Serves until the proxy leaves, or until `stop` and the responses that are owed by then.
+pub(super) async fn serve(
+    edge: &Arc<Edge>,
+    socket: impl AsyncRead + AsyncWrite,
+    stop: impl Future<Output = ()>,
+) {
+    let (reader, writer) = tokio::io::split(socket);
+    let (outbox, outgoing) = mpsc::unbounded_channel();
+    let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
+    let session = Session { edge, outbox, places, calls: Arc::default(), pinged: Notify::new() };
+    let frame = |message| match message {
+        Outgoing::Frame(head, body, _place) => (head, body),
+        Outgoing::Receipt(escort) => (escort.frame(), Bytes::new()),
+    };
+    let drained = async {
+        stop.await;
+        session.pinged.notify_one();
+        // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
+        let patience = super::settings::MAX_TIMEOUT;
+        _ = timeout(patience, session.places.acquire_many(MOST_CALLS)).await;
+    };
+    let mut writing = pin!(frames::write_all(writer, outgoing, frame));
+    let ended = tokio::select! {
+        biased;
+        read = session.read(Reader::new(reader)) => read,
+        never = session.answer_pings() => match never {},
+        written = &mut writing => written,
+        () = drained => Ok(()),
+    };
+    session.calls.lock().unwrap().drain().for_each(|(_, call)| call.abort());
+    drop(session);
+    match ended {
+        Ok(()) => _ = timeout(edge.settings.read_timeout(), writing).await,
+        Err(error) => tracing::debug!("lost a proxy: {error}"),
+    }
+}
+
+struct Session<'a> {
+    edge: &'a Arc<Edge>,
+    outbox: mpsc::UnboundedSender<Outgoing>,
+    places: Arc<Semaphore>,
+    calls: Arc<Mutex<HashMap<u64, AbortHandle>>>,
+    pinged: Notify,
+}
+
+impl Session<'_> {
+    async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>) -> io::Result<()> {
+        let mut clock = PeerClock::default();
+        loop {
+            match timeout(IDLE_TIMEOUT, reader.head()).await?? {
+                FromProxy::Ping { sent_at } => {
+                    clock.prompt_arrival(Time::from_nanos(sent_at), tailcut_wire::now());
+                    self.pinged.notify_one();
+                }
+                FromProxy::Cancel { id } => {
+                    self.calls.lock().unwrap().remove(&id).inspect(|call| call.abort());
+                }
+                FromProxy::Call { id, arrived, sent_at, receipt, request } => {
+                    // The time in our socket counts, so we run nothing stale when we wake.
+                    let (sent_at, now) = (Time::from_nanos(sent_at), tailcut_wire::now());
+                    let age = (now - clock.prompt_arrival(sent_at, now))
+                        + (sent_at - Time::from_nanos(arrived));
+                    let arrived = Instant::now().checked_sub(age);
+                    let arrived = arrived.ok_or_else(|| malformed("a call is impossibly old"))?;
+                    let escort = Escort::new(id, arrived, receipt.as_deref(), self.outbox.clone());
+                    self.take_call(id, request, arrived, escort, &mut reader).await?;
+                    if self.edge.draining.load(Relaxed) {
+                        self.pinged.notify_one();
+                    }
+                }
+            }
+        }
+    }
+
+    /// The body is passed on as it comes, so that the usual bounds and checks apply to it.
+    async fn take_call(
+        &self,
+        id: u64,
+        head: RequestHead,
+        arrived: Instant,
+        escort: Escort,
+        reader: &mut Reader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        let place = self.take_place().await;
+        let (chunks, receiver) = mpsc::channel(1);
+        let mut request = hyper::Request::new(Upload { chunks: receiver, left: reader.unread() });
+        *request.method_mut() = Method::from_bytes(&head.method).map_err(malformed)?;
+        *request.uri_mut() = Uri::from_maybe_shared(head.target).map_err(malformed)?;
+        *request.headers_mut() = head.headers.parse()?;
+
+        let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
+        let call = tokio::spawn(escort.accompany(async move {
+            let (response, body) = match head.protocol {
+                Protocol::Http => {
+                    take_apart(http::handle(&edge, request, arrived, std::future::pending()).await)
+                        .await
+                }
+                Protocol::Grpc => take_apart(grpc::handle(&edge, request, arrived).await).await,
+            };
+            calls.lock().unwrap().remove(&id);
+            _ = outbox.send(Outgoing::Frame(ToProxy::Response { id, response }, body, place));
+        }));
+        if let Some(twin) = self.calls.lock().unwrap().insert(id, call.abort_handle()) {
+            twin.abort();
+        }
+
+        let mut said_at = Instant::now();
+        while let Some(chunk) = timeout(self.edge.settings.read_timeout(), reader.chunk()).await?? {
+            _ = chunks.send(chunk).await;
+            if reader.unread() > 0 && said_at.elapsed() >= PROGRESS_EVERY {
+                said_at = Instant::now();
+                self.pinged.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    async fn answer_pings(&self) -> Infallible {
+        loop {
+            self.pinged.notified().await;
+            let (ready, usual_timeout) =
+                (self.edge.is_ready().await, self.edge.settings.deadline());
+            let alive = ToProxy::Alive { ready, usual_timeout };
+            _ = self.outbox.send(Outgoing::Frame(alive, Bytes::new(), self.take_place().await));
+        }
+    }
+
+    async fn take_place(&self) -> OwnedSemaphorePermit {
+        self.places.clone().acquire_owned().await.expect("it is never closed")
+    }
+}
+
+async fn take_apart(response: hyper::Response<impl Body<Data = Bytes>>) -> (ResponseHead, Bytes) {
+    let (head, body) = response.into_parts();
+    // Our own bodies do not fail.
+    let body = body.collect().await.unwrap_or_default();
+    let (status, headers) = (head.status.as_u16(), Headers::new(&head.headers));
+    (ResponseHead { status, headers, trailers: body.trailers().map(Headers::new) }, body.to_bytes())
+}
+
+/// A request's body, on its way from the connection's reader.
+struct Upload {
+    chunks: mpsc::Receiver<Bytes>,
+    left: usize,
+}
+
+impl Body for Upload {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        if self.left == 0 {
+            return Poll::Ready(None);
+        }
+        let chunk = std::task::ready!(self.chunks.poll_recv(cx));
+        self.left -= chunk.as_ref().map_or(self.left, Bytes::len);
+        Poll::Ready(Some(chunk.map(Frame::data).ok_or(io::ErrorKind::UnexpectedEof.into())))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.left == 0
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.left as u64)
+    }
+}

@@ -1,0 +1,17 @@
+//! `tailcut proxy`: runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
+//!
+//! A request comes in by a [`listener`], and becomes a call in [`requests`] (or one for each of its
+//! messages, in [`streams`]). The [`driver`] hands it to the core's client, which picks among the
+//! frontends that [`names`] has found, and sends it on a [`link`]. No body is changed on the way.
+//!
+//! All of it shares one thread.
+
+mod command;
+mod driver;
+mod link;
+mod listener;
+mod names;
+mod requests;
+mod streams;
+
+pub use command::{Args, run};

@@ -1,0 +1,104 @@
+//! From a caller's request to its response.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use tailcut_core::Time;
+use tailcut_core::client::{Reply, Stats};
+use tailcut_frontend::edge::Protocol;
+use tailcut_frontend::edge::relay::frames::{Headers, RequestHead};
+use tailcut_frontend::edge::relay::intake::{Intake, error_response};
+use tailcut_observe::metrics::{self, Text};
+use tailcut_observe::web;
+
+use crate::driver::{Handle, Outcome, Relayed};
+use crate::{link, streams};
+
+pub type Response = hyper::Response<UnsyncBoxBody<Bytes, Infallible>>;
+
+/// The address of the frontend that responded.
+static FRONTEND: HeaderName = HeaderName::from_static("tailcut-frontend");
+
+pub struct Proxy {
+    pub intake: Intake,
+    pub client: Handle,
+}
+
+impl Proxy {
+    pub async fn handle(self: Arc<Self>, request: hyper::Request<Incoming>) -> Response {
+        let (arrived, (head, body)) = (tailcut_wire::now(), request.into_parts());
+        let kind = head.headers.get(CONTENT_TYPE).map_or(&[][..], HeaderValue::as_bytes);
+        let protocol =
+            if kind.starts_with(b"application/grpc") { Protocol::Grpc } else { Protocol::Http };
+        match head.uri.path() {
+            "/v2/health/live" => return boxed(web::ok("application/json", r#"{"live":true}"#)),
+            "/metrics" => return boxed(web::ok(metrics::CONTENT_TYPE, self.metrics().await)),
+            path if streams::is_stream(path) => return streams::handle(self, head, body),
+            _ => {}
+        }
+        let body = match self.intake.read(body).await {
+            Ok(body) => body,
+            Err(error) => {
+                let mut response = boxed(error_response(protocol, &error));
+                if protocol == Protocol::Http {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                return response;
+            }
+        };
+        match self.call(protocol, &head, body, arrived).await {
+            Ok(reply) => pass_on(reply),
+            Err(error) => boxed(error_response(protocol, &error)),
+        }
+    }
+
+    pub async fn call(&self, protocol: Protocol, head: &Parts, body: Bytes, at: Time) -> Outcome {
+        let timeout = self.intake.timeout(protocol, head, &body).await;
+        let text = |text: &str| Bytes::copy_from_slice(text.as_bytes());
+        let head = RequestHead {
+            protocol,
+            method: text(head.method.as_str()),
+            target: text(head.uri.path_and_query().map_or("/", |target| target.as_str())),
+            headers: Headers::new(&head.headers),
+        };
+        self.client.call(link::Request { head, body }, at, timeout).await
+    }
+
+    async fn metrics(&self) -> String {
+        let status = self.client.status().await;
+        let Stats { calls, pings, silences, collected, resent } = status.stats;
+        let mut text = Text::default();
+        text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")
+            .value(status.ready);
+        text.counter("tailcut_proxy_requests_total", "Requests taken.").value(calls);
+        text.counter("tailcut_proxy_pings_total", "Pings for an overdue receipt or response.")
+            .value(pings);
+        text.counter("tailcut_proxy_silences_total", "Pings that went unanswered.").value(silences);
+        text.counter("tailcut_proxy_moves_total", "Requests sent to one more frontend.")
+            .with(&[("receipt", "yes")], collected)
+            .with(&[("receipt", "no")], resent);
+        text.into()
+    }
+}
+
+fn pass_on(Reply { frontend, response }: Reply<Relayed>) -> Response {
+    let link::Response { status, mut headers, body, trailers } = response;
+    headers.insert(&FRONTEND, HeaderValue::from_str(&frontend).expect("an address is plain text"));
+    let body = Full::new(body);
+    let mut response = Response::new(match trailers {
+        Some(trailers) => body.with_trailers(std::future::ready(Some(Ok(trailers)))).boxed_unsync(),
+        None => body.boxed_unsync(),
+    });
+    (*response.status_mut(), *response.headers_mut()) = (status, headers);
+    response
+}
+
+pub fn boxed(response: hyper::Response<Full<Bytes>>) -> Response {
+    response.map(BodyExt::boxed_unsync)
+}
