@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
+use crate::rollout::Counts;
 use crate::store::{Section, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +76,12 @@ pub struct Report {
     pub elsewhere: BTreeSet<String>,
     pub loaded: BTreeSet<String>,
     pub problems: BTreeMap<String, Problem>,
+    /// A frontend's counts, for each model that has a canary or is mirrored.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub trials: BTreeMap<String, Counts>,
+    /// The digests that a server still gets jobs for, though the store has long ceased to want them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub strays: BTreeSet<String>,
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,
@@ -118,7 +125,7 @@ pub struct Problem {
 impl Report {
     /// Of a node that has only just started.
     pub fn new(member: Member) -> Self {
-        let (epochs, elsewhere, loaded, problems) = Default::default();
+        let (epochs, elsewhere, loaded, problems, trials, strays) = Default::default();
         Self {
             member,
             epochs,
@@ -126,6 +133,8 @@ impl Report {
             elsewhere,
             loaded,
             problems,
+            trials,
+            strays,
             joining: true,
             unreached: false,
             release: Release::ours(),

@@ -115,6 +115,12 @@ impl Catalog {
         self.contents.load().models.get(model).map(|it| it.served.defaults).unwrap_or_default()
     }
 
+    /// The model's versions, if a canary or a mirror is comparing them.
+    pub fn on_trial(&self, model: &str) -> Option<Served> {
+        let contents = self.contents.load();
+        Some(&contents.models.get(model)?.served).filter(|served| served.trial.is_some()).cloned()
+    }
+
     /// The default version of every model.
     pub fn defaults(&self) -> Vec<Arc<Bundle>> {
         self.contents.load().models.values().map(|model| model.served.default.clone()).collect()
@@ -143,11 +149,9 @@ mod tests {
         let (k, catalog) = (canary.manifest().code.k, Catalog::default());
         let version = |pin| catalog.resolve("fashion", pin).unwrap().manifest().version.clone();
         for (canary_share, expected) in [(0.0, 0), (0.25, 250 * k), (1.0, 1000 * k)] {
-            let (default, other) = (default.clone(), Some(canary.clone()));
-            catalog.replace(
-                &[Served { default, other, canary_share, defaults: Defaults::default() }],
-                &[],
-            );
+            let other = Some(canary.clone());
+            catalog
+                .replace(&[Served { other, canary_share, ..Served::only(default.clone()) }], &[]);
             let drawn: String = (0..1000 * k).map(|_| version(None)).collect();
             assert_eq!(drawn.matches('2').count(), expected);
             assert!(drawn.trim_matches('2').split('1').all(|run| run.len() % k == 0));

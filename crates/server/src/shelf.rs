@@ -28,6 +28,10 @@ struct Held {
     wanted: BTreeSet<String>,
     /// Placed on other servers, and so never offered here.
     elsewhere: BTreeSet<String>,
+    /// Those that were held but unwanted at the last round.
+    lingering: BTreeSet<String>,
+    /// Those that were so at the round before too, and so had a job long after they were dropped.
+    strays: BTreeSet<String>,
     /// No longer offered. Freeing them falls to us, and not to the serving loop.
     removed: Vec<Arc<Model>>,
 }
@@ -51,7 +55,8 @@ impl Shelf {
 
     /// Stops serving the unwanted bundles that have had no job since the last call.
     fn remove_unused(&self) -> Vec<Arc<Model>> {
-        let Held { models, wanted, removed, .. } = &mut *self.held.lock().unwrap();
+        let Held { models, wanted, lingering, strays, removed, .. } =
+            &mut *self.held.lock().unwrap();
         let unused = |model: &mut Arc<Model>| {
             !model.take_used() && !wanted.contains(&model.digest().to_string())
         };
@@ -59,6 +64,9 @@ impl Shelf {
         if !removed.is_empty() {
             self.server.offer(models.clone());
         }
+        let held = BTreeSet::from_iter(models.iter().map(|model| model.digest().to_string()));
+        let before = std::mem::replace(lingering, &held - wanted);
+        *strays = &before & lingering;
         std::mem::take(removed)
     }
 }
@@ -88,6 +96,10 @@ impl Host for Shelf {
 
     fn is_greeted(&self) -> bool {
         self.server.is_greeted()
+    }
+
+    fn strays(&self) -> BTreeSet<String> {
+        self.held.lock().unwrap().strays.clone()
     }
 
     fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
@@ -123,12 +135,15 @@ mod tests {
         shelf.load(&new).unwrap();
         shelf.keep([new.digest().to_string()].into(), [].into());
 
-        let model = shelf.held.lock().unwrap().models[0].clone();
-        let input = vec![0; old.input_bytes(Role::Model)].into();
-        Inference { lane: 0, model, role: Role::Model, input }.run(0);
-        assert!(shelf.remove_unused().is_empty());
+        for strays in [vec![], vec![old.digest().to_string()]] {
+            let model = shelf.held.lock().unwrap().models[0].clone();
+            let input = vec![0; old.input_bytes(Role::Model)].into();
+            Inference { lane: 0, model, role: Role::Model, input }.run(0);
+            assert!(shelf.remove_unused().is_empty());
+            assert_eq!(Vec::from_iter(shelf.strays()), strays);
+        }
         let removed = shelf.remove_unused();
         assert_eq!(Vec::from_iter(removed.iter().map(|model| model.digest())), [old.digest()]);
-        assert!(shelf.remove_unused().is_empty());
+        assert!(shelf.remove_unused().is_empty() && shelf.strays().is_empty());
     }
 }

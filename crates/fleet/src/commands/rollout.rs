@@ -1,8 +1,8 @@
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::share;
-use crate::rollout::{Driver, Plan};
-use crate::status::ModelStatus;
+use crate::rollout::{Counts, Driver, Plan};
+use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
 use crate::{Model, Report};
 
@@ -26,6 +26,14 @@ enum Order {
         /// Stay in canary until `rollout promote` or `rollout rollback`
         #[arg(long, conflicts_with = "hold_s")]
         manual: bool,
+        /// Serve nothing from it yet: also send it this share of the queries, and let `status` say
+        /// how the two versions agree. `rollout canary`, `promote` or `rollback` goes on from there
+        #[arg(long, value_name = "SHARE", value_parser = share, num_args = 0..=1, default_missing_value = "0.1")]
+        #[arg(conflicts_with_all = ["canary", "hold_s", "new_tensors"])]
+        mirror: Option<f64>,
+        /// Do not roll back by itself if the canary fails or misses more than the old version
+        #[arg(long)]
+        keep_if_worse: bool,
         /// Roll back if the fleet has not loaded the version by then
         #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
         load_timeout_s: u64,
@@ -71,9 +79,14 @@ async fn give(order: Order) -> Result<()> {
     | Order::Promote(target)
     | Order::Rollback(target)) = &order;
     let store = &*target.store.address().open_existing()?;
-    let name = Model::find(store, target.model.as_deref()).await?.name;
+    let before = Model::find(store, target.model.as_deref()).await?;
+    let name = before.name.clone();
     let fleet = Report::list(store).await?;
     let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
+
+    if let Order::Start { mirror: Some(_), .. } = order {
+        check_can_mirror(&fleet)?;
+    }
 
     let model = Model::update(store, &name, |model| {
         let model = model.context("the model has gone from the store")?;
@@ -83,6 +96,8 @@ async fn give(order: Order) -> Result<()> {
                 canary,
                 hold_s,
                 manual,
+                mirror,
+                keep_if_worse,
                 load_timeout_s,
                 new_tensors,
                 ..
@@ -90,8 +105,14 @@ async fn give(order: Order) -> Result<()> {
                 if !new_tensors {
                     check_same_tensors(&model, version)?;
                 }
-                let hold_s = (!manual).then_some(hold_s);
-                model.start(version, Plan { canary_share: canary, hold_s, load_timeout_s }, servers)
+                let plan = Plan {
+                    canary_share: if mirror.is_some() { 0.0 } else { canary },
+                    hold_s: (!manual && mirror.is_none()).then_some(hold_s),
+                    load_timeout_s,
+                    mirror_share: mirror.unwrap_or(0.0),
+                    keep_if_worse,
+                };
+                model.start(version, plan, servers)
             }
             Order::Canary { share, .. } => model.canary(share),
             Order::Promote(_) => model.promote(),
@@ -104,6 +125,10 @@ async fn give(order: Order) -> Result<()> {
         Some(rollout) if rollout.reverts || !matches!(order, Order::Rollback(_)) => &rollout.to,
         _ => &model.current,
     };
+    // The order may end a mirror or a canary, and its counts go with it.
+    if let Some(summary) = Counts::of(&before, &fleet).summary() {
+        eprintln!("so far {summary}");
+    }
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
         status = follow(store, status).await?;
@@ -118,6 +143,13 @@ async fn give(order: Order) -> Result<()> {
     ensure!(rollout.is_some() || current == goal, "{line}\nversion {current} is still serving");
     println!("{name}: {line}");
     Ok(())
+}
+
+fn check_can_mirror(fleet: &[Report]) -> Result<()> {
+    let old = fleet.iter().filter(|node| !node.is_server() && node.settings.is_none());
+    warnings::names(old).map_or(Ok(()), |names| {
+        bail!("frontends of release 0.1 cannot mirror\nhint: upgrade {names} first")
+    })
 }
 
 /// Clients that name no version cannot tell which one they will get, so both must fit them.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Served;
 use super::loader::{Attempt, Loader};
-use crate::rollout::Phase;
+use super::trials::Trials;
 use crate::store::{Change, Entries, Section, Store};
 use crate::{Kind, Member, Model, Placement, Report, Settings, Version};
 
@@ -23,6 +23,9 @@ use crate::{Kind, Member, Model, Placement, Report, Settings, Version};
 const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 /// Time for the loads that a change began to pin their bundles, and for those it ended to let go.
 const SWEEP_AFTER: Duration = Duration::from_secs(1);
+/// How often the report is brought up to date with what the host has counted.
+const COUNT_TRIALS_EVERY: Duration = Duration::from_secs(1);
+const COUNT_STRAYS_EVERY: Duration = Duration::from_secs(10);
 
 /// What the rest of the node needs to know. It is published only after the host has been told.
 #[derive(Clone, PartialEq)]
@@ -45,7 +48,9 @@ pub struct Follower {
     slots: BTreeMap<String, Slot>,
     /// By model.
     served: BTreeMap<String, Served>,
+    trials: Trials,
     snapshots: u64,
+    joined: bool,
     /// Set once a node that has not joined has something to serve.
     join_by: Option<Instant>,
     state: watch::Sender<State>,
@@ -76,9 +81,25 @@ impl Follower {
         let (report, placements) = (Report::new(me.clone()), BTreeSet::new());
         let (state, states) =
             watch::channel(State { report, snapshots: 0, rolling_out: false, placements });
-        let (models, settings, slots, served, snapshots, join_by) = Default::default();
+        let (models, settings, slots, served, trials, snapshots, joined, join_by) =
+            Default::default();
         let loader = Arc::new(loader);
-        (Self { me, loader, models, settings, slots, served, snapshots, join_by, state }, states)
+        (
+            Self {
+                me,
+                loader,
+                models,
+                settings,
+                slots,
+                served,
+                trials,
+                snapshots,
+                joined,
+                join_by,
+                state,
+            },
+            states,
+        )
     }
 
     pub async fn run(mut self, store: Arc<dyn Store>, mut has_ring: watch::Receiver<bool>) {
@@ -95,9 +116,11 @@ impl Follower {
         first.apply_to(&mut entries);
         first_settings.apply_to(&mut settings);
         self.adopt(&entries, &settings);
+        self.publish();
         loop {
-            self.publish();
             let join_by = self.join_by;
+            let every =
+                if self.trials.is_empty() { COUNT_STRAYS_EVERY } else { COUNT_TRIALS_EVERY };
             tokio::select! {
                 Some(change) = changes.recv() => {
                     self.snapshots += u64::from(matches!(change, Change::Snapshot(_)));
@@ -110,7 +133,14 @@ impl Follower {
                 }
                 () = any_attempt(&mut self.slots) => {}
                 () = async { sleep_until(join_by.unwrap()).await }, if join_by.is_some() => {}
+                () = sleep(every) => {
+                    if !self.trials.stop_bad_canaries() {
+                        self.report();
+                        continue;
+                    }
+                }
             }
+            self.publish();
         }
     }
 
@@ -146,6 +176,7 @@ impl Follower {
                 self.models.insert(name.clone(), model);
             }
         }
+        self.trials.follow(self.models.values());
         self.load_live_versions();
         self.sweep_cache();
     }
@@ -212,27 +243,38 @@ impl Follower {
                 return None;
             }
             let other = other.filter(|other| other.digest() != default.digest());
-            return Some(Served { default, other, canary_share: 0.0, defaults });
+            return Some(Served { other, defaults, ..Served::only(default) });
         };
-        let canary = model.rollout.as_ref().filter(|rollout| rollout.phase == Phase::Canary);
-        let canary_share = canary.map_or(0.0, |rollout| rollout.plan.canary_share);
-        Some(Served { default, other, canary_share, defaults })
+        let mut served = Served { other, defaults, ..Served::only(default) };
+        if let Some((plan, trial)) =
+            self.trials.running(&model.name).filter(|_| served.other.is_some())
+        {
+            (served.canary_share, served.mirror_share) = (plan.canary_share, plan.mirror_share);
+            served.trial = Some(trial);
+        }
+        Some(served)
     }
 
+    /// Tells the host what to serve, and then the rest of the node.
     fn publish(&mut self) {
         let chosen = |model: &Model| Some((model.name.clone(), self.choose(model)?));
         self.served = self.models.values().filter(|it| self.holds(it)).filter_map(chosen).collect();
-        let mut state = self.state.borrow().clone();
-        state.snapshots = self.snapshots;
         // A serving node never leaves because a new version is slow.
-        state.report.joining = state.report.joining && !self.may_join();
-        if !state.report.joining {
+        self.joined = self.joined || self.may_join();
+        if self.joined {
             self.join_by = None;
             let missing = self.models.keys().filter(|name| !self.served.contains_key(*name));
             let served = Vec::from_iter(self.served.values().cloned());
             self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
         }
+        self.report();
+    }
 
+    fn report(&self) {
+        let mut state = self.state.borrow().clone();
+        (state.snapshots, state.report.joining) = (self.snapshots, !self.joined);
+        (state.report.trials, state.report.strays) =
+            (self.trials.counts(), self.loader.host.strays());
         let Report { epochs, settings, elsewhere, loaded, problems, .. } = &mut state.report;
         *epochs = self.models.values().map(|model| (model.name.clone(), model.epoch)).collect();
         *settings = Some(self.settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect());

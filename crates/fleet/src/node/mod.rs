@@ -10,6 +10,7 @@ mod loader;
 mod membership;
 mod registration;
 mod roster;
+mod trials;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Ring;
 use tokio::sync::{oneshot, watch};
 
+use crate::rollout::Trial;
 use crate::store::StoreArgs;
 use crate::{Defaults, Kind, Member};
 use cache::Cache;
@@ -52,7 +54,7 @@ impl NodeArgs {
     }
 }
 
-/// The server or frontend that a [`Node`] keeps up to date. A server needs the first three methods,
+/// The server or frontend that a [`Node`] keeps up to date. A server needs the first four methods,
 /// and a frontend the others.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
@@ -67,6 +69,11 @@ pub trait Host: Send + Sync + 'static {
     /// Whether any frontend has yet connected, and agreed on a version of the wire.
     fn is_greeted(&self) -> bool {
         true
+    }
+
+    /// The digests of unwanted bundles that frontends go on asking for.
+    fn strays(&self) -> BTreeSet<String> {
+        BTreeSet::new()
     }
 
     /// What to serve from now on: one entry for each model that has a loaded version. `missing`
@@ -86,7 +93,19 @@ pub struct Served {
     pub other: Option<Arc<Bundle>>,
     /// The share of the queries naming no version that goes to `other`.
     pub canary_share: f64,
+    /// The share of them that `default` answers and `other` is asked as well.
+    pub mirror_share: f64,
+    /// Where to count how they fare, while either share is above 0.
+    pub trial: Option<Arc<Trial>>,
     pub defaults: Defaults,
+}
+
+impl Served {
+    /// One version, with all the traffic.
+    pub fn only(default: Arc<Bundle>) -> Self {
+        let (other, canary_share, mirror_share, trial, defaults) = Default::default();
+        Self { default, other, canary_share, mirror_share, trial, defaults }
+    }
 }
 
 /// Dropping it stops the thread without a word to the store, as a crash would.

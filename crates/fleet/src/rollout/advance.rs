@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::orders::ON_REQUEST;
-use super::{Phase, Rollout};
+use super::{Counts, Phase, Rollout};
 use crate::{Kind, Model, Outcome, Report};
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
@@ -83,7 +83,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let (from, to) = (&model.current, &rollout.to);
     match &rollout.phase {
         Phase::Loading | Phase::Canary => {
-            if let Some(reason) = failure(model, rollout, fleet) {
+            if let Some(reason) = failure(model, rollout, fleet).or(worse(model, rollout, fleet)) {
                 enter(Phase::RollingBack { reason })
             } else if loaded && rollout.phase == Phase::Loading && !held_for.is_zero() {
                 enter(Phase::Canary)
@@ -114,6 +114,11 @@ fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String>
         let problem = node.problems.get(digest).filter(|problem| problem.fatal)?;
         Some(format!("{} could not load it: {}", node.member.name, problem.reason))
     })
+}
+
+fn worse(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
+    let counts = Counts::of(model, fleet);
+    counts.summary().filter(|_| counts.is_worse() && !rollout.plan.keep_if_worse)
 }
 
 fn too_slow(model: &Model, rollout: &Rollout, fleet: &[Report]) -> String {

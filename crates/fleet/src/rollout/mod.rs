@@ -7,18 +7,21 @@
 //!
 //! A rollout is only data in the model's record. `orders` holds what an operator can ask for, and
 //! `advance` what follows from the nodes' reports. Both are pure, and their results are stored by
-//! compare-and-swap, so whatever runs them can be killed at any point or run twice.
+//! compare-and-swap, so whatever runs them can be killed at any point or run twice. `trial` says
+//! whether a canary is worse than the version that it is to replace.
 
 mod advance;
 mod driver;
 mod orders;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use serde::{Deserialize, Serialize};
 
 pub use advance::{Count, Progress, advance};
 pub use driver::Driver;
+pub use trial::{Counts, Tally, Trial};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rollout {
@@ -54,10 +57,23 @@ pub struct Plan {
     pub hold_s: Option<u64>,
     /// How long loading may take before the rollout is given up.
     pub load_timeout_s: u64,
+    /// The share of requests that the new version is also asked, only to compare its answers.
+    /// Release 0.1 drops it, which leaves a canary that is held at 0%.
+    #[serde(default)]
+    pub mirror_share: f64,
+    /// Do not roll back by itself, however much the canary misses.
+    #[serde(default)]
+    pub keep_if_worse: bool,
 }
 
 impl Plan {
-    pub const DEFAULT: Self = Self { canary_share: 0.1, hold_s: Some(10), load_timeout_s: 300 };
+    pub const DEFAULT: Self = Self {
+        canary_share: 0.1,
+        hold_s: Some(10),
+        load_timeout_s: 300,
+        mirror_share: 0.0,
+        keep_if_worse: false,
+    };
 }
 
 impl Rollout {

@@ -30,7 +30,7 @@ impl Model {
     pub fn canary(mut self, share: f64) -> Result<Self> {
         match &mut self.rollout {
             Some(Rollout { phase: Phase::Loading | Phase::Canary, plan, .. }) => {
-                (plan.canary_share, plan.hold_s) = (share, None);
+                (plan.canary_share, plan.mirror_share, plan.hold_s) = (share, 0.0, None);
             }
             _ => bail!(
                 "`{}` has no rollout that is loading or in canary\n\

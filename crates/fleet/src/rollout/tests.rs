@@ -3,7 +3,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 
 use super::advance::PATIENCE;
-use super::{Phase, Plan, advance};
+use super::{Counts, Phase, Plan, Tally, advance};
 use crate::member::Problem;
 use crate::{Member, Model, Outcome, Report, Version};
 
@@ -162,4 +162,27 @@ fn any_mix_of_orders_and_steps_is_safe_and_comes_to_rest() {
         }
         assert!(run_to_end(model).rollout.is_none_or(|rollout| rollout.is_held()), "seed {seed}");
     }
+}
+
+#[test]
+fn a_canary_is_rolled_back_only_if_it_clearly_misses_more_than_the_old_version() {
+    let loading = started();
+    let mut canary = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
+    // Each of the two frontends has these counts.
+    let is_rolled_back = |canary: &Model, old: [u64; 2], new: [u64; 2]| {
+        let [old, new] = [old, new].map(|[missed, all]| Tally { all, missed });
+        let mut fleet = fleet(canary);
+        for frontend in &mut fleet[10..] {
+            frontend.trials.insert("m".into(), Counts { old, new, ..Counts::default() });
+        }
+        matches!(phase_after(canary, &fleet, HOLD), Some(Phase::RollingBack { .. }))
+    };
+    assert!(is_rolled_back(&canary, [0, 90], [10, 10]), "it always fails");
+    assert!(is_rolled_back(&canary, [300, 540_000], [200, 60_000]), "it misses six times as much");
+    assert!(is_rolled_back(&canary, [0, 0], [500, 500]), "it has all the traffic, and fails");
+    assert!(!is_rolled_back(&canary, [0, 900], [4, 100]), "one group was lost");
+    assert!(!is_rolled_back(&canary, [4500, 9000], [550, 1000]), "the whole fleet is in trouble");
+    assert!(!is_rolled_back(&canary, [0, 0], [50, 500]), "there is nothing to compare it with");
+    canary.rollout.as_mut().unwrap().plan.keep_if_worse = true;
+    assert!(!is_rolled_back(&canary, [0, 90], [10, 10]));
 }

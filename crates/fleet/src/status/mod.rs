@@ -8,7 +8,7 @@ use std::fmt;
 use anyhow::Result;
 use serde::Serialize;
 
-use crate::rollout::{Phase, Progress, Rollout};
+use crate::rollout::{Counts, Phase, Progress, Rollout};
 use crate::store::{Entries, Section, Store};
 use crate::{Model, Outcome, Report, Settings};
 
@@ -34,6 +34,8 @@ pub struct ModelStatus {
     pub loaded_on: BTreeMap<String, usize>,
     /// Of the rollout's phase.
     pub progress: Option<Progress>,
+    /// Of its canary or mirror.
+    pub trial: Counts,
 }
 
 impl Status {
@@ -57,7 +59,8 @@ impl Status {
             let settings = own.unwrap_or_default();
             models.push(ModelStatus { settings, ..ModelStatus::new(model, &nodes) });
         }
-        for ModelStatus { model, settings, .. } in &models {
+        for status @ ModelStatus { model, settings, .. } in &models {
+            warnings.extend(warnings::bad_canary(status));
             warnings.extend(
                 warnings::homeless(model, &nodes).or(warnings::too_few_racks(model, &nodes)),
             );
@@ -69,6 +72,7 @@ impl Status {
         warnings.extend(warnings::unreached(&nodes));
         warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));
         warnings.extend(warnings::behind(&models, &nodes));
+        warnings.extend(warnings::strays(&nodes));
         warnings.extend(warnings::orphans(records, &nodes));
         Self { servers, frontends: nodes.len() - servers, racks, models, warnings, nodes }
     }
@@ -83,8 +87,9 @@ impl ModelStatus {
             (name.clone(), holders.count())
         });
         let progress = model.rollout.as_ref().map(|rollout| Progress::of(&model, rollout, nodes));
+        let trial = Counts::of(&model, nodes);
         let (loaded_on, servers) = (loaded_on.collect(), servers.count());
-        Self { settings: Settings::default(), servers, loaded_on, progress, model }
+        Self { settings: Settings::default(), servers, loaded_on, progress, trial, model }
     }
 
     /// One line on the rollout under way, or on how the last one ended.
@@ -99,9 +104,13 @@ impl ModelStatus {
                 }
             });
         };
-        let percent = (plan.canary_share * 1e4).round() / 1e2;
+        let [percent, mirrored] =
+            [plan.canary_share, plan.mirror_share].map(|it| (it * 1e4).round() / 1e2);
         let doing = match (phase, plan.hold_s) {
             (Phase::Loading, _) => "loading".to_owned(),
+            (Phase::Canary, None) if plan.mirror_share > 0.0 => {
+                format!("mirroring {mirrored}% until `rollout canary` or `rollout promote`")
+            }
             (Phase::Canary, Some(seconds)) => format!("canary at {percent}% for {seconds} s"),
             (Phase::Canary, None) => format!("canary at {percent}% until `rollout promote`"),
             (Phase::Promoting, _) => "promoting".to_owned(),
@@ -150,6 +159,9 @@ impl fmt::Display for Status {
             }
             if let Some(line) = status.rollout_line() {
                 writeln!(f, "  {line}")?;
+            }
+            if let Some(summary) = status.trial.summary() {
+                writeln!(f, "  {summary}")?;
             }
         }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "\nwarning: {warning}"))

@@ -78,6 +78,27 @@ pub fn ignored_settings(model: &str, settings: &Settings, nodes: &[Report]) -> O
     Some(format!("nodes of release 0.1 ignore the settings of `{model}`; upgrade {names}"))
 }
 
+/// It lasts only where frontends may not write to the store, and no `rollout` command is running.
+pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<String> {
+    let name = &model.name;
+    trial.is_worse().then(|| {
+        format!(
+            "the canary of `{name}` misses more than the old version; run `tailcut rollout \
+             rollback --model {name}`"
+        )
+    })
+}
+
+/// A frontend that is cut off from the store cannot report, but its servers can.
+pub fn strays(nodes: &[Report]) -> Option<String> {
+    let digest = nodes.iter().find_map(|node| node.strays.first())?;
+    let names = names(nodes.iter().filter(|node| node.strays.contains(digest)))?;
+    Some(format!(
+        "a frontend has not caught up with the store, and is likely cut off from it: it still \
+         sends {names} queries for the bundle {digest:.12}, which no longer serves"
+    ))
+}
+
 pub fn joining(nodes: &[Report]) -> Option<String> {
     let names = names(nodes.iter().filter(|node| node.joining))?;
     Some(format!("still loading, and taking no queries: {names}"))

@@ -37,6 +37,7 @@ impl Edge {
             return Err(Error::too_late("read"));
         }
         let rows = self.ask(&batch, caller.tenant, due).await;
+        self.compare_versions(&batch, &rows, due - caller.arrived);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
             return Ok(write(Reply::new(batch.question, rows)?));

@@ -10,6 +10,7 @@
 //! 4. [`batch`], [`options`] and [`selection`] check the [`request`] against the model. Bad input
 //!    gets no further, so it can never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
+//!    During a rollout, [`trial`] compares the two versions on them.
 //!
 //! When a client goes, its request's future is dropped, which cancels its work wherever it has got
 //! to. Hyper does that for gRPC, and [`hangup`] for HTTP.
@@ -34,13 +35,14 @@ mod request;
 mod selection;
 mod settings;
 mod tensors;
+mod trial;
 mod unsupported;
 mod workers;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
@@ -67,6 +69,8 @@ struct Edge {
     access: Access,
     /// Still answering, but telling everyone to go elsewhere.
     draining: AtomicBool,
+    /// When a query of a mirrored model was last refused for want of room.
+    overloaded_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
     workers: Workers,
 }
@@ -102,6 +106,7 @@ pub async fn serve(
         catalog,
         dispatcher,
         draining: AtomicBool::new(false),
+        overloaded_at: Mutex::default(),
         memory: Memory::new(settings.max_buffered_bytes()),
         workers: Workers::new(settings.decode_threads.into()),
         settings,

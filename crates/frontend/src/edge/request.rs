@@ -31,6 +31,13 @@ pub enum Request {
     Photos(Question, Vec<Bytes>),
 }
 
+impl Request {
+    pub fn options(&mut self) -> &mut Options {
+        let (Self::Rows(Batch { question, .. }) | Self::Photos(question, _)) = self;
+        &mut question.options
+    }
+}
+
 impl Question {
     pub fn new(
         bundle: Arc<Bundle>,
@@ -65,9 +72,9 @@ impl Edge {
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let Envelope { body, caller, timeout, trace_parent } = envelope;
-        let (Request::Rows(Batch { question, .. }) | Request::Photos(question, _)) = &mut request;
-        question.options.timeout = question.options.timeout.into_iter().chain(timeout).min();
-        question.options.trace_parent = trace_parent;
+        let options = request.options();
+        options.timeout = options.timeout.into_iter().chain(timeout).min();
+        options.trace_parent = trace_parent;
         let (batch, caller) = match request {
             Request::Rows(mut batch) => {
                 batch.hold(&self.memory, body)?;

@@ -40,7 +40,7 @@ pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Requ
     let bundle = catalog.resolve(&request.model_name, version(&request.model_version))?;
     let manifest = bundle.manifest();
 
-    let mut options = Options::default();
+    let mut options = Options { pinned: !request.model_version.is_empty(), ..Options::default() };
     for (name, value) in &request.parameters {
         options.set(name, &text(value))?;
     }

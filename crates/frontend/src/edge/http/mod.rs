@@ -166,7 +166,9 @@ async fn respond(
 }
 
 async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
-    let (action, bundle) = match route(&request.head)? {
+    let route = route(&request.head)?;
+    let pinned = matches!(route, Route::Model { version: Some(_), .. });
+    let (action, bundle) = match route {
         Route::Live => return Ok(ok(&json!({ "live": true }))),
         Route::Ready => return Ok(readiness(edge.is_ready().await)),
         Route::ServerMetadata => return Ok(ok(&metadata::server())),
@@ -180,8 +182,8 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
         Route::Model { name, version, action } => (action, edge.catalog().resolve(name, version)?),
     };
     match action {
-        Action::Infer => infer(edge, bundle, request).await,
-        Action::Classify => Box::pin(photo::classify(edge, bundle, request)).await,
+        Action::Infer => infer(edge, bundle, pinned, request).await,
+        Action::Classify => Box::pin(photo::classify(edge, bundle, pinned, request)).await,
         Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
         Action::Ready => Ok(readiness(edge.can_serve(&bundle).await)),
     }
@@ -214,7 +216,12 @@ fn route(head: &Parts) -> Result<Route<'_>, Error> {
     Ok(route)
 }
 
-async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received) -> Result<Response, Error> {
+async fn infer(
+    edge: &Edge,
+    bundle: Arc<Bundle>,
+    pinned: bool,
+    request: Received,
+) -> Result<Response, Error> {
     let Received { head, body, caller } = request;
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
@@ -232,7 +239,8 @@ async fn infer(edge: &Edge, bundle: Arc<Bundle>, request: Received) -> Result<Re
     let model = bundle.clone();
     let parse = move || decode::request(model, &whole, json_length, max_batch);
     let glance = || parameters::glance_at_timeout(json).or(edge.defaults(&bundle).deadline());
-    let request = edge.parse(work, caller, glance, parse).await?;
+    let mut request = edge.parse(work, caller, glance, parse).await?;
+    request.options().pinned = pinned;
     let envelope =
         Envelope { body, caller, timeout: None, trace_parent: Parent::of(&head.headers) };
     edge.answer(request, envelope, encode::response).await

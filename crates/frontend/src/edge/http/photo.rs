@@ -66,11 +66,12 @@ pub fn only_model(edge: &Edge) -> Result<Arc<Bundle>, Error> {
 pub async fn classify(
     edge: &Edge,
     bundle: Arc<Bundle>,
+    pinned: bool,
     request: Received,
 ) -> Result<Response, Error> {
     let Received { head, body, caller } = request;
     let Asked { mut options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
-    options.trace_parent = Parent::of(&head.headers);
+    (options.pinned, options.trace_parent) = (pinned, Parent::of(&head.headers));
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     if head.headers.get("content-type").is_some_and(|t| t.as_bytes().starts_with(b"multipart/")) {
         return Err(Error::bad_input(

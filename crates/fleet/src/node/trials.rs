@@ -1,0 +1,69 @@
+//! The canaries and mirrors that a frontend is running.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::Model;
+use crate::rollout::{Counts, Phase, Plan, Rollout, Trial};
+
+/// By model.
+#[derive(Default)]
+pub struct Trials(BTreeMap<String, Running>);
+
+struct Running {
+    rollout: Rollout,
+    trial: Arc<Trial>,
+    /// Our own counts have condemned the canary.
+    stopped: bool,
+}
+
+impl Trials {
+    /// Counts start afresh when a share changes. Otherwise a bad minute for the whole fleet would
+    /// weigh more in the version that had the larger share just then.
+    pub fn follow<'a>(&mut self, models: impl Iterator<Item = &'a Model>) {
+        let terms = |Rollout { to, began, plan, .. }: &Rollout| {
+            (to.clone(), *began, plan.canary_share, plan.mirror_share)
+        };
+        let mut before = std::mem::take(&mut self.0);
+        for Model { name, rollout, .. } in models {
+            let Some(rollout @ Rollout { phase: Phase::Canary, plan, .. }) = rollout else {
+                continue;
+            };
+            let same = before.remove(name).filter(|old| terms(&old.rollout) == terms(rollout));
+            let (trial, stopped) = same.map(|old| (old.trial, old.stopped)).unwrap_or_default();
+            if plan.canary_share > 0.0 || plan.mirror_share > 0.0 {
+                self.0.insert(name.clone(), Running { rollout: rollout.clone(), trial, stopped });
+            }
+        }
+    }
+
+    /// Stops each canary that is worse by this frontend's counts alone, and says whether there was
+    /// one. A rollback needs the store, and a right to write there that frontends may not have.
+    pub fn stop_bad_canaries(&mut self) -> bool {
+        let mut any = false;
+        for (model, Running { rollout, trial, stopped }) in &mut self.0 {
+            let counts = trial.counts();
+            if !*stopped && !rollout.plan.keep_if_worse && counts.is_worse() {
+                let why = counts.summary().unwrap_or_default();
+                tracing::warn!(model, version = rollout.to, "stopped the canary: {why}");
+                (*stopped, any) = (true, true);
+            }
+        }
+        any
+    }
+
+    pub fn running(&self, model: &str) -> Option<(Plan, Arc<Trial>)> {
+        let running = self.0.get(model).filter(|running| !running.stopped)?;
+        Some((running.rollout.plan, running.trial.clone()))
+    }
+
+    /// Leaves out those with nothing counted, as all are on a server.
+    pub fn counts(&self) -> BTreeMap<String, Counts> {
+        let all = self.0.iter().map(|(model, running)| (model.clone(), running.trial.counts()));
+        all.filter(|(_, counts)| *counts != Counts::default()).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

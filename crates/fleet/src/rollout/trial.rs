@@ -1,0 +1,120 @@
+//! How a new version fares beside the old one. Each frontend counts, and reports its counts.
+
+use std::iter::Sum;
+use std::sync::Mutex;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Model, Report};
+
+/// A canary may miss this many times the old version's share, and [`SLACK`] more. It has fewer
+/// queries to group and to learn its times from, so even the same weights do a little worse.
+const TOLERATED_RATIO: f64 = 1.5;
+const SLACK: f64 = 0.001;
+/// How far past that its misses must be, in standard deviations. The counts are looked at every
+/// second, so the usual two would soon be passed by chance.
+const DEVIATIONS: f64 = 3.0;
+/// Misses come in bunches, since a canary gets its requests in runs that share their fate.
+const BUNCH: f64 = 4.0;
+
+/// One frontend's counts, since the canary's share last changed.
+#[derive(Debug, Default)]
+pub struct Trial(Mutex<Counts>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counts {
+    /// Requests that named no version, by the version that they were given.
+    pub old: Tally,
+    pub new: Tally,
+    /// Rows that the old version answered exactly, and that were then sent to the new one.
+    pub mirrored: Tally,
+    /// Those to which it gave the same answer.
+    pub agreed: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    pub all: u64,
+    /// Refused or failed, for whatever reason.
+    pub missed: u64,
+}
+
+impl Trial {
+    pub fn count_request(&self, is_canary: bool, missed: bool) {
+        let counts = &mut *self.0.lock().unwrap();
+        if is_canary { &mut counts.new } else { &mut counts.old }.count(missed);
+    }
+
+    /// `agrees` is `None` if the new version gave no answer in time.
+    pub fn count_mirrored(&self, agrees: Option<bool>) {
+        let mut counts = self.0.lock().unwrap();
+        counts.mirrored.count(agrees.is_none());
+        counts.agreed += u64::from(agrees == Some(true));
+    }
+
+    pub fn counts(&self) -> Counts {
+        *self.0.lock().unwrap()
+    }
+}
+
+impl Counts {
+    /// Of all the frontends that act on the model's latest state.
+    pub fn of(model: &Model, fleet: &[Report]) -> Self {
+        let current = fleet.iter().filter(|node| node.has_seen(&model.name, model.epoch));
+        current.filter_map(|node| node.trials.get(&model.name).copied()).sum()
+    }
+
+    /// Whether the canary misses more than the old version, beyond doubt.
+    pub fn is_worse(&self) -> bool {
+        // A version with few requests or none is given the benefit of the doubt: up to a third.
+        let old_share = (self.old.missed + 1) as f64 / (self.old.all + 3) as f64;
+        let tolerated = (TOLERATED_RATIO * old_share + SLACK) * self.new.all as f64;
+        self.new.missed as f64 > tolerated + DEVIATIONS * (BUNCH * tolerated).sqrt() + 2.0 * BUNCH
+    }
+
+    /// In words, once there is something to tell.
+    pub fn summary(&self) -> Option<String> {
+        let Self { old, new, mirrored, agreed } = *self;
+        if new.all > 0 {
+            let [new, old] = [new, old].map(|Tally { all, missed }| {
+                format!("{missed} of {all} requests ({})", percent(missed, all))
+            });
+            return Some(format!("the canary missed {new}, and the old version {old}"));
+        }
+        let compared = mirrored.all - mirrored.missed;
+        (mirrored.all > 0).then(|| {
+            format!(
+                "the versions agree on {agreed} of {compared} queries ({}), and the new one failed \
+                 or was late on {} more",
+                percent(agreed, compared),
+                mirrored.missed
+            )
+        })
+    }
+}
+
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, next| Self {
+            old: sum.old.plus(next.old),
+            new: sum.new.plus(next.new),
+            mirrored: sum.mirrored.plus(next.mirrored),
+            agreed: sum.agreed + next.agreed,
+        })
+    }
+}
+
+impl Tally {
+    fn count(&mut self, missed: bool) {
+        *self = self.plus(Self { all: 1, missed: missed.into() });
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self { all: self.all + other.all, missed: self.missed + other.missed }
+    }
+}
+
+fn percent(part: u64, whole: u64) -> String {
+    format!("{:.2}%", 100.0 * part as f64 / whole.max(1) as f64)
+}

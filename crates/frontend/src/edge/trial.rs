@@ -1,0 +1,86 @@
+//! Compares two versions on real traffic: counts what a canary misses, and mirrors queries.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tailcut_bundle::Bundle;
+use tailcut_core::Output;
+use tailcut_core::frontend::{Refusal, Tenant};
+use tailcut_fleet::Served;
+use tailcut_fleet::rollout::Trial;
+
+use super::Edge;
+use super::batch::Batch;
+use super::request::Question;
+use crate::dispatch::{Prediction, Request};
+
+/// Nothing is mirrored for this long after a query was refused as overloaded.
+const MIRROR_PAUSE: Duration = Duration::from_secs(1);
+
+type Row = Result<Prediction, Refusal>;
+
+impl Edge {
+    /// Takes note of how a batch ended that was given `allowed` to run. One that pinned a version
+    /// says nothing of the other, and would let any tenant have a canary rolled back.
+    pub(super) fn compare_versions(&self, batch: &Batch, rows: &[Row], allowed: Duration) {
+        let Question { bundle, options, .. } = &batch.question;
+        let served = self.catalog.on_trial(&bundle.manifest().model).filter(|_| !options.pinned);
+        let Some(Served { other: Some(new), trial: Some(trial), mirror_share, .. }) = served else {
+            return;
+        };
+        if mirror_share == 0.0 {
+            trial.count_request(bundle.digest() == new.digest(), rows.iter().any(Result::is_err));
+        } else if self.has_room_to_mirror(rows) && rand::random_bool(mirror_share.min(1.0)) {
+            self.mirror(batch, rows, &new, &trial, Instant::now() + allowed);
+        }
+    }
+
+    fn has_room_to_mirror(&self, rows: &[Row]) -> bool {
+        let mut overloaded_at = self.overloaded_at.lock().unwrap();
+        if rows.iter().any(|row| matches!(row, Err(Refusal::Overloaded))) {
+            *overloaded_at = Some(Instant::now());
+        }
+        overloaded_at.is_none_or(|then| then.elapsed() >= MIRROR_PAUSE)
+    }
+
+    /// The copies leave only now that the client has its answer, so they never delay it. They are
+    /// exact on both sides, or the decoder's mistakes would pass for the new version's.
+    fn mirror(
+        &self,
+        batch: &Batch,
+        rows: &[Row],
+        new: &Arc<Bundle>,
+        trial: &Arc<Trial>,
+        by: Instant,
+    ) {
+        for (input, row) in batch.inputs().zip(rows) {
+            let Ok(Prediction { scores: served, reconstructed: None }) = row else { continue };
+            let copy = self.dispatcher.submit(Request {
+                bundle: new.clone(),
+                input,
+                tenant: Tenant::default(),
+                deadline: by,
+                exact_only: true,
+                min_confidence: 0.0,
+                trace_parent: None,
+                tracking: None,
+            });
+            let (old, served) = (batch.question.bundle.clone(), served.clone());
+            let (new, trial) = (new.clone(), trial.clone());
+            tokio::spawn(async move {
+                let copy = copy.await.ok();
+                trial.count_mirrored(copy.map(|copy| agree((&old, &served), (&new, &copy.scores))));
+            });
+        }
+    }
+}
+
+/// The same label or set of tags. Without scores, as for an embedding, only the same output will do.
+fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) -> bool {
+    let (old, new) = (&old.manifest().output, &new.manifest().output);
+    if old.is_absent() || new.is_absent() {
+        first == second
+    } else {
+        old.answer(first) == new.answer(second)
+    }
+}
