@@ -126,6 +126,15 @@ impl Catalog {
         self.contents.load().models.values().map(|model| model.served.default.clone()).collect()
     }
 
+    /// Every version that a request may name.
+    pub fn all(&self) -> Vec<Arc<Bundle>> {
+        self.contents.load().models.values().flat_map(|it| it.versions.values().cloned()).collect()
+    }
+
+    pub fn missing(&self) -> Vec<String> {
+        self.contents.load().missing.clone()
+    }
+
     pub fn versions(&self, model: &str) -> Vec<String> {
         let contents = self.contents.load();
         let model = contents.models.get(model);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
@@ -53,6 +53,26 @@ struct Counts {
     refused: [AtomicU64; Refusal::ALL.len()],
     latency: [AtomicU64; Histogram::BUCKETS],
     latency_sum_us: AtomicU64,
+    /// Whole requests and their time: those with every row answered, and then the rest.
+    requests: [(AtomicU64, AtomicU64); 2],
+    last_unix_ms: AtomicU64,
+}
+
+/// What one version has been asked.
+#[derive(Default)]
+pub struct Usage {
+    /// Those that were answered.
+    pub rows: u64,
+    pub answered: Requests,
+    /// With any row refused.
+    pub refused: Requests,
+    pub last_unix_ms: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Requests {
+    pub count: u64,
+    pub total_us: u64,
 }
 
 impl Meter {
@@ -80,6 +100,26 @@ impl Meter {
         let (answers, took_us) = (rows.iter().flatten().count() as u64, took.as_micros() as u64);
         version.counts.latency[Histogram::bucket(took_us)].fetch_add(answers, Relaxed);
         version.counts.latency_sum_us.fetch_add(answers * took_us, Relaxed);
+
+        let (count, total_us) = &version.counts.requests[usize::from(answers < rows.len() as u64)];
+        count.fetch_add(1, Relaxed);
+        total_us.fetch_add(took_us, Relaxed);
+        let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        version.counts.last_unix_ms.store(unix_ms as u64, Relaxed);
+    }
+
+    pub fn usage(&self, bundle: &Bundle) -> Usage {
+        let versions = self.versions.load();
+        let Some(version) = versions.iter().find(|it| it.digest == bundle.digest()) else {
+            return Usage::default();
+        };
+        let Counts { exact, reconstructed, requests, last_unix_ms, .. } = &version.counts;
+        let [answered, refused] = requests.each_ref().map(|(count, total_us)| Requests {
+            count: count.load(Relaxed),
+            total_us: total_us.load(Relaxed),
+        });
+        let rows = exact.load(Relaxed) + reconstructed.load(Relaxed);
+        Usage { rows, answered, refused, last_unix_ms: last_unix_ms.load(Relaxed) }
     }
 
     /// Also forgets the versions that are no longer served, or every rollout would add series.

@@ -27,7 +27,7 @@ use tokio::time::timeout_at;
 
 use self::audit::Audit;
 use self::driver::{Client, Command, Driver, Response};
-pub use self::meter::Meter;
+pub use self::meter::{Meter, Requests, Usage};
 use self::tracer::Ticket;
 
 pub struct Request {

@@ -229,8 +229,12 @@ impl Acceptor {
 
     async fn serve_grpc(&self, socket: &mut impl Socket) {
         let activity = Arc::new(Activity::default());
-        let service = service_fn(|request| {
+        let service = service_fn(|mut request| {
             let (arrived, busy) = (Instant::now(), activity.start_request());
+            if grpc::is_stream(&request) {
+                let (_busy, stopping) = (activity.start_request().into(), self.stopping.clone());
+                request.extensions_mut().insert(grpc::Lifeline { _busy, stopping });
+            }
             let edge = self.edge.clone();
             async move {
                 let _busy = busy;

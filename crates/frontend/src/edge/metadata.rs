@@ -4,20 +4,26 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
-use tailcut_bundle::{Bundle, Manifest};
+use tailcut_bundle::{Bundle, Layout, Manifest};
 
 use super::Edge;
-use super::grpc::proto::{ModelMetadataResponse, ServerMetadataResponse, TensorMetadata};
-
-pub fn server() -> ServerMetadataResponse {
-    ServerMetadataResponse {
-        name: "tailcut".into(),
-        version: env!("CARGO_PKG_VERSION").into(),
-        extensions: vec!["binary_tensor_data".into(), "classification".into(), "parameters".into()],
-    }
-}
+use super::grpc::proto::model_input::Format;
+use super::grpc::proto::{
+    DataType, ModelConfig, ModelIndex, ModelInput, ModelMetadataResponse, ModelOutput,
+    ServerMetadataResponse, TensorMetadata,
+};
 
 impl Edge {
+    pub(super) fn server_metadata(&self) -> ServerMetadataResponse {
+        let always = ["binary_tensor_data", "classification", "model_configuration", "parameters"];
+        let statistics = (!self.access.has_tenants()).then_some("statistics");
+        ServerMetadataResponse {
+            name: "tailcut".into(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            extensions: always.into_iter().chain(statistics).map(String::from).collect(),
+        }
+    }
+
     pub(super) fn model_metadata(&self, bundle: &Bundle) -> ModelMetadataResponse {
         let manifest @ Manifest { model: name, input, .. } = bundle.manifest();
         let image = TensorMetadata {
@@ -35,6 +41,58 @@ impl Edge {
             inputs: vec![image],
             outputs: outputs.collect(),
         }
+    }
+
+    /// As Triton would describe the same file.
+    pub(super) fn model_config(&self, bundle: &Bundle) -> ModelConfig {
+        let manifest @ Manifest { model, input, .. } = bundle.manifest();
+        let data_type = |name: &str| {
+            // BYTES is the one that Triton calls something else.
+            DataType::from_str_name(&format!("TYPE_{name}")).unwrap_or(DataType::TypeString).into()
+        };
+        let format = if input.layout == Layout::Chw { Format::Nchw } else { Format::Nhwc };
+        let outputs = manifest.outputs().map(|TensorSpec { name, datatype, shape }| ModelOutput {
+            name,
+            data_type: data_type(&datatype.to_string()),
+            dims: shape.into_iter().skip(1).collect(),
+        });
+        ModelConfig {
+            name: model.clone(),
+            platform: "onnxruntime_onnx".into(),
+            backend: "onnxruntime".into(),
+            max_batch_size: self.settings.max_batch.try_into().unwrap_or(i32::MAX),
+            input: vec![ModelInput {
+                name: input.name.clone(),
+                data_type: data_type(input.datatype.name()),
+                format: format.into(),
+                dims: input.shape.map(|side| side as i64).into(),
+            }],
+            output: outputs.collect(),
+        }
+    }
+
+    /// Triton's repository index: each version that clients may ask for, and each model that this
+    /// frontend could not load.
+    pub(super) async fn index(&self, only_ready: bool) -> Vec<ModelIndex> {
+        let entry = |name: &str, version: &str, trouble: &str| ModelIndex {
+            name: name.into(),
+            version: version.into(),
+            state: if trouble.is_empty() { "READY" } else { "UNAVAILABLE" }.into(),
+            reason: trouble.into(),
+        };
+        let mut index = Vec::new();
+        for bundle in self.catalog.all() {
+            let trouble = match self.can_serve(&bundle).await {
+                true => "",
+                false => "no server is in reach, or this frontend is stopping",
+            };
+            index.push(entry(&bundle.manifest().model, &bundle.manifest().version, trouble));
+        }
+        let missing = self.catalog.missing();
+        index
+            .extend(missing.iter().map(|name| entry(name, "", "not loaded; see `tailcut status`")));
+        index.retain(|entry| !only_ready || entry.reason.is_empty());
+        index
     }
 
     /// Whether any model can be served. If it took all of them, deploying one bad model would make

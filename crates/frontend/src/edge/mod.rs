@@ -34,6 +34,7 @@ mod reply;
 mod request;
 mod selection;
 mod settings;
+mod statistics;
 mod tensors;
 mod trial;
 mod unsupported;

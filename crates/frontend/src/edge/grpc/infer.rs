@@ -3,41 +3,69 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hyper::HeaderMap;
 use prost::Message;
 use tailcut_bundle::Datatype;
+use tailcut_observe::trace::Parent;
 
 use super::proto::infer_parameter::Choice;
 use super::proto::{
     InferParameter, ModelInferRequest, ModelInferResponse, RequestedOutput, Tensor,
 };
-use super::{census, decode, version};
+use super::{Call, census, decode, given};
 use crate::catalog::Catalog;
+use crate::edge::Edge;
 use crate::edge::batch::{self, Batch, Declared};
 use crate::edge::error::Error;
 use crate::edge::options::Options;
 use crate::edge::reply::{Parameter, Reply};
-use crate::edge::request::{Question, Request};
+use crate::edge::request::{Envelope, Question, Request};
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported::Extension;
 
 /// Encoders put the parameters before the tensors, and so within this much of the start.
 const GLANCE_BYTES: usize = 1 << 10;
 
-/// The model and the `timeout` of a request that is too large to parse here.
-pub fn glance(message: &Bytes) -> (String, Option<Duration>) {
+/// What the start of a request says, for one that is too large to parse here.
+pub struct Glance {
+    model: String,
+    pub id: String,
+    pub timeout: Option<Duration>,
+}
+
+pub fn glance(message: &Bytes) -> Glance {
     let (mut start, mut options) = (ModelInferRequest::default(), Options::default());
     // This fails at the cut, and keeps the fields before it.
     _ = start.merge(message.slice(..message.len().min(GLANCE_BYTES)));
     if let Some(timeout) = start.parameters.get("timeout") {
         _ = options.set("timeout", &text(timeout));
     }
-    (start.model_name, options.timeout)
+    Glance { model: start.model_name, id: start.id, timeout: options.timeout }
 }
 
-pub fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request, Error> {
+/// Gives the response that `write` makes of the request's reply.
+pub(super) async fn answer<T: Send + 'static>(
+    edge: &Edge,
+    headers: &HeaderMap,
+    call: Call,
+    write: impl FnOnce(Reply) -> T + Send + 'static,
+) -> Result<T, Error> {
+    let (work, Call { message, caller, timeout }) = (call.work(), call);
+    let (catalog, whole, max_batch) = (edge.catalog(), message.clone(), edge.settings.max_batch);
+    let sooner = || {
+        let Glance { model, timeout: own, .. } = glance(&message);
+        own.into_iter().chain(timeout).min().or(edge.catalog.defaults_of(&model).deadline())
+    };
+    let request =
+        edge.parse(work, caller, sooner, move || request(&catalog, whole, max_batch)).await?;
+    let envelope = Envelope { body: message, caller, timeout, trace_parent: Parent::of(headers) };
+    edge.answer(request, envelope, write).await
+}
+
+fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request, Error> {
     census::check(&message, max_batch as usize)?;
     let request: ModelInferRequest = decode(message)?;
-    let bundle = catalog.resolve(&request.model_name, version(&request.model_version))?;
+    let bundle = catalog.resolve(&request.model_name, given(&request.model_version))?;
     let manifest = bundle.manifest();
 
     let mut options = Options { pinned: !request.model_version.is_empty(), ..Options::default() };

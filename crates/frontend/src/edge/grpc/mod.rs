@@ -4,47 +4,57 @@
 //! which would decompress and parse them on the runtime's thread, outside our memory bound.
 
 mod census;
+mod health;
 mod infer;
+pub mod proto;
+mod reflection;
+mod stream;
 
-#[allow(dead_code, reason = "some requests are empty, so they are never decoded")]
-#[allow(clippy::enum_variant_names, reason = "the names are the protocol's")]
-pub mod proto {
-    include!(concat!(env!("OUT_DIR"), "/inference.rs"));
-}
-
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use http_body_util::{BodyExt, Limited};
+use futures::Stream;
 use hyper::HeaderMap;
 use hyper::body::Body;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::request::Parts;
 use prost::Message;
-use tailcut_observe::trace::Parent;
 use tonic::codec::{Codec, EncodeBody};
 use tonic::metadata::MetadataValue;
 use tonic_prost::ProstCodec;
 
+use self::health::Probe;
+pub use self::stream::Lifeline;
 use super::body::Encoding;
 use super::error::{Error, Reason};
-use super::request::Envelope;
 use super::settings::MAX_TIMEOUT;
+use super::unsupported::Extension;
 use super::workers::Work;
-use super::{Caller, Edge, metadata};
+use super::{Caller, Edge};
 
 type Response = hyper::Response<tonic::body::Body>;
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
-const SERVICE: &str = "/inference.GRPCInferenceService/";
+pub trait RequestBody: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static {}
+impl<B: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static> RequestBody for B {}
+
+const SERVICE: &str = "inference.GRPCInferenceService";
 /// Up to this size, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_BYTES: usize = 16 << 10;
 /// Up to this one, it takes a few milliseconds.
 const SMALL_BYTES: usize = 4 << 20;
 
+/// One request's message, decompressed.
+struct Call {
+    message: Bytes,
+    caller: Caller,
+    timeout: Option<Duration>,
+}
+
 pub async fn handle(
-    edge: &Edge,
-    request: hyper::Request<impl Body<Data = Bytes, Error: Into<BoxError>>>,
+    edge: &Arc<Edge>,
+    request: hyper::Request<impl RequestBody>,
     arrived: Instant,
 ) -> Response {
     respond(edge, request, arrived).await.unwrap_or_else(|error| {
@@ -62,84 +72,116 @@ pub fn describe(error: &Error) -> tonic::Status {
 
 /// The sooner of a call's deadline and its request's `timeout`, without parsing all of it.
 pub fn glance_at_timeout(head: &Parts, message: &Bytes) -> Option<Duration> {
-    let named = head.uri.path().ends_with("Infer").then(|| infer::glance(message).1);
+    let named = head.uri.path().ends_with("Infer").then(|| infer::glance(message).timeout);
     named.flatten().into_iter().chain(call_timeout(&head.headers).ok()?).min()
 }
 
+/// Whether the call needs a [`Lifeline`].
+pub fn is_stream<B>(request: &hyper::Request<B>) -> bool {
+    request.uri().path().ends_with(stream::METHOD)
+}
+
 async fn respond(
-    edge: &Edge,
-    request: hyper::Request<impl Body<Data = Bytes, Error: Into<BoxError>>>,
+    edge: &Arc<Edge>,
+    request: hyper::Request<impl RequestBody>,
     arrived: Instant,
 ) -> Result<Response, Error> {
-    let (head, body) = request.into_parts();
-    let method = head.uri.path().strip_prefix(SERVICE).unwrap_or_default();
-    // Load balancers probe without a token.
-    if let "ServerLive" | "ServerReady" = method {
-        return Ok(probe(edge, method, body).await);
+    let uri = request.uri().clone();
+    let (service, method) = uri.path().trim_start_matches('/').split_once('/').unwrap_or_default();
+    if let Some(probe) = Probe::at(service, method) {
+        return Box::pin(probe.answer(edge, request.into_body())).await;
     }
-    let caller = Caller { tenant: edge.access.tenant(&head.headers)?, arrived };
-    let (message, encoding) = unframe(&head.headers, edge.read_body(body, arrived).await?)?;
-    let call_timeout = call_timeout(&head.headers)?;
-    let read_by = arrived + call_timeout.unwrap_or_else(|| edge.settings.read_timeout());
-    let message = edge.decompress(message, encoding, caller.tenant, read_by).await?;
-    let work = match message.len() {
-        ..=LIGHT_BYTES => None,
-        bytes if bytes <= SMALL_BYTES => Some(Work::Tensor),
-        _ => Some(Work::LargeTensor),
-    };
-    match method {
-        "ModelInfer" => {
-            let sooner = |timeout: Option<Duration>| timeout.into_iter().chain(call_timeout).min();
-            let (catalog, max_batch) = (edge.catalog(), edge.settings.max_batch);
-            let whole = message.clone();
-            let parse = move || infer::request(&catalog, whole, max_batch);
-            let glance = || {
-                let (model, timeout) = infer::glance(&message);
-                sooner(timeout).or(edge.catalog.defaults_of(&model).deadline())
-            };
-            let request = edge.parse(work, caller, glance, parse).await?;
-            let trace_parent = Parent::of(&head.headers);
-            let envelope = Envelope { body: message, caller, timeout: call_timeout, trace_parent };
-            edge.answer(request, envelope, |reply| ok(infer::response(reply))).await
+    let caller = Caller { tenant: edge.access.tenant(request.headers())?, arrived };
+    match (service, method) {
+        (SERVICE, stream::METHOD) => Ok(stream::answer(edge.clone(), request)),
+        (SERVICE, _) => {
+            let (head, body) = request.into_parts();
+            let framed = edge.read_body(body, arrived).await?;
+            let call =
+                unpack(edge, &head.headers, framed, caller, call_timeout(&head.headers)?).await?;
+            match method {
+                "ModelInfer" => {
+                    infer::answer(edge, &head.headers, call, |it| ok(infer::response(it))).await
+                }
+                _ => Box::pin(inform(edge, method, call)).await,
+            }
         }
-        "ServerMetadata" => Ok(ok(metadata::server())),
+        (reflection::SERVICE | reflection::OLD_SERVICE, _) => {
+            Ok(Box::pin(reflection::answer(request)).await)
+        }
+        // It may be a stream, so its end is not waited for.
+        _ => Err(no_method(uri.path())),
+    }
+}
+
+/// The methods that run no model.
+async fn inform(edge: &Edge, method: &str, call: Call) -> Result<Response, Error> {
+    match method {
+        "ServerMetadata" => Ok(ok(edge.server_metadata())),
         "ModelReady" => {
-            let asked: proto::ModelReadyRequest =
-                edge.parse(work, caller, || call_timeout, || decode(message)).await?;
-            let ready = match edge.catalog.resolve(&asked.name, version(&asked.version)) {
+            let asked: proto::ModelReadyRequest = call.parse(edge).await?;
+            let ready = match edge.catalog.resolve(&asked.name, given(&asked.version)) {
                 Ok(bundle) => edge.can_serve(&bundle).await,
                 Err(_) => false,
             };
             Ok(ok(proto::ModelReadyResponse { ready }))
         }
         "ModelMetadata" => {
-            let asked: proto::ModelMetadataRequest =
-                edge.parse(work, caller, || call_timeout, || decode(message)).await?;
-            let bundle = edge.catalog.resolve(&asked.name, version(&asked.version))?;
+            let asked: proto::ModelMetadataRequest = call.parse(edge).await?;
+            let bundle = edge.catalog.resolve(&asked.name, given(&asked.version))?;
             Ok(ok(edge.model_metadata(&bundle)))
         }
-        _ => Err(Error::new(
-            Reason::UnknownPath,
-            format!(
-                "there is no method {:.128}; call ModelInfer, or a health or metadata method of \
-                 the Open Inference Protocol",
-                head.uri.path()
-            ),
-        )),
+        "ModelConfig" => {
+            let asked: proto::ModelConfigRequest = call.parse(edge).await?;
+            let bundle = edge.catalog.resolve(&asked.name, given(&asked.version))?;
+            Ok(ok(proto::ModelConfigResponse { config: Some(edge.model_config(&bundle)) }))
+        }
+        "ModelStatistics" => {
+            let asked: proto::ModelStatisticsRequest = call.parse(edge).await?;
+            Ok(ok(edge.statistics(given(&asked.name), given(&asked.version))?))
+        }
+        "RepositoryIndex" => {
+            let asked: proto::RepositoryIndexRequest = call.parse(edge).await?;
+            Ok(ok(proto::RepositoryIndexResponse { models: edge.index(asked.ready).await }))
+        }
+        _ => Err(Extension::of_method(method).map_or_else(|| no_method(method), Into::into)),
     }
 }
 
-async fn probe(edge: &Edge, method: &str, body: impl Body<Error: Into<BoxError>>) -> Response {
-    // Its message is empty, but answering before the call has ended would reset the stream.
-    let _ =
-        tokio::time::timeout(edge.settings.read_timeout(), Limited::new(body, 64).collect()).await;
-    match method {
-        "ServerLive" => ok(proto::ServerLiveResponse { live: true }),
-        _ => ok(proto::ServerReadyResponse { ready: edge.is_ready().await }),
+fn no_method(name: &str) -> Error {
+    let advice =
+        format!("there is no method {name:.128}; call ModelInfer, or list them all by reflection");
+    Error::new(Reason::UnknownPath, advice)
+}
+
+async fn unpack(
+    edge: &Edge,
+    headers: &HeaderMap,
+    framed: Bytes,
+    caller: Caller,
+    timeout: Option<Duration>,
+) -> Result<Call, Error> {
+    let (message, encoding) = unframe(headers, framed)?;
+    let read_by = caller.arrived + timeout.unwrap_or_else(|| edge.settings.read_timeout());
+    let message = edge.decompress(message, encoding, caller.tenant, read_by).await?;
+    Ok(Call { message, caller, timeout })
+}
+
+impl Call {
+    fn work(&self) -> Option<Work> {
+        match self.message.len() {
+            ..=LIGHT_BYTES => None,
+            bytes if bytes <= SMALL_BYTES => Some(Work::Tensor),
+            _ => Some(Work::LargeTensor),
+        }
+    }
+
+    async fn parse<M: Message + Default + 'static>(self, edge: &Edge) -> Result<M, Error> {
+        edge.parse(self.work(), self.caller, || self.timeout, move || decode(self.message)).await
     }
 }
 
-/// The one message of a unary call, still encoded.
+/// One message, still encoded.
 pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding), Error> {
     let encoding = match (body.try_get_u8(), body.try_get_u32()) {
         (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
@@ -158,15 +200,21 @@ fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {
 }
 
 fn ok<M: Message + Send + 'static>(message: M) -> Response {
+    many(futures::stream::iter([Ok(message)]))
+}
+
+fn many<M: Message + Send + 'static>(
+    messages: impl Stream<Item = tonic::Result<M>> + Send + 'static,
+) -> Response {
     let encoder = ProstCodec::<M, ()>::default().encoder();
-    let messages = futures::stream::iter([Ok(message)]);
     let body = EncodeBody::new_server(encoder, messages, None, Default::default(), None);
     let mut response = Response::new(tonic::body::Body::new(body));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
     response
 }
 
-fn version(field: &str) -> Option<&str> {
+/// Protobuf has no way to tell a string that was left out from an empty one.
+fn given(field: &str) -> Option<&str> {
     (!field.is_empty()).then_some(field)
 }
 

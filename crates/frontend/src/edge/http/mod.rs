@@ -27,8 +27,9 @@ use tailcut_observe::web;
 use super::body::Encoding;
 use super::error::{Error, Reason};
 use super::request::Envelope;
+use super::unsupported::Extension;
 use super::workers::Work;
-use super::{Caller, Edge, metadata};
+use super::{Caller, Edge};
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -55,6 +56,11 @@ enum Route<'a> {
     Ready,
     ServerMetadata,
     Metrics,
+    Index,
+    Statistics {
+        name: Option<&'a str>,
+        version: Option<&'a str>,
+    },
     /// A photo for the only model there is.
     Classify,
     Model {
@@ -67,6 +73,7 @@ enum Route<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
     Metadata,
+    Config,
     Ready,
     Infer,
     Classify,
@@ -80,11 +87,15 @@ impl<'a> Route<'a> {
                 "/v2" => Some(Self::ServerMetadata),
                 "/v2/health/live" => Some(Self::Live),
                 "/v2/health/ready" => Some(Self::Ready),
+                "/v2/repository/index" => Some(Self::Index),
                 "/metrics" => Some(Self::Metrics),
                 "/classify" => Some(Self::Classify),
                 _ => None,
             };
         };
+        if rest == "stats" {
+            return Some(Self::Statistics { name: None, version: None });
+        }
         let split = |path: &'a str| path.split_once('/').unwrap_or((path, ""));
         let (name, rest) = split(rest);
         let (version, action) = match rest.strip_prefix("versions/").map(split) {
@@ -93,6 +104,8 @@ impl<'a> Route<'a> {
         };
         let action = match action {
             "" => Action::Metadata,
+            "config" => Action::Config,
+            "stats" => return Some(Self::Statistics { name: Some(name), version }),
             "ready" => Action::Ready,
             "infer" => Action::Infer,
             "classify" => Action::Classify,
@@ -103,9 +116,9 @@ impl<'a> Route<'a> {
 
     fn method(&self) -> Method {
         match self {
-            Self::Classify | Self::Model { action: Action::Infer | Action::Classify, .. } => {
-                Method::POST
-            }
+            Self::Classify
+            | Self::Index
+            | Self::Model { action: Action::Infer | Action::Classify, .. } => Method::POST,
             _ => Method::GET,
         }
     }
@@ -171,13 +184,15 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
     let (action, bundle) = match route {
         Route::Live => return Ok(ok(&json!({ "live": true }))),
         Route::Ready => return Ok(readiness(edge.is_ready().await)),
-        Route::ServerMetadata => return Ok(ok(&metadata::server())),
+        Route::ServerMetadata => return Ok(ok(&edge.server_metadata())),
         Route::Metrics if edge.access.has_tenants() => {
             let advice =
                 "metrics would show you other tenants' traffic; scrape the `--metrics` port";
             return Err(Error::new(Reason::UnknownPath, advice));
         }
         Route::Metrics => return Box::pin(metrics(edge)).await,
+        Route::Index => return Ok(ok(&Box::pin(edge.index(asks_for_ready(&request.body))).await)),
+        Route::Statistics { name, version } => return Ok(ok(&edge.statistics(name, version)?)),
         Route::Classify => (Action::Classify, photo::only_model(edge)?),
         Route::Model { name, version, action } => (action, edge.catalog().resolve(name, version)?),
     };
@@ -185,6 +200,7 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
         Action::Infer => infer(edge, bundle, pinned, request).await,
         Action::Classify => Box::pin(photo::classify(edge, bundle, pinned, request)).await,
         Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
+        Action::Config => Ok(ok(&edge.model_config(&bundle))),
         Action::Ready => Ok(readiness(edge.can_serve(&bundle).await)),
     }
 }
@@ -203,6 +219,9 @@ pub fn glance_at_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
 fn route(head: &Parts) -> Result<Route<'_>, Error> {
     let path = head.uri.path();
     let Some(route) = Route::parse(path) else {
+        if let Some(extension) = Extension::at_path(path) {
+            return Err(extension.into());
+        }
         let advice = format!(
             "nothing is at {path:.128}; POST a photo to /classify, or tensors to \
              /v2/models/MODEL/infer"
@@ -244,6 +263,12 @@ async fn infer(
     let envelope =
         Envelope { body, caller, timeout: None, trace_parent: Parent::of(&head.headers) };
     edge.answer(request, envelope, encode::response).await
+}
+
+/// The index's body is empty, or `{"ready": true}`.
+fn asks_for_ready(body: &[u8]) -> bool {
+    body.len() <= LIGHT_JSON_BYTES
+        && serde_json::from_slice::<serde_json::Value>(body).is_ok_and(|it| it["ready"] == true)
 }
 
 /// The same as on the metrics port, for scrapers that should come in as clients do.

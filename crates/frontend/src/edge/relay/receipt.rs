@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::Either;
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Digest;
@@ -69,6 +70,14 @@ impl Escort {
 
     pub(super) fn accompany<F: Future>(self, handling: F) -> impl Future<Output = F::Output> {
         ESCORT.scope(Arc::new(self), handling)
+    }
+
+    /// Lets the current escort, if there is one, follow its request to another task.
+    pub fn keep<F: Future>(handling: F) -> impl Future<Output = F::Output> {
+        match Self::current() {
+            Some(escort) => Either::Left(ESCORT.scope(escort, handling)),
+            None => Either::Right(handling),
+        }
     }
 
     /// `None` for a request that did not come from a proxy.

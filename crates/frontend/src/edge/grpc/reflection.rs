@@ -1,0 +1,29 @@
+//! gRPC's standard reflection, by which tools such as `grpcurl` find the methods.
+
+use tonic::codegen::Service;
+use tonic_reflection::server::Builder;
+
+use super::{RequestBody, Response};
+
+pub const SERVICE: &str = "grpc.reflection.v1.ServerReflection";
+/// Most clients still ask for this one.
+pub const OLD_SERVICE: &str = "grpc.reflection.v1alpha.ServerReflection";
+
+const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/inference.descriptors"));
+/// A question is the name of a file or a symbol.
+const MOST_BYTES: usize = 1 << 10;
+
+pub async fn answer(request: hyper::Request<impl RequestBody>) -> Response {
+    let builder = Builder::configure()
+        .register_encoded_file_descriptor_set(DESCRIPTORS)
+        .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET);
+    let valid = "the descriptors were compiled with this program";
+    let Ok(response) = if request.uri().path().contains(OLD_SERVICE) {
+        let service = builder.build_v1alpha().expect(valid);
+        service.max_decoding_message_size(MOST_BYTES).call(request).await
+    } else {
+        let service = builder.build_v1().expect(valid);
+        service.max_decoding_message_size(MOST_BYTES).call(request).await
+    };
+    response
+}
