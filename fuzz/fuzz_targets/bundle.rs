@@ -37,7 +37,7 @@ fn use_every_part(bundle: &Bundle) {
         return;
     }
     let photo = bundle.input_from_photo(include_bytes!("../../demo/photo.jpg")).unwrap();
-    assert_eq!(photo.len(), row_bytes);
+    assert_eq!(bundle.manifest().input.tensor(&photo).len(), row_bytes);
     let output = |role| Arc::from(vec![0.5; bundle.output_values(role)]);
     for (size, members) in [1, k].into_iter().filter_map(|it| Some((bundle.best_size(it)?, it))) {
         bundle.encode(size, &vec![Input::from(Bytes::from(vec![1; row_bytes])); members]);

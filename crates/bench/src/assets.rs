@@ -1,11 +1,13 @@
 //! The bundles that a run serves and the images that it sends.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Dataset, Size, Split, demo_dir};
 use tailcut_workload::Workload;
 
@@ -46,25 +48,88 @@ impl BundleArgs {
     }
 }
 
-/// Test images as rows for `bundle`, most popular first: those in `data`, or else the demo's if
+/// What the clients send, most popular first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Images {
+    pub each: Vec<Bytes>,
+    /// Whether they are JPEG and PNG files, and not tensors.
+    pub are_photos: bool,
+}
+
+impl Images {
+    pub fn load(bundle: &Bundle, data: Option<&Path>, are_photos: bool, seed: u64) -> Result<Self> {
+        let each = if are_photos {
+            photos(
+                bundle,
+                data.context("photos were asked for\nhint: pass a folder of them as `--data`")?,
+            )
+        } else {
+            tensors(bundle, data, seed)
+        };
+        Ok(Self { each: each?, are_photos })
+    }
+
+    /// Each image as `bundle` should run it.
+    pub fn rows(&self, bundle: &Bundle) -> Result<Vec<Bytes>> {
+        let row = |image: &Bytes| {
+            Ok(if self.are_photos { bundle.input_from_photo(image)? } else { image.clone() })
+        };
+        self.each.iter().map(row).collect()
+    }
+}
+
+/// Test images as tensors for `bundle`: those in `data`, or else the demo's if
 /// they are of the model's size, or else synthetic ones.
-pub fn images(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<Bytes>> {
+pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<Bytes>> {
     let input = &bundle.manifest().input;
     let most = (MAX_IMAGE_BYTES / input.row_bytes()).clamp(1, MAX_IMAGES);
+    let tensor = |row: Bytes| Bytes::from(input.tensor(&row).into_owned());
     let demo = || Some(demo_dir().ok()?.join("images")).filter(|_| input.size() == DEMO_IMAGE);
     let Some(dir) = data.map(Path::to_path_buf).or_else(demo) else {
         eprintln!(
             "sending synthetic images; for a meaningful `good`, pass real ones with `--data DIR`"
         );
         let mut rng = Pcg64Mcg::seed_from_u64(seed);
-        let draw = |_| input.row_from_interleaved(&patchwork(input.size(), &mut rng));
+        let draw = |_| tensor(input.row_from_interleaved(&patchwork(input.size(), &mut rng)));
         return Ok((0..SYNTHETIC_IMAGES.min(most)).map(draw).collect());
     };
     let dataset = Dataset::open(dir, bundle, Split::Test)?;
-    // A folder of photos is sorted by class, and the popular images should not all be of the first.
+    let chosen = shuffled(&dataset).take(most);
+    Ok(chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()?)
+}
+
+/// The JPEG and PNG files in `dir` as they are.
+fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<Bytes>> {
+    let dataset = Dataset::open(dir, bundle, Split::Test)?;
+    // The checker holds each one's pixels too.
+    let (pixels, mut photos, mut bytes) = (bundle.manifest().input.size().values(), Vec::new(), 0);
+    for index in shuffled(&dataset) {
+        let path = dataset.path(index).with_context(|| {
+            format!(
+                "`{}` holds IDX files\nhint: with `--photos`, pass a folder of JPEG or PNG files",
+                dir.display()
+            )
+        })?;
+        // A frontend would refuse a damaged one, which would look like a broken promise.
+        if let Err(error) = dataset.input(index) {
+            eprintln!("warning: {error}");
+            continue;
+        }
+        let file = fs::read(path)?;
+        bytes += file.len() + pixels;
+        photos.push(file.into());
+        if bytes > MAX_IMAGE_BYTES {
+            break;
+        }
+    }
+    ensure!(!photos.is_empty(), "none of the photos in `{}` can be read", dir.display());
+    Ok(photos)
+}
+
+/// A folder of photos is sorted by class, and the popular images should not all be of the first.
+fn shuffled(dataset: &Dataset) -> impl Iterator<Item = usize> {
     let mut rng = Pcg64Mcg::seed_from_u64(0);
-    let chosen = rand::seq::index::sample(&mut rng, dataset.len(), dataset.len().min(most));
-    Ok(chosen.into_iter().map(|index| dataset.input(index)).collect::<Result<_, _>>()?)
+    rand::seq::index::sample(&mut rng, dataset.len(), dataset.len().min(MAX_IMAGES)).into_iter()
 }
 
 /// Patches of random colour. Pure noise would look the same to a model in every image.

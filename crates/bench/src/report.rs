@@ -21,6 +21,8 @@ pub struct Report {
     pub server_cpu_us: f64,
     pub frontend_rss_mb: f64,
     pub server_rss_mb: f64,
+    /// Between frontends and servers, both ways. Another system does not say.
+    pub bytes_per_query: Option<f64>,
     pub generator_lag_p999_ms: f64,
     /// For each rollout that finished, the time from its order to its end.
     pub rollout_s: Vec<f64>,
@@ -72,7 +74,11 @@ impl Report {
                 .summary(usage.inference, records.iter().map(|record| record.servers).sum())
         };
         let per_query_us = |cpu: Duration| summary.counts.per_query(cpu.as_secs_f64() * 1e6);
+        let traffic = records.iter().flat_map(|record| &record.traffic);
+        let (bytes, queries) =
+            traffic.fold((0, 0), |sum, it| (sum.0 + it.bytes, sum.1 + it.queries));
         Ok(Self {
+            bytes_per_query: (queries > 0).then(|| bytes as f64 / queries as f64),
             policy: records[0].policy.clone(),
             seed: records[0].seed,
             frontend_cpu_us: per_query_us(usage.frontend_cpu),
@@ -99,6 +105,10 @@ impl Report {
             ("slowest rollout", slowest.map_or("-".into(), |seconds| format!("{seconds:.1} s"))),
             ("frontend CPU per query", format!("{:.0} us", self.frontend_cpu_us)),
             ("server CPU per query", format!("{:.0} us", self.server_cpu_us)),
+            (
+                "between nodes, per query",
+                self.bytes_per_query.map_or("-".into(), |bytes| format!("{:.1} kB", bytes / 1e3)),
+            ),
             ("largest frontend", format!("{:.0} MB", self.frontend_rss_mb)),
             ("largest server", format!("{:.0} MB", self.server_rss_mb)),
             ("time to be ready", format!("{:.1} s", most(|host| host.ready_s))),

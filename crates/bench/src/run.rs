@@ -7,14 +7,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use tailcut_fleet::store::LocalEtcd;
 use tailcut_workload::{Change, FaultEvent, Node};
 
+use crate::assets::Images;
 use crate::cluster::{Cluster, Setup};
 use crate::external::External;
 use crate::interrupt;
-use crate::load::{Load, Player, Progress};
+use crate::load::{Load, Player, Progress, link_traffic};
 use crate::machine::Ticks;
 use crate::record::{Record, Usage, digest_of};
 use crate::rollouts::Operator;
@@ -26,7 +26,7 @@ const SETTLE: Duration = Duration::from_millis(300);
 const STAY_ON: Duration = Duration::from_secs(2);
 
 /// `workload_text` is the file that `setup.workload` came from.
-pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Record> {
+pub fn run(setup: &Setup, workload_text: &str, images: &Images) -> Result<Record> {
     let workload = setup.workload;
     let mut faults = workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
     faults.retain(|event| setup.is_here(event.node));
@@ -42,6 +42,7 @@ pub fn run(setup: &Setup, workload_text: &str, images: &[Bytes]) -> Result<Recor
     let mut record =
         Record { startup, ..play(&mut cluster, setup, &faults, workload_text, images)? };
     record.crashes.extend(cluster.crashes());
+    record.traffic = cluster.frontends().into_iter().filter_map(link_traffic).collect();
     record.audit_logs = cluster.audit_logs()?;
     Ok(record)
 }
@@ -51,7 +52,7 @@ pub fn run_external(
     command: &str,
     setup: &Setup,
     workload_text: &str,
-    images: &[Bytes],
+    images: &Images,
 ) -> Result<Record> {
     let faults = setup.workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
     eprintln!("starting `{command}`");
@@ -65,7 +66,7 @@ fn play(
     setup: &Setup,
     faults: &[FaultEvent],
     workload_text: &str,
-    images: &[Bytes],
+    images: &Images,
 ) -> Result<Record> {
     let (workload, homes) = (setup.workload, setup.frontends_here());
     let manifest = setup.bundles[0].manifest();
@@ -85,7 +86,7 @@ fn play(
         seed: workload.seed,
         policy: setup.policy.to_string(),
         bundles: setup.bundles.iter().map(|bundle| bundle.digest().to_string()).collect(),
-        images: images.to_vec(),
+        images: images.clone(),
         images_digest: digest_of(images),
         parts: setup.parts().to_vec(),
         start_at: setup.split.map(|split| split.start_at),

@@ -27,7 +27,7 @@ static BUNDLES: LazyLock<Vec<Bundle>> =
     LazyLock::new(|| BundleArgs::default().open(&WORKLOAD.parse().unwrap()).unwrap());
 /// Query `n` sends image `n`.
 static IMAGES: LazyLock<Vec<Bytes>> =
-    LazyLock::new(|| assets::images(&BUNDLES[0], None, 0).unwrap()[..9].to_vec());
+    LazyLock::new(|| assets::tensors(&BUNDLES[0], None, 0).unwrap()[..9].to_vec());
 
 fn id(number: usize) -> QueryId {
     QueryId { home: 0, number: number as u32 }
@@ -45,7 +45,8 @@ fn direct(version: usize, query: usize) -> Output {
 fn decode(parity_version: usize, others: [Output; 3]) -> Output {
     let members: Vec<Input> = IMAGES[..4].iter().map(|image| image.clone().into()).collect();
     let size = BUNDLES[0].best_size(members.len()).unwrap();
-    let parity = run(parity_version, Role::Parity(size), &BUNDLES[0].encode(size, &members).data);
+    let parity =
+        run(parity_version, Role::Parity(size), BUNDLES[0].encode(size, &members).as_ref());
     let outputs: Vec<_> = [None].into_iter().chain(others.map(Some)).collect();
     BUNDLES[0].decode(size, 0, &parity, &outputs).output
 }
@@ -124,7 +125,7 @@ impl Run {
         Record {
             workload: WORKLOAD.into(),
             bundles: BUNDLES.iter().map(|bundle| bundle.digest().to_string()).collect(),
-            images: IMAGES.clone(),
+            images: assets::Images { each: IMAGES.clone(), are_photos: false },
             logs: vec![log.finish()],
             audit_logs: vec![self.audit.iter().map(|line| format!("{line}\n")).collect()],
             faults: self.faults,

@@ -91,7 +91,8 @@ impl Lab {
     fn rebuild(&mut self, group: &[Member]) -> Vec<Rebuilt<Output>> {
         let inputs: Vec<_> = group.iter().map(|(input, _)| input.clone()).collect();
         let size = self.bundle.best_size(group.len()).expect("the bundle has a parity model");
-        let parity = self.runtime.run(Role::Parity(size), &self.bundle.encode(size, &inputs).data);
+        let parity =
+            self.runtime.run(Role::Parity(size), self.bundle.encode(size, &inputs).as_ref());
         let parity = parity.expect("the parity model runs");
         let rebuild = |lost: usize| {
             let mut outputs: Vec<_> = group.iter().map(|(_, it)| Some(it.clone())).collect();

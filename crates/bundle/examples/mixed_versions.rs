@@ -23,7 +23,7 @@ fn main() -> Result<()> {
     let data = Dataset::open(data, &old, Split::Test)?;
     let mut runtimes = [Runtime::load(&old)?, Runtime::load(&new)?];
     let mut run_both = |role, input: &Input| -> Result<Vec<Output>> {
-        runtimes.iter_mut().map(|runtime| Ok(runtime.run(role, &input.data)?)).collect()
+        runtimes.iter_mut().map(|runtime| Ok(runtime.run(role, input.as_ref())?)).collect()
     };
 
     let k = old.group_size();

@@ -124,7 +124,8 @@ impl Runtime {
 
     fn run_model(&mut self, rows: &[&[u8]]) -> ort::Result<Vec<Output>> {
         let [a, b, c] = self.input.shape;
-        let (shape, data) = ([rows.len(), a, b, c], rows.concat());
+        let tensors: Vec<_> = rows.iter().map(|row| self.input.tensor(row)).collect();
+        let (shape, data) = ([rows.len(), a, b, c], tensors.concat());
         let Model { session, outputs: wanted, .. } = &mut self.model;
         let outputs = match self.input.datatype {
             Datatype::Uint8 => {

@@ -1,4 +1,14 @@
 //! Between a model's input tensor, in whichever type and layout, and plain pixels.
+//!
+//! A *row* is one image as nodes hold it and send it. Floats would be four times the bytes of the
+//! pixels that they came from, so for a float model a row has three forms, which differ in length:
+//!
+//! - **Pixels,** in the model's layout, that stand for `(pixel - mean) / std`.
+//! - **Pixels and a palette** of the float that each of the 256 stands for, in each channel. A client
+//!   that normalised in another order, as torchvision does, has floats that differ in their last bits.
+//! - **The tensor itself,** if it is made of more values than that.
+//!
+//! Whichever it is, the model gets the very bits that the client sent.
 
 use std::borrow::Cow;
 
@@ -6,6 +16,9 @@ use bytes::Bytes;
 use fearless_simd::{Level, dispatch};
 
 use crate::manifest::{Datatype, InputSpec, Layout};
+
+/// In one channel of a palette.
+const LEVELS: usize = 256;
 
 /// An image's dimensions, whatever its layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,32 +56,87 @@ impl InputSpec {
         }
     }
 
-    /// Bytes in one row.
+    /// Bytes in one image as the model takes it. No row is longer.
     pub fn row_bytes(&self) -> usize {
         self.size().values() * self.datatype.size()
     }
 
     /// Whether `row` is fit to run, and to enter a group.
     pub fn check(&self, row: &[u8]) -> Result<(), InputError> {
-        if row.len() != self.row_bytes() {
-            return Err(InputError::Length { found: row.len(), expected: self.row_bytes() });
+        let values = match self.split(row) {
+            Some((_, palette)) => palette,
+            None if row.len() == self.row_bytes() => row,
+            None => {
+                return Err(InputError::Length { found: row.len(), expected: self.row_bytes() });
+            }
+        };
+        match floats(values).position(|value| !value.is_finite()) {
+            Some(index) => Err(InputError::NotFinite { index }),
+            None => Ok(()),
         }
-        if self.datatype == Datatype::Fp32
-            && let Some(index) = floats(row).position(|value| !value.is_finite())
-        {
-            return Err(InputError::NotFinite { index });
-        }
-        Ok(())
     }
 
-    /// A row as CHW pixels of 0-255, which is what encoders work on. Clamping keeps one member's
-    /// wild values from drowning out the rest of its group.
+    /// A row's pixels and its palette, which may be empty, if it has that form.
+    fn split<'a>(&self, row: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+        let (pixels, palette) = row.split_at_checked(self.size().values())?;
+        let has_palette =
+            self.datatype == Datatype::Fp32 && palette.len() == self.size().channels * LEVELS * 4;
+        (palette.is_empty() || has_palette).then_some((pixels, palette))
+    }
+
+    /// A shorter row for one image's finite floats, if there is one.
+    pub fn pack(&self, tensor: &[u8]) -> Option<Bytes> {
+        // It is a NaN, and so not in the tensor.
+        const UNSEEN: [u8; 4] = [0xFF; 4];
+
+        if self.datatype != Datatype::Fp32 {
+            return None;
+        }
+        let (mut row, tensor) = (self.round(tensor), tensor.as_chunks::<4>().0);
+        let mut palette = vec![[UNSEEN; LEVELS]; self.size().channels];
+        for (colours, (start, step)) in palette.iter_mut().zip(self.channels()) {
+            let values = row[start..].iter().zip(&tensor[start..]).step_by(step);
+            for (&pixel, &value) in values.take(self.size().plane()) {
+                match &mut colours[usize::from(pixel)] {
+                    colour if *colour == value => {}
+                    colour @ &mut UNSEEN => *colour = value,
+                    _ => return None,
+                }
+            }
+        }
+        let (mut palette, usual) = (palette.into_flattened(), self.usual_palette());
+        for (colour, usual) in palette.iter_mut().zip(&usual).filter(|(it, _)| **it == UNSEEN) {
+            *colour = *usual;
+        }
+        if palette != usual {
+            row.reserve_exact(size_of_val(&palette[..]));
+            row.extend_from_slice(palette.as_flattened());
+        }
+        (row.len() < self.row_bytes()).then(|| row.into())
+    }
+
+    /// A row as the model takes it.
+    pub fn tensor<'a>(&self, row: &'a [u8]) -> Cow<'a, [u8]> {
+        let (Datatype::Fp32, Some((pixels, palette))) = (self.datatype, self.split(row)) else {
+            return Cow::Borrowed(row);
+        };
+        let palette = match palette {
+            [] => Cow::Owned(self.usual_palette()),
+            own => Cow::Borrowed(own.as_chunks().0),
+        };
+        let palette = palette.as_chunks::<LEVELS>().0;
+        let tensor = self.convert(pixels, |channel| {
+            let colours = &palette[channel];
+            move |pixel: u8| colours[usize::from(pixel)]
+        });
+        Cow::Owned(tensor.into_flattened())
+    }
+
+    /// A row as CHW pixels of 0-255, which is what encoders work on.
     pub(crate) fn pixels<'a>(&self, row: &'a [u8]) -> Cow<'a, [u8]> {
-        let pixels = match self.datatype {
-            Datatype::Uint8 => Cow::Borrowed(row),
-            Datatype::Fp32 => Cow::Owned(self.convert(row.as_chunks().0, |value, (mean, std)| {
-                truncate(f32::from_le_bytes(value) * std + mean + 0.5)
-            })),
+        let pixels = match self.split(row) {
+            Some((pixels, _)) => Cow::Borrowed(pixels),
+            None => Cow::Owned(self.round(row)),
         };
         match (self.layout, self.size().channels) {
             (Layout::Hwc, 3) => Cow::Owned(colour_planes(&pixels)),
@@ -78,37 +146,57 @@ impl InputSpec {
 
     /// The row for an image of the model's size, given as interleaved (HWC) pixels.
     pub fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
-        let pixels = match (self.layout, self.size().channels) {
-            (Layout::Chw, 3) => colour_planes(pixels),
-            _ => pixels.to_vec(),
-        };
-        let normalise = |pixel, (mean, std)| f32::to_le_bytes((f32::from(pixel) - mean) / std);
-        match self.datatype {
-            Datatype::Uint8 => pixels.into(),
-            Datatype::Fp32 => self.convert(&pixels, normalise).into_flattened().into(),
+        match (self.layout, self.size().channels) {
+            (Layout::Chw, 3) => colour_planes(pixels).into(),
+            _ => Bytes::copy_from_slice(pixels),
         }
     }
 
-    /// Maps each value of a row, given its channel's [normalisation](Self::normalisation).
-    fn convert<A: Copy, B: Copy + Default>(
+    /// The nearest pixel to each float. Clamping keeps one member's wild values from drowning out
+    /// the rest of its group.
+    fn round(&self, tensor: &[u8]) -> Vec<u8> {
+        self.convert(tensor.as_chunks().0, |channel| {
+            let (mean, std) = self.normalisation(channel);
+            move |value| truncate(f32::from_le_bytes(value) * std + mean + 0.5)
+        })
+    }
+
+    fn usual_palette(&self) -> Vec<[u8; 4]> {
+        let colours = |(mean, std): (f32, f32)| {
+            (0..=u8::MAX).map(move |pixel| ((f32::from(pixel) - mean) / std).to_le_bytes())
+        };
+        (0..self.size().channels).flat_map(|channel| colours(self.normalisation(channel))).collect()
+    }
+
+    /// Where each channel's values start in a row, and how far apart they are.
+    fn channels(&self) -> impl Iterator<Item = (usize, usize)> {
+        let size = self.size();
+        (0..size.channels).map(move |channel| match self.layout {
+            Layout::Chw => (channel * size.plane(), 1),
+            Layout::Hwc => (channel, size.channels),
+        })
+    }
+
+    /// Maps each value of a row by the function for its channel.
+    fn convert<A: Copy, B: Copy + Default, F: Fn(A) -> B>(
         &self,
         row: &[A],
-        each: impl Fn(A, (f32, f32)) -> B,
+        for_channel: impl Fn(usize) -> F,
     ) -> Vec<B> {
         let size = self.size();
         let mut converted = vec![B::default(); row.len()];
         // This compiles the loops once for each width of vector, and runs the widest that we have.
         dispatch!(Level::new(), _ => if (self.layout, size.channels) == (Layout::Hwc, 3) {
-            let [red, green, blue] = [0, 1, 2].map(|channel| self.normalisation(channel));
+            let [red, green, blue] = [0, 1, 2].map(&for_channel);
             for (to, &[r, g, b]) in converted.as_chunks_mut().0.iter_mut().zip(row.as_chunks().0) {
-                *to = [each(r, red), each(g, green), each(b, blue)];
+                *to = [red(r), green(g), blue(b)];
             }
         } else {
             let planes = converted.chunks_mut(size.plane()).zip(row.chunks(size.plane()));
             for (channel, (to, from)) in planes.enumerate() {
-                let normalisation = self.normalisation(channel);
+                let each = for_channel(channel);
                 for (to, &from) in to.iter_mut().zip(from) {
-                    *to = each(from, normalisation);
+                    *to = each(from);
                 }
             }
         });

@@ -154,7 +154,7 @@ impl Frontend {
         let data = vec![pixel; self.bundle.input_bytes(Role::Model)].into();
         self.dispatcher.submit(Request {
             bundle: Arc::clone(&self.bundle),
-            input: Input { data, id: Some("album".into()), row: pixel.into() },
+            input: Input::new(&self.bundle, data, Some("album".into()), pixel.into()),
             deadline: Instant::now() + timeout,
             tenant: Default::default(),
             exact_only: false,

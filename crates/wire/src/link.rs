@@ -90,6 +90,10 @@ impl<S: Read + Write> Link<S> {
         header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     }
 
+    pub fn unflushed_bytes(&self) -> usize {
+        self.outbox.len()
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.outbox.is_empty()
     }

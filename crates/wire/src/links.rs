@@ -14,6 +14,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use tailcut_core::Time;
+use tailcut_core::protocol::Version;
 
 use crate::clock::{Timer, now};
 use crate::{Decode, Encode, Link, LinkError};
@@ -52,6 +53,8 @@ pub struct Links<M, S = TcpStream> {
     heard: VecDeque<Heard<M>>,
     checked_at: Time,
     scratch: Vec<u8>,
+    bytes_sent: u64,
+    bytes_received: u64,
 }
 
 impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
@@ -68,6 +71,8 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
             heard: VecDeque::new(),
             checked_at: Time::ZERO,
             scratch: vec![0; READ_BYTES],
+            bytes_sent: 0,
+            bytes_received: 0,
         })
     }
 
@@ -92,6 +97,10 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         self.links.remove(&id);
     }
 
+    pub fn version(&self, id: u64) -> Option<Version> {
+        self.links.get(&id)?.version()
+    }
+
     /// Queues a message until the end of the turn. A link that is gone swallows it.
     pub fn send(&mut self, id: u64, message: &impl Encode) {
         let Some(link) = self.links.get_mut(&id) else { return };
@@ -108,7 +117,10 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
     pub fn end_turn(&mut self, wake_at: Option<Time>) -> io::Result<()> {
         for index in 0..self.unflushed.len() {
             let id = self.unflushed[index];
-            if let Some(Err(error)) = self.links.get_mut(&id).map(Link::flush) {
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            let (queued, flushed) = (link.unflushed_bytes(), link.flush());
+            self.bytes_sent += (queued - link.unflushed_bytes()) as u64;
+            if let Err(error) = flushed {
                 self.close(id, error);
             }
         }
@@ -130,6 +142,11 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
     /// would change a decision.
     pub fn is_stale(&self, now: Time) -> bool {
         now - self.checked_at > STALE_AFTER
+    }
+
+    /// Sent and received so far, on all links, and without what TLS and TCP add.
+    pub fn bytes(&self) -> (u64, u64) {
+        (self.bytes_sent, self.bytes_received)
     }
 
     pub fn has_news(&self) -> bool {
@@ -190,6 +207,7 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
                 self.unflushed.push(id);
             }
             let read = read?;
+            self.bytes_received += read as u64;
             // A short read saves us the one that would find nothing, unless the end comes next.
             if read == 0 || (read < READ_BYTES && !ending) {
                 return Ok(());

@@ -137,15 +137,15 @@ impl<'a> Checker<'a> {
     }
 
     fn recompute(&mut self, version: usize, recipes: &[Recipe]) -> Result<()> {
-        let (version, images) = (&self.versions[version], self.images);
+        let version = &self.versions[version];
         let expected = on_all_cores(
             version.bundle,
             recipes,
             |runtime, Recipe { size, slot, members, .. }| {
                 let inputs: Vec<Input> =
-                    members.iter().map(|&(image, _)| images[image].clone().into()).collect();
+                    members.iter().map(|&(image, _)| version.rows[image].clone().into()).collect();
                 let parity = runtime
-                    .run(Role::Parity(*size), &version.bundle.encode(*size, &inputs).data)?;
+                    .run(Role::Parity(*size), version.bundle.encode(*size, &inputs).as_ref())?;
                 let outputs: Vec<_> = members
                     .iter()
                     .map(|&(image, arrived)| arrived.then(|| version.direct[image].clone()))

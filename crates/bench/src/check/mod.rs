@@ -12,7 +12,6 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_workload::{FaultEvent, Histogram, Node, Tally};
 
@@ -57,7 +56,6 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     let faults = records.iter().flat_map(|record| &record.faults);
     let mut checker = Checker {
         versions: &versions,
-        images: &first.images,
         frontend_faults: faults.filter(|event| matches!(event.node, Node::Frontend(_))).collect(),
         queries: vec![Vec::new(); workload.fleet.frontends],
         rebuilt: Vec::new(),
@@ -79,7 +77,6 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
 
 struct Checker<'a> {
     versions: &'a [Version<'a>],
-    images: &'a [Bytes],
     frontend_faults: Vec<&'a FaultEvent>,
     /// By home and number.
     queries: Vec<Vec<Query>>,

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime, top_class};
 use tailcut_core::{Output, Role};
 
+use crate::assets::Images;
+
 const TOLERANCE: f32 = 1e-4;
 /// Fewer inferences than this are not worth loading the models on another thread.
 const LEAST_PER_THREAD: usize = 200;
@@ -14,15 +16,18 @@ const LEAST_PER_THREAD: usize = 200;
 pub struct Version<'a> {
     pub bundle: &'a Bundle,
     pub digest: String,
+    /// Each image as this version takes it.
+    pub rows: Vec<Bytes>,
     /// The model's output for each image. Images repeat, so this is far less than a run's work.
     pub direct: Vec<Output>,
 }
 
 impl<'a> Version<'a> {
-    pub fn new(bundle: &'a Bundle, images: &[Bytes]) -> Result<Self> {
+    pub fn new(bundle: &'a Bundle, images: &Images) -> Result<Self> {
+        let rows = images.rows(bundle)?;
         let direct =
-            on_all_cores(bundle, images, |runtime, image| Ok(runtime.run(Role::Model, image)?))?;
-        Ok(Self { bundle, digest: bundle.digest().to_string(), direct })
+            on_all_cores(bundle, &rows, |runtime, image| Ok(runtime.run(Role::Model, image)?))?;
+        Ok(Self { bundle, digest: bundle.digest().to_string(), rows, direct })
     }
 
     pub fn name(&self) -> &str {

@@ -19,7 +19,7 @@ impl<'a> Checker<'a> {
                 let queries = self
                     .queries
                     .get_mut(id.home as usize)
-                    .filter(|_| (image as usize) < self.images.len());
+                    .filter(|_| (image as usize) < self.versions[0].rows.len());
                 let queries = queries.context("the record does not fit its workload")?;
                 ensure!(
                     queries.len() == id.number as usize,

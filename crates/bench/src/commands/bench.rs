@@ -6,7 +6,7 @@ use anyhow::Result;
 use tailcut_core::frontend::Policy;
 use tailcut_workload::WorkloadArgs;
 
-use crate::assets::{self, BundleArgs};
+use crate::assets::{BundleArgs, Images};
 use crate::cluster::Setup;
 use crate::report::Report;
 use crate::{interrupt, split};
@@ -24,6 +24,9 @@ pub struct Args {
     /// if the model takes another size].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Sends the JPEG and PNG files of `--data` as they are, in place of tensors.
+    #[arg(long, requires = "data")]
+    photos: bool,
     /// Keeps the nodes' logs here, and the record, which `tailcut check` reads.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -46,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     let (workload, text) = args.workload.load()?;
     let split = args.split.resolve(&workload)?;
     let bundles = args.bundles.open(&workload)?;
-    let images = assets::images(&bundles[0], args.data.as_deref(), workload.seed)?;
+    let images = Images::load(&bundles[0], args.data.as_deref(), args.photos, workload.seed)?;
 
     let scratch = tempfile::tempdir()?;
     let dir = args.out.as_deref().unwrap_or(scratch.path());

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
-use crate::assets::{self, BundleArgs};
+use crate::assets::{BundleArgs, Images};
 use crate::record::{Record, digest_of};
 use crate::report::Report;
 use crate::split;
@@ -43,7 +43,8 @@ pub fn run(args: Args) -> Result<()> {
         if !unplayed.is_empty() {
             eprintln!("warning: no record holds {unplayed}");
         }
-        let images = assets::images(&bundles[0], args.data.as_deref(), workload.seed)?;
+        let are_photos = records[0].images.are_photos;
+        let images = Images::load(&bundles[0], args.data.as_deref(), are_photos, workload.seed)?;
         ensure!(
             digest_of(&images) == records[0].images_digest,
             "the run sent other images than these\nhint: pass the `--data` and `--bundle` that it had"

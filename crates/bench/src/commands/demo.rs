@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use tailcut_workload::{Workload, table};
 
-use crate::assets::{self, BundleArgs};
+use crate::assets::{BundleArgs, Images};
 use crate::cluster::Setup;
 use crate::interrupt;
 use crate::plot::{self, Curve};
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         None => (WORKLOAD.parse()?, WORKLOAD.into()),
     };
     let bundles = BundleArgs::default().open(&workload)?;
-    let images = assets::images(&bundles[0], None, workload.seed)?;
+    let images = Images::load(&bundles[0], None, false, workload.seed)?;
     eprintln!(
         "Inference takes about {} ms, the deadline is {} ms, and servers freeze at random.\n\
          The same servers get the same queries and the same freezes, three times:\n\

@@ -64,7 +64,7 @@ impl<'a> Controls<'a> {
         let path = request.uri().path().to_owned();
         match path.split('/').skip(2).collect::<Vec<_>>()[..] {
             ["hello"] => {
-                let samples = self.traffic.images.iter().take(SAMPLES).map(|image| &image[..]);
+                let samples = self.traffic.images.each.iter().take(SAMPLES).map(|image| &image[..]);
                 let (stalls, shift) =
                     (self.freezer.stalls.get(), self.traffic.shifted.load(Relaxed));
                 return Ok(

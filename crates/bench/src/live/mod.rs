@@ -19,7 +19,7 @@ use tokio::net::TcpListener;
 use self::controls::Controls;
 use self::freezer::Freezer;
 use self::traffic::Traffic;
-use crate::assets::{self, BundleArgs};
+use crate::assets::{BundleArgs, Images};
 use crate::cluster::{Cluster, Setup};
 
 /// Kestrel's timing, on a fleet that two cores can run and that can spare a rack. The traffic is
@@ -52,7 +52,7 @@ pub fn run(port: u16) -> Result<()> {
     };
     eprintln!("starting {} servers", setup.servers());
     let cluster = Cluster::start(&setup, &[])?;
-    let images = assets::images(&bundles[0], None, workload.seed)?;
+    let images = Images::load(&bundles[0], None, false, workload.seed)?;
     let traffic = Traffic::new(&workload, bundles[0].manifest(), images, cluster.frontends());
     let store = cluster.store().clone();
     let freezer = Freezer::new(cluster, &setup);

@@ -11,13 +11,14 @@ use bytes::Bytes;
 use tailcut_bundle::Manifest;
 use tailcut_workload::Workload;
 
+use crate::assets::Images;
 use crate::interrupt::POLL_EVERY;
 use crate::load::{Load, Progress};
 
 pub struct Traffic<'a> {
     workload: &'a Workload,
     pub manifest: &'a Manifest,
-    pub images: Vec<Bytes>,
+    pub images: Images,
     pub frontends: Vec<SocketAddr>,
     /// Whether to send images unlike any that the parity model was trained on.
     pub shifted: AtomicBool,
@@ -28,7 +29,7 @@ impl<'a> Traffic<'a> {
     pub fn new(
         workload: &'a Workload,
         manifest: &'a Manifest,
-        images: Vec<Bytes>,
+        images: Images,
         frontends: Vec<SocketAddr>,
     ) -> Self {
         Self { workload, manifest, images, frontends, shifted: false.into(), done: false.into() }
@@ -52,8 +53,10 @@ impl<'a> Traffic<'a> {
     /// Plays the workload to its end, or until its images should change.
     fn play_once(&self) -> Result<()> {
         let shifted = self.shifted.load(Relaxed);
-        let images =
-            if shifted { self.images.iter().map(noisy).collect() } else { self.images.clone() };
+        let mut images = self.images.clone();
+        if shifted {
+            images.each = images.each.iter().map(noisy).collect();
+        }
         let load = Load {
             workload: self.workload,
             manifest: self.manifest,

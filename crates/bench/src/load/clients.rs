@@ -24,7 +24,8 @@ pub struct Clients<'a> {
     /// For each frontend, its free connections.
     idle: Vec<Vec<usize>>,
     balancer: Balancer,
-    template: Template,
+    /// One for each photo, or one for all tensors.
+    templates: Vec<Template>,
     scratch: Vec<u8>,
     log: LogWriter,
 }
@@ -37,7 +38,7 @@ impl<'a> Clients<'a> {
             connections: Slab::with_capacity(4096),
             idle: vec![Vec::new(); load.frontends.len()],
             balancer: Balancer::new(load.frontends.len(), load.workload.deadline()),
-            template: Template::new(load.manifest),
+            templates: Template::all(load),
             scratch: vec![0; 16 << 10],
             log,
         }
@@ -118,7 +119,9 @@ impl<'a> Clients<'a> {
             Task::Idle { .. } => Ok(()),
             Task::Probe => connection.write(http::PROBE, &[]),
             Task::Query { query, image, .. } => {
-                connection.write(self.template.for_query(query), &self.load.images[image as usize])
+                let (image, count) = (image as usize, self.templates.len());
+                let head = self.templates[image % count].for_query(query);
+                connection.write(head, &self.load.images.each[image])
             }
         }
     }

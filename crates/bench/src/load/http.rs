@@ -7,10 +7,11 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tailcut_bundle::Manifest;
 
-use crate::record::{QueryId, Response};
+use super::Load;
+use crate::record::{LinkTraffic, QueryId, Response};
 
 pub const PROBE: &[u8] = b"GET /v2/health/ready HTTP/1.1\r\nhost: tailcut\r\n\r\n";
 
@@ -26,6 +27,22 @@ pub fn is_ready(address: SocketAddr) -> bool {
     ask().unwrap_or(false)
 }
 
+/// Reads two of a frontend's metrics, if it answers within a second.
+pub fn link_traffic(address: SocketAddr) -> Option<LinkTraffic> {
+    let (mut stream, mut text) = (TcpStream::connect(address).ok()?, String::new());
+    stream.set_read_timeout(Some(Duration::from_secs(1))).ok()?;
+    stream
+        .write_all(b"GET /metrics HTTP/1.1\r\nhost: tailcut\r\nconnection: close\r\n\r\n")
+        .ok()?;
+    stream.read_to_string(&mut text).ok()?;
+    let total = |name| {
+        let series = text.lines().filter(|line| line.starts_with(name));
+        series.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|a: u64, b| a + b)
+    };
+    let (queries, bytes) = (total("tailcut_queries_total")?, total("tailcut_link_bytes_total")?);
+    Some(LinkTraffic { queries, bytes })
+}
+
 /// All of an inference request that comes before the image. Only the id differs between requests.
 pub struct Template {
     bytes: Vec<u8>,
@@ -33,28 +50,45 @@ pub struct Template {
 }
 
 impl Template {
-    pub fn new(manifest: &Manifest) -> Self {
-        let (input, placeholder) = (&manifest.input, "#".repeat(QueryId::LENGTH));
-        let [a, b, c] = input.shape;
-        let header = json!({
-            "id": placeholder,
-            "inputs": [{
-                "name": input.name,
-                "datatype": input.datatype.name(),
-                "shape": [1, a, b, c],
-                "parameters": {"binary_data_size": input.row_bytes()},
-            }],
-            "parameters": {"binary_data_output": true},
-        })
-        .to_string();
+    pub fn all(load: &Load) -> Vec<Self> {
+        let Load { manifest, images, .. } = load;
+        if !images.are_photos {
+            let ([a, b, c], bytes) = (manifest.input.shape, manifest.input.row_bytes());
+            let tensor = json!({"datatype": manifest.input.datatype.name(), "shape": [1, a, b, c]});
+            return vec![Self::new(manifest, tensor, json!({}), &[], bytes)];
+        }
+        // Without a `timeout`, the time spent on decoding would be added to the deadline.
+        let timeout = json!({"timeout": load.workload.deadline().as_micros() as u64});
+        let template = |bytes: usize| {
+            let (tensor, length) = (json!({"datatype": "BYTES", "shape": [1]}), bytes as u32);
+            Self::new(manifest, tensor, timeout.clone(), &length.to_le_bytes(), bytes)
+        };
+        images.each.iter().map(|photo| template(photo.len())).collect()
+    }
+
+    /// The tensor's data is `prefix`, and then an image of this many `bytes`.
+    fn new(
+        manifest: &Manifest,
+        mut tensor: Value,
+        mut parameters: Value,
+        prefix: &[u8],
+        bytes: usize,
+    ) -> Self {
+        let (bytes, placeholder) = (prefix.len() + bytes, "#".repeat(QueryId::LENGTH));
+        tensor["name"] = json!(manifest.input.name);
+        tensor["parameters"] = json!({"binary_data_size": bytes});
+        parameters["binary_data_output"] = json!(true);
+        let header = json!({"id": placeholder, "inputs": [tensor], "parameters": parameters});
+        let header = header.to_string();
         let text = format!(
             "POST /v2/models/{}/infer HTTP/1.1\r\nhost: tailcut\r\ncontent-length: {}\r\n\
              inference-header-content-length: {}\r\n\r\n{header}",
             manifest.model,
-            header.len() + input.row_bytes(),
+            header.len() + bytes,
             header.len(),
         );
-        Self { id_at: text.find(&placeholder).expect("just written"), bytes: text.into() }
+        let id_at = text.find(&placeholder).expect("just written");
+        Self { id_at, bytes: [text.as_bytes(), prefix].concat() }
     }
 
     pub fn for_query(&mut self, query: QueryId) -> &[u8] {

@@ -16,7 +16,6 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::process::{Resource, getrlimit};
@@ -29,7 +28,8 @@ use thread_priority::{
 };
 
 use self::clients::Clients;
-pub use self::http::is_ready;
+pub use self::http::{is_ready, link_traffic};
+use crate::assets::Images;
 use crate::interrupt;
 use crate::record::{Log, LogWriter, QueryId};
 
@@ -46,7 +46,7 @@ const TIMER: Token = Token(usize::MAX);
 pub struct Load<'a> {
     pub workload: &'a Workload,
     pub manifest: &'a Manifest,
-    pub images: &'a [Bytes],
+    pub images: &'a Images,
     /// The HTTP address of every frontend on this host. Their clients know of no others.
     pub frontends: Vec<SocketAddr>,
     /// The place of the first of them in the whole fleet.
@@ -138,7 +138,7 @@ impl<'a> Player<'a> {
         rustix::io::fcntl_dupfd_cloexec(&timer, file_limit() as i32 - 1)?;
 
         let stream = |&home| Stream {
-            arrivals: load.workload.arrivals(home, load.images.len()),
+            arrivals: load.workload.arrivals(home, load.images.each.len()),
             next: QueryId { home: home as u32, number: 0 },
         };
         let streams: Vec<_> = homes.iter().map(stream).collect();

@@ -17,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tailcut_workload::{FaultEvent, Spent, Workload};
 
+use crate::assets::Images;
 use crate::machine::Ticks;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, gzipped.
-const MAGIC: &[u8] = b"tailcut record 4\n";
+const MAGIC: &[u8] = b"tailcut record 5\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,7 +34,7 @@ pub struct Record {
     /// The digests of the bundles that may have answered.
     pub bundles: Vec<String>,
     /// The file of a split run's record has only their digest.
-    pub images: Vec<Bytes>,
+    pub images: Images,
     pub images_digest: [u8; 32],
     /// For a split run, what this host played, and the start time that names the run.
     pub parts: Vec<Part>,
@@ -54,6 +55,16 @@ pub struct Record {
     /// What the nodes used in the measured time.
     pub usage: Usage,
     pub machine: Ticks,
+    /// From each frontend that was there at the end.
+    pub traffic: Vec<LinkTraffic>,
+}
+
+/// What one frontend has counted since it started.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkTraffic {
+    pub queries: u64,
+    /// To and from its servers.
+    pub bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -94,10 +105,11 @@ impl Record {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         let write = || -> Result<()> {
-            let (workload, count) = (self.workload()?, self.images.len());
+            let (workload, count) = (self.workload()?, self.images.each.len());
             let logs = self.logs.iter().map(|log| packing::pack(log, &workload, count));
             // Every host has the same images, and they would be half of each one's record.
-            let images = if self.parts.is_empty() { self.images.clone() } else { Vec::new() };
+            let each = if self.parts.is_empty() { self.images.each.clone() } else { Vec::new() };
+            let images = Images { each, ..self.images };
             let saved = Saved {
                 record: Self { images, logs: Vec::new(), ..self.clone() },
                 logs: logs.collect::<Result<_>>()?,
@@ -136,8 +148,8 @@ struct Saved {
     image_count: usize,
 }
 
-pub fn digest_of(images: &[Bytes]) -> [u8; 32] {
-    images.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into()
+pub fn digest_of(images: &Images) -> [u8; 32] {
+    images.each.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into()
 }
 
 /// The `number`th arrival meant for the frontend `home`, wherever it was sent in the end.

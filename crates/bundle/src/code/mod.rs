@@ -7,6 +7,7 @@
 mod confidence;
 mod filter;
 mod grid;
+mod input;
 mod pairs;
 mod query;
 mod slots;
@@ -18,9 +19,9 @@ mod window;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
+pub use self::input::Input;
 pub use self::query::ParityInput;
 use self::query::Query;
 use crate::manifest::{SizeSpec, require};
@@ -29,30 +30,6 @@ use crate::{Bundle, CodeName, Manifest, Output, likeness};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
-
-/// One query, or one parity query.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Input {
-    /// One row of the model's input, little-endian. In a parity query: its
-    /// [inputs](Bundle::parity_inputs), end to end.
-    pub data: Bytes,
-    /// The client's name for the request, which the audit log repeats.
-    pub id: Option<Arc<str>>,
-    /// Which row of that request this is.
-    pub row: u32,
-}
-
-impl From<Bytes> for Input {
-    fn from(data: Bytes) -> Self {
-        Self { data, id: None, row: 0 }
-    }
-}
-
-impl AsRef<[u8]> for Input {
-    fn as_ref(&self) -> &[u8] {
-        &self.data
-    }
-}
 
 trait Encoder: Debug + Send + Sync {
     /// Draws 1 to k members on `parity`, which starts black. All are CHW pixels.
@@ -79,7 +56,7 @@ pub(crate) trait Decoder: Debug + Send + Sync {
 #[derive(Debug)]
 pub(crate) struct Scheme {
     /// One for each size.
-    pub queries: Vec<Query>,
+    pub queries: Vec<Arc<Query>>,
     pub decoder: Box<dyn Decoder>,
     sizes: Vec<ParitySize>,
 }
@@ -94,7 +71,7 @@ impl Scheme {
             CodeName::Sum | CodeName::Tile => Box::new(subtract::Subtract::new(output.classes)),
             CodeName::None => return Err("it has no `code`".into()),
         };
-        let queries = code.sizes.iter().map(|size| Query::new(manifest, size));
+        let queries = code.sizes.iter().map(|size| Query::new(manifest, size).map(Arc::new));
         let queries = queries.collect::<Result<_, _>>()?;
         code.sizes.iter().try_for_each(|size| confidence::check(&size.confidence))?;
 
@@ -225,10 +202,7 @@ impl Code for Bundle {
 
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
     fn encode(&self, size: SizeId, members: &[Input]) -> Input {
-        let spec = &self.manifest().input;
-        let images: Vec<_> = members.iter().map(|member| spec.pixels(&member.data)).collect();
-        let images: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
-        Bytes::from(self.scheme().queries[size.index()].encode(&images)).into()
+        Input::parity(&self.scheme().queries[size.index()], members)
     }
 
     fn decode(

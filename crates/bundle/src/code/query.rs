@@ -1,8 +1,8 @@
 //! A parity query of one size: how it is made, and which tensors its bytes are.
 
 use super::grid::Grid;
-use super::{Encoder, filter, sum, tile, window};
-use crate::manifest::{SizeSpec, require};
+use super::{Encoder, Input, filter, sum, tile, window};
+use crate::manifest::{InputSpec, SizeSpec, require};
 use crate::{CodeName, Manifest};
 
 /// One of the parity model's inputs, all of which are UINT8.
@@ -21,6 +21,7 @@ impl ParityInput {
 
 #[derive(Debug)]
 pub struct Query {
+    member: InputSpec,
     encoder: Box<dyn Encoder>,
     /// A parity query is these, end to end. The first is always the pixels.
     pub inputs: Vec<ParityInput>,
@@ -51,7 +52,11 @@ impl Query {
             }
         };
         let shape = vec![size.members, image.channels, tile[0], tile[1]];
-        Ok(Self { encoder, inputs: vec![ParityInput { name: "parity", shape }] })
+        Ok(Self {
+            member: manifest.input.clone(),
+            encoder,
+            inputs: vec![ParityInput { name: "parity", shape }],
+        })
     }
 
     /// One image of the model's size, and k flags that mark the filled slots.
@@ -67,18 +72,19 @@ impl Query {
             ParityInput { name: "parity", shape: vec![image.channels, image.height, image.width] },
             ParityInput { name: "present", shape: vec![code.k] },
         ];
-        Ok(Self { encoder, inputs })
+        Ok(Self { member: manifest.input.clone(), encoder, inputs })
     }
 
     pub fn bytes(&self) -> usize {
         self.inputs.iter().map(ParityInput::bytes).sum()
     }
 
-    /// The members are CHW pixels.
-    pub fn encode(&self, members: &[&[u8]]) -> Vec<u8> {
+    pub fn encode(&self, members: &[Input]) -> Vec<u8> {
+        let images: Vec<_> = members.iter().map(|row| self.member.pixels(row.as_ref())).collect();
+        let members: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
         let mut query = vec![0; self.bytes()];
         let (pixels, present) = query.split_at_mut(self.inputs[0].bytes());
-        self.encoder.encode(members, pixels);
+        self.encoder.encode(&members, pixels);
         present.iter_mut().take(members.len()).for_each(|flag| *flag = 1);
         query
     }

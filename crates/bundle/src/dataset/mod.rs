@@ -91,6 +91,14 @@ impl Dataset {
         }
     }
 
+    /// The file that holds image `index` alone, unless this is a folder of IDX files.
+    pub fn path(&self, index: usize) -> Option<&Path> {
+        match &self.images {
+            Images::Idx(_) => None,
+            Images::Photos(paths) => Some(&paths[index]),
+        }
+    }
+
     /// The true class of image `index`, if the data set has labels.
     pub fn label(&self, index: usize) -> Option<usize> {
         self.labels.as_ref().map(|labels| labels[index])

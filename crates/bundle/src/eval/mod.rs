@@ -130,7 +130,7 @@ fn time(
     let parity = bundle.encode(size, &vec![query.clone(); bundle.sizes()[size.index()].members]);
     let mut time = |role, input: &Input| {
         let start = Instant::now();
-        runtime.run(role, &input.data).map(|_| start.elapsed())
+        runtime.run(role, input.as_ref()).map(|_| start.elapsed())
     };
     let (mut base_times, mut parity_times) = (Vec::new(), Vec::new());
     let start = Instant::now();

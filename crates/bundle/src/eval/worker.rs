@@ -97,7 +97,7 @@ impl<'a> Worker<'a> {
         counts: &mut Counts,
     ) -> anyhow::Result<()> {
         let inputs: Vec<Input> = group.iter().map(|member| member.input.clone()).collect();
-        let parity = self.run(Role::Parity(size), &self.bundle.encode(size, &inputs).data)?;
+        let parity = self.run(Role::Parity(size), self.bundle.encode(size, &inputs).as_ref())?;
         for (slot, lost) in group.iter().enumerate() {
             let mut outputs: Vec<_> = group.iter().map(|m| Some(m.output.clone())).collect();
             outputs[slot] = None;

@@ -14,7 +14,7 @@ const FULL: tailcut_core::SizeId = tailcut_core::SizeId(0);
 fn encode(bundle: &Bundle, members: &[&[u8]]) -> Vec<u8> {
     let members: Vec<Input> =
         members.iter().map(|row| Bytes::copy_from_slice(row).into()).collect();
-    bundle.encode(bundle.best_size(members.len()).unwrap(), &members).data.to_vec()
+    bundle.encode(bundle.best_size(members.len()).unwrap(), &members).as_ref().to_vec()
 }
 
 fn cells(depth: usize, height: usize, width: usize) -> impl Iterator<Item = (usize, usize, usize)> {

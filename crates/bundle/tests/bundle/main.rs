@@ -4,6 +4,7 @@ mod codes;
 mod damage;
 mod datasets;
 mod photos;
+mod rows;
 mod runtime;
 mod twins;
 

@@ -53,7 +53,9 @@ fn a_float_model_gets_normalised_values_in_its_own_layout() {
         let input = json!({"name": "image", "datatype": "FP32", "shape": shape, "layout": layout,
                            "mean": [10], "std": [20]});
         let bundle = Scratch::coded("sum", 2, shape).set("/input", input).open().unwrap();
-        assert_eq!(bundle.input_from_photo(&png).unwrap(), bytes_of(&expected));
+        let row = bundle.input_from_photo(&png).unwrap();
+        assert_eq!(row.len(), 6);
+        assert_eq!(*bundle.manifest().input.tensor(&row), bytes_of(&expected));
     }
 }
 

@@ -39,7 +39,7 @@ fn every_code_and_group_size_matches_the_trainer() {
         let members: Vec<Input> =
             pixels.chunks(values).map(|row| Bytes::copy_from_slice(row).into()).collect();
         let size = bundle.best_size(members.len()).unwrap();
-        let query = bundle.encode(size, &members).data;
+        let query = bundle.encode(size, &members).as_ref().to_vec();
         let hex: String = query.iter().map(|byte| format!("{byte:02x}")).collect();
         assert_eq!(hex, case.parity_query_hex, "{name}");
 

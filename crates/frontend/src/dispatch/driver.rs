@@ -9,7 +9,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
     Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId,
 };
-use tailcut_core::protocol::{Job, ToFrontend, ToServer};
+use tailcut_core::protocol::{Job, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
+use super::encoder::Encoder;
 use super::report::Reporter;
 use super::tracer::{Ticket, Tracer};
 use super::{Prediction, Reconstructed};
@@ -63,6 +64,7 @@ pub struct Driver {
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
+    encoder: Encoder,
     audit: Audit,
     reporter: Reporter,
     tracer: Option<Tracer>,
@@ -79,6 +81,7 @@ impl Driver {
             peers: HashMap::new(),
             dialer,
             dials: JoinSet::new(),
+            encoder: Encoder::default(),
             audit,
             reporter: Reporter::new(),
             tracer: None,
@@ -100,6 +103,10 @@ impl Driver {
                 count = inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if open => {
                     open = count > 0;
                     commands.drain(..).try_for_each(|command| self.obey(command))?;
+                }
+                Some(encoded) = self.encoder.release() => {
+                    let (link, messages) = encoded?;
+                    messages.iter().for_each(|message| self.links.send(link.0, message));
                 }
                 // An aborted dial must match too, or those behind it would wait for the next turn.
                 Some(dialled) = self.dials.join_next() => {
@@ -127,7 +134,11 @@ impl Driver {
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
             Command::Trace(exporter) => self.tracer = Some(Tracer::new(exporter)),
-            Command::Snapshot(reply) => _ = reply.send(self.reporter.snapshot(self.core.status())),
+            Command::Snapshot(reply) => {
+                let (bytes_sent, bytes_received) = self.links.bytes();
+                let rest = self.reporter.snapshot(self.core.status());
+                _ = reply.send(FrontendSnapshot { bytes_sent, bytes_received, ..rest });
+            }
         }
         Ok(())
     }
@@ -225,7 +236,12 @@ impl Driver {
                     self.reporter.convicted(&server, &code, ejected)
                 }
                 Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
-                Action::Send { link, message } => {
+                Action::Send { link, mut message } => {
+                    if let ToServer::Run(job) = &mut message
+                        && self.links.version(link.0) == Some(Version::V2)
+                    {
+                        job.input.unpack();
+                    }
                     if let (Some(tracer), ToServer::Run(job)) = (&mut self.tracer, &message)
                         && let Some(status) = self.core.job_status(link, job.id)
                     {
@@ -237,7 +253,9 @@ impl Driver {
                     {
                         on_sent(ServerId::of(&status.server.address));
                     }
-                    self.links.send(link.0, &message);
+                    if let Some(message) = self.encoder.hold(link, message) {
+                        self.links.send(link.0, &message);
+                    }
                 }
                 Action::Respond { client, outcome } => {
                     let made = outcome.as_ref().ok().and_then(|it| it.reconstruction.as_ref());

@@ -5,6 +5,7 @@
 
 mod audit;
 mod driver;
+mod encoder;
 mod meter;
 mod report;
 mod tracer;

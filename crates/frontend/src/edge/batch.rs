@@ -20,9 +20,7 @@ const ORDINARY_PIXELS: [f32; 2] = [-16.0, 271.0];
 /// Rows that are fit to be queries. Only this module's checks can make one.
 pub struct Batch {
     pub question: Question,
-    rows: usize,
-    /// The rows end to end, or each by itself.
-    parts: Vec<Bytes>,
+    rows: Vec<Bytes>,
 }
 
 /// What a request says about its input tensor.
@@ -50,35 +48,38 @@ impl Batch {
             // an output that the parity never held. They get an exact answer, outside any group.
             question.options.exact_only = true;
         }
-        Ok(Self { question, rows, parts: vec![data] })
+        let tensors = data.chunks(spec.row_bytes());
+        // All or none, since one slice of `data` would keep the whole of it in memory.
+        let packed: Option<_> = tensors.clone().map(|tensor| spec.pack(tensor)).collect();
+        let rows = packed.unwrap_or_else(|| tensors.map(|row| data.slice_ref(row)).collect());
+        Ok(Self { question, rows })
     }
 
     /// Rows that we decoded ourselves need no checks.
     pub fn of_photos(question: Question, rows: Vec<Bytes>) -> Self {
-        Self { question, rows: rows.len(), parts: rows }
+        Self { question, rows }
     }
 
     pub fn rows(&self) -> usize {
-        self.rows
+        self.rows.len()
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
     pub fn hold(&mut self, memory: &Arc<Memory>, body: Bytes) -> Result<(), Error> {
         let counted = body.as_ptr_range();
         drop(body);
-        for part in self.parts.iter_mut().filter(|part| !counted.contains(&part.as_ptr())) {
-            *part = memory.hold(std::mem::take(part))?;
+        for row in self.rows.iter_mut().filter(|row| !counted.contains(&row.as_ptr())) {
+            *row = memory.hold(std::mem::take(row))?;
         }
         Ok(())
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> {
-        let row_bytes = self.parts[0].len() * self.parts.len() / self.rows;
-        let rows = self
-            .parts
+        let Question { bundle, id, .. } = &self.question;
+        self.rows
             .iter()
-            .flat_map(move |part| part.chunks(row_bytes).map(|row| part.slice_ref(row)));
-        rows.zip(0..).map(|(data, row)| Input { data, id: self.question.id.clone(), row })
+            .zip(0..)
+            .map(|(data, row)| Input::new(bundle, data.clone(), id.clone(), row))
     }
 }
 

@@ -20,6 +20,11 @@ pub struct FrontendSnapshot {
     pub stats: Stats,
     pub cut_offs: BTreeMap<String, u64>,
     pub cover: f32,
+    /// On the links to servers.
+    #[serde(default)]
+    pub bytes_sent: u64,
+    #[serde(default)]
+    pub bytes_received: u64,
     /// Only those that this frontend uses.
     pub servers: Vec<ServerHealth>,
 }
@@ -160,6 +165,10 @@ impl FrontendSnapshot {
     }
 
     fn write_servers(&self, text: &mut Text) {
+        let mut bytes =
+            text.counter("tailcut_link_bytes_total", "Bytes to and from model servers.");
+        bytes.with(&[("direction", "sent")], self.bytes_sent);
+        bytes.with(&[("direction", "received")], self.bytes_received);
         let mut servers = text.gauge("tailcut_servers", "The servers that this frontend uses.");
         for health in [Health::Healthy, Health::Slow, Health::Silent, Health::Out] {
             let count = self.servers.iter().filter(|server| server.health == health).count();

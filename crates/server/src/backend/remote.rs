@@ -129,7 +129,9 @@ impl Models {
 
     fn run(&self, role: Role, input: &[u8]) -> Result<Vec<f32>> {
         let encoding = if self.binary.load(SeqCst) { Encoding::Binary } else { Encoding::Json };
-        let (inputs, output) = tensors::of_job(&self.bundle, role, input)?;
+        let spec = &self.bundle.manifest().input;
+        let input = if role.is_parity() { input.into() } else { spec.tensor(input) };
+        let (inputs, output) = tensors::of_job(&self.bundle, role, &input)?;
         self.backend.client.infer(self.name(role), &inputs, output, encoding)
     }
 

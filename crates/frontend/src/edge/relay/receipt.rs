@@ -104,7 +104,7 @@ impl Escort {
         let Receipt { secret, bundle, jobs } = &state.receipt;
         let mut hash = blake3::Hasher::new_keyed(secret);
         hash.update(&tenant.0.to_le_bytes()).update(bundle).update(&row.to_le_bytes());
-        let hash = hash.update(&input.data).finalize();
+        let hash = hash.update(input.as_ref()).finalize();
         let tag = Tag(*hash.as_bytes().first_chunk().expect("a hash is longer"));
 
         let earlier = jobs.iter().rev().filter(|(of, _)| *of == row).take(SERVERS_ASKED);

@@ -1,0 +1,85 @@
+//! What a job carries to its server.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+
+use super::query::Query;
+use crate::Bundle;
+
+/// Members of up to this many bytes in all are encoded sooner than another thread could be woken.
+const QUICK_BYTES: usize = 16 << 10;
+
+/// One query, or one parity query. As bytes, the first is a [row](crate::manifest::InputSpec::check),
+/// and the second is its [inputs](crate::Bundle::parity_inputs), end to end.
+#[derive(Clone, Debug)]
+pub struct Input {
+    data: Data,
+    /// The client's name for the request, which the audit log repeats.
+    pub id: Option<Arc<str>>,
+    /// Which row of that request this is.
+    pub row: u32,
+}
+
+#[derive(Clone, Debug)]
+enum Data {
+    Ready(Bytes),
+    /// A row that is shorter than the tensor that it stands for.
+    Packed(Bytes, Arc<Bundle>),
+    Group(Arc<Group>),
+}
+
+/// A parity query that is encoded when its bytes are first read, on whichever thread that is.
+#[derive(Debug)]
+struct Group {
+    query: Arc<Query>,
+    members: Vec<Input>,
+    encoded: OnceLock<Vec<u8>>,
+}
+
+impl Input {
+    pub fn new(bundle: &Arc<Bundle>, data: Bytes, id: Option<Arc<str>>, row: u32) -> Self {
+        let is_packed = data.len() < bundle.manifest().input.row_bytes();
+        let data = if is_packed { Data::Packed(data, bundle.clone()) } else { Data::Ready(data) };
+        Self { data, id, row }
+    }
+
+    /// Makes a row into the model's own tensor, which is all that a server of release 0.1 takes.
+    pub fn unpack(&mut self) {
+        if let Data::Packed(row, bundle) = &self.data {
+            self.data = Data::Ready(bundle.manifest().input.tensor(row).into_owned().into());
+        }
+    }
+
+    pub(super) fn parity(query: &Arc<Query>, members: &[Self]) -> Self {
+        if members.iter().map(|member| member.as_ref().len()).sum::<usize>() <= QUICK_BYTES {
+            return Bytes::from(query.encode(members)).into();
+        }
+        let group =
+            Group { query: query.clone(), members: members.into(), encoded: OnceLock::new() };
+        Self { data: Data::Group(group.into()), id: None, row: 0 }
+    }
+
+    /// Whether reading its bytes takes no time. If not, read a clone's on another thread first.
+    pub fn is_encoded(&self) -> bool {
+        match &self.data {
+            Data::Ready(_) | Data::Packed(..) => true,
+            Data::Group(group) => group.encoded.get().is_some(),
+        }
+    }
+}
+
+impl From<Bytes> for Input {
+    fn from(data: Bytes) -> Self {
+        Self { data: Data::Ready(data), id: None, row: 0 }
+    }
+}
+
+impl AsRef<[u8]> for Input {
+    fn as_ref(&self) -> &[u8] {
+        match &self.data {
+            Data::Ready(bytes) | Data::Packed(bytes, _) => bytes,
+            Data::Group(group) => group.encoded.get_or_init(|| group.query.encode(&group.members)),
+        }
+    }
+}
