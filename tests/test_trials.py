@@ -89,11 +89,11 @@ def test_a_clients_own_failures_do_not_condemn_a_canary(start_fleet, images, pin
     operator.ok("deploy", SECOND)
     operator.ok("rollout", "start", "2", "--manual", "--canary=0.5")
     with Triton(fleet, "grpc") as triton:
-        for _ in range(40):
+        for image in images[8:48]:
             with pytest.raises(InferenceServerException):
-                triton.infer(images[:1], timeout=15_000, model_version="2" if pinned else "")
-        for _ in range(8):
-            triton.infer(images[:1])
+                triton.infer(image[None], timeout=15_000, model_version="2" if pinned else "")
+        for image in images[:8]:
+            triton.infer(image[None])
 
     def has_counted_all():
         trial = operator.model()["trial"]
