@@ -17,7 +17,9 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
 # (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium) or `previous` (the release before this).
-export WITHOUT ?=
+# That one is built from git's history, which an archive or a shallow clone does not have.
+override WITHOUT += $(shell git cat-file -e $(PREVIOUS) 2>/dev/null || echo previous)
+export WITHOUT
 
 .PHONY: help demo live build previous train-deps peer-deps test audit lint deny format wheel image lock clean
 .NOTPARALLEL:
@@ -107,8 +109,6 @@ $(BIN)/cargo-deny:
 
 # It shares target/ with this release, so that only its own crates are compiled.
 .venv/previous/$(PREVIOUS): | .venv/demo.installed
-	@git cat-file -e $(PREVIOUS) || \
-		{ echo "error: this needs git's history; run git fetch --unshallow, or pass WITHOUT=previous" >&2; exit 1; }
 	rm -rf $(@D) && mkdir $(@D)
 	git archive $(PREVIOUS) Cargo.toml Cargo.lock crates demo workloads | tar -xm -C $(@D)
 	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target
