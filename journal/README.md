@@ -49,6 +49,8 @@ If you read only three, take 01, 22 and 26.
 - [53](53-who-may-do-what.md) Who may do what, and what TLS costs
 - [54](54-hostile-neighbours.md) How far a hostile neighbour can push a reconstruction
 - [58](58-containers.md) The image, the chart, and a bug that only containers found
+- [112](112-upgrading-tailcut.md) Upgrading tailcut itself, from a release that cannot negotiate
+- [113](113-counting-servers.md) What to scale on, and how a chart deploys a bundle
 
 ## Measuring
 - [08](08-a-load-generator-that-measures-the-fleet.md) A load generator that measures the fleet, not itself

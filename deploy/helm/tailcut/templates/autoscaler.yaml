@@ -9,7 +9,7 @@ spec:
   minReplicas: {{ .minReplicas }}
   maxReplicas: {{ .maxReplicas }}
   metrics:
-    # Not CPU or GPU use: parity fills whatever is spare, so those stay high however many there are.
+    # Not CPU or GPU use: those count the redundant work too, which grows with the room for it.
     - type: Pods
       pods:
         metric: { name: {{ .metric | quote }} }
