@@ -1,9 +1,11 @@
 """A fleet notices when its inputs drift from what the parity model learned, and stops guessing."""
 
+import subprocess
+
 import numpy as np
 
 from clients import Triton
-from fleets import wait_until
+from fleets import TAILCUT, wait_until
 from monitoring import log_lines, metric
 from test_stalls import SLOW_MODEL, while_freezing
 
@@ -27,6 +29,10 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
     def read(name):
         return metric(fleet.http, f"tailcut_{name}", model="fashion", version="1")
 
+    def status() -> str:
+        command = [TAILCUT, "status", "--store", fleet.description["store"]]
+        return subprocess.check_output(command, text=True)
+
     def logged(words):
         return [line for line in log_lines(fleet) if words in line["message"]]
 
@@ -38,6 +44,7 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
     stopped = logged("stopped serving reconstructions")[0]
     assert (stopped["level"], stopped["model"], stopped["version"]) == ("WARN", "fashion", "1")
     assert stopped["agreement"] <= stopped["floor"]
+    wait_until(lambda: send(shifted) and "below the floor on" in status(), "`status` to say so")
     # The spare lanes go to exact copies instead, so it takes two frozen servers to lose a row.
     assert "reconstructed" not in kinds_under_a_freeze(shifted)
     assert kinds_under_a_freeze(shifted, servers=2) == {"exact", "refused"}

@@ -17,10 +17,12 @@ from fleets import ROOT, TAILCUT
 from linear_bundle import Linear, random_pixels
 from nodes import Nodes
 from tailcut.client import Client
+from test_bench import checked, workload
 from test_stalls import SLOW_MODEL, while_freezing
 from variants import EVERY_KIND, UNIT_VECTOR, WITH_ROWS, constant, ending_in, node
 
 TAGS = ["red", "green", "blue"]
+STALLS = '{ kind = "stalls", share = 0.1, median_ms = 200, sigma = 0.8 }'
 
 
 def tailcut(*arguments) -> subprocess.CompletedProcess:
@@ -87,6 +89,11 @@ def test_a_tagger_is_rebuilt_as_tags(start_fleet, photos, tmp_path, activation, 
     assert "`embedding` will be in exact answers only" in trained.stderr
     summary = json.loads(tailcut("eval", bundle, "--data", photos, "--json").stdout)
     assert summary["agreement"] > 0.9 and summary["calibration_error"] < 0.1
+
+    if activation == "Sigmoid":
+        run = workload(tmp_path, STALLS, duration_s=3)
+        summary = checked("bench", run, "--bundle", bundle, "--data", photos, "--policy=coded")
+        assert summary["exact"] > 0
 
     fleet = start_fleet(**SLOW_MODEL, policy="coded", bundle=bundle)
     batch = colourful(8)

@@ -10,6 +10,7 @@ import pytest
 import debian
 from fleets import PATIENCE_S, ROOT
 from needs import lacking
+from proxies import addresses, running_proxy
 
 ENVIRONMENT = ROOT / ".venv/perf-analyzer"
 
@@ -35,6 +36,15 @@ def libraries() -> str:
     ],
 )
 def test_it_runs_to_the_end_and_reports(fleet, libraries, tmp_path, transport, flags):
+    analyse(fleet, libraries, tmp_path, transport, flags)
+
+
+def test_it_streams_through_a_proxy(fleet, libraries, tmp_path):
+    with running_proxy(addresses(fleet)) as proxy:
+        analyse(proxy, libraries, tmp_path, "grpc", ["--async", "--streaming"])
+
+
+def analyse(fleet, libraries, tmp_path, transport, flags):
     command = [ENVIRONMENT / "bin/perf_analyzer", "-m", "fashion", "-i", transport]
     command += ["-u", getattr(fleet, transport), "-f", tmp_path / "report.csv", *flags]
     # By counts, and content with any spread, so that a busy machine changes nothing.

@@ -24,6 +24,7 @@ from tritonclient.utils import InferenceServerException
 from clients import INFER, TRANSPORTS, Triton, request
 from fleets import PATIENCE_S, ROOT, frozen, wait_until
 from monitoring import metric
+from proxies import addresses, running_proxy
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 SERVICE = "inference.GRPCInferenceService"
@@ -224,8 +225,14 @@ def test_standard_health_follows_readiness(start_fleet):
         os.kill(fleet.pids("frontends")[0], signal.SIGKILL)
 
 
-def test_reflection_describes_messages_that_match_tritons(fleet):
-    with grpc.insecure_channel(fleet.grpc) as channel:
+@pytest.fixture(params=["frontend", "proxy"])
+def grpc_address(fleet, request):
+    with running_proxy(addresses(fleet)) as proxy:
+        yield (proxy if request.param == "proxy" else fleet).grpc
+
+
+def test_reflection_describes_messages_that_match_tritons(grpc_address):
+    with grpc.insecure_channel(grpc_address) as channel:
         database = ProtoReflectionDescriptorDatabase(channel)
         assert {SERVICE, "grpc.health.v1.Health"} <= set(database.get_services())
         ours = DescriptorPool(database).FindServiceByName(SERVICE)

@@ -142,7 +142,8 @@ impl Bundle {
         } else {
             (agreement < floor).then(|| {
                 format!(
-                    "its held-out agreement of {:.1}% is below the floor of {:.0}%",
+                    "its held-out agreement of {:.1}% is below the floor of {:.0}% (see the frontends' \
+                     `--agreement-floor`)",
                     100.0 * agreement,
                     100.0 * floor
                 )

@@ -82,6 +82,9 @@ pub struct Report {
     /// The digests that a server still gets jobs for, though the store has long ceased to want them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub strays: BTreeSet<String>,
+    /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub withheld: BTreeSet<String>,
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,
@@ -125,7 +128,7 @@ pub struct Problem {
 impl Report {
     /// Of a node that has only just started.
     pub fn new(member: Member) -> Self {
-        let (epochs, elsewhere, loaded, problems, trials, strays) = Default::default();
+        let (epochs, elsewhere, loaded, problems, trials, strays, withheld) = Default::default();
         Self {
             member,
             epochs,
@@ -135,6 +138,7 @@ impl Report {
             problems,
             trials,
             strays,
+            withheld,
             joining: true,
             unreached: false,
             release: Release::ours(),

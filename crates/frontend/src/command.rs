@@ -1,11 +1,13 @@
 //! `tailcut frontend`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use arc_swap::ArcSwap;
 use tailcut_core::frontend::{Config, Policy, Ring};
 use tailcut_fleet::store::Address;
 use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
@@ -19,6 +21,7 @@ use crate::{edge, runtime};
 
 /// How long the ready line waits for a server.
 const PATIENCE: Duration = Duration::from_secs(2);
+const READ_AGREEMENT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -51,8 +54,9 @@ pub struct Args {
     /// the margin grows to match. Try 500 for a frontend that fills its core.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     gather_us: u32,
-    /// Stop serving a version's reconstructions while their live agreement with the model is below
-    /// this share [default: four fifths of the agreement measured in training].
+    /// Serve exact answers only, and spend nothing on parity, for a version whose agreement with the
+    /// model is below this share, held out or live. 0 turns it off [default: 0.6, or four fifths of
+    /// the held-out agreement if that is more].
     #[arg(long, value_name = "SHARE")]
     agreement_floor: Option<f32>,
     /// Appends one JSON line for each reconstruction, before its response leaves.
@@ -143,7 +147,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         dispatcher.trace_to(exporter);
     }
     let signalled = runtime::shutdown_signal()?;
-    let view = View { catalog: Catalog::default(), dispatcher };
+    let view = View { catalog: Catalog::default(), dispatcher, withheld: Arc::default() };
     let mut member = Member::frontend(&name, &address.to_string());
     member.metrics = Some(metrics.advertised(&member.address));
     let node = Node::start(&args.node, member, view.clone())?;
@@ -159,11 +163,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let snapshot =
         async || Some(FrontendSnapshot { deadline_ms, ..view.dispatcher.snapshot().await? });
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
-    let View { catalog, dispatcher } = view.clone();
+    let View { catalog, dispatcher, .. } = view.clone();
     tokio::select! {
         served = edge::serve(http, grpc, catalog, dispatcher, args.edge, access, signalled) => served?,
         dispatched = dispatching => dispatched?.context("dispatching failed")?,
         () = announce => {}
+        () = view.follow_agreement() => {}
         _ = metrics.serve(snapshot) => {}
     }
     // Only now, since a rollout must wait for a frontend for as long as it answers queries.
@@ -176,11 +181,17 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 struct View {
     catalog: Catalog,
     dispatcher: Dispatcher,
+    /// What goes the other way, to `tailcut status`.
+    withheld: Arc<ArcSwap<BTreeSet<String>>>,
 }
 
 impl Host for View {
     fn serve(&self, models: &[Served], missing: &[String]) {
         self.catalog.replace(models, missing);
+    }
+
+    fn withheld(&self) -> BTreeSet<String> {
+        BTreeSet::clone(&self.withheld.load())
     }
 
     fn route(&self, ring: Ring) {
@@ -189,6 +200,16 @@ impl Host for View {
 }
 
 impl View {
+    async fn follow_agreement(&self) {
+        loop {
+            tokio::time::sleep(READ_AGREEMENT_EVERY).await;
+            let versions = self.dispatcher.snapshot().await.unwrap_or_default().agreement;
+            let withheld = versions.iter().filter(|version| version.withheld);
+            let names = withheld.map(|it| format!("{}/{}", it.model, it.version));
+            self.withheld.store(Arc::new(names.collect()));
+        }
+    }
+
     async fn wait_for_servers(&self) {
         let reachable = async {
             for bundle in self.catalog.defaults() {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tailcut_bundle::Input;
 use tailcut_core::{Code, Role, SizeId};
 
-use super::oracle::{matches, on_all_cores, scores};
+use super::oracle::{on_all_cores, scores};
 use super::{Checker, Rebuilt, Violation};
 use crate::record::QueryId;
 
@@ -154,8 +154,8 @@ impl<'a> Checker<'a> {
             },
         )?;
         for (Recipe { answer, .. }, expected) in recipes.iter().zip(expected) {
-            let got = scores(answer.scores);
-            if !matches(&got, &expected) {
+            if !version.matches(answer.scores, &expected) {
+                let (got, expected) = (scores(answer.scores), expected.scores);
                 self.flag(
                     Violation::WrongReconstruction,
                     format_args!("query {}: {got:?}, not {expected:?}", answer.id),

@@ -4,7 +4,8 @@ use std::thread;
 
 use anyhow::Result;
 use bytes::Bytes;
-use tailcut_bundle::{Bundle, Runtime, top_class};
+use tailcut_bundle::others::{Element, Tensor, TensorSpec};
+use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Output, Role};
 
 use crate::assets::Images;
@@ -66,12 +67,34 @@ pub fn scores(little_endian: &[u8]) -> Vec<f32> {
     }
 }
 
-pub fn same_label(scores: &[f32], expected: &[f32]) -> bool {
-    scores.len() == expected.len() && top_class(scores) == top_class(expected)
+impl Version<'_> {
+    /// The same label, or the same set of tags.
+    pub fn same_answer(&self, scores: &[f32], expected: &[f32]) -> bool {
+        scores.len() == expected.len()
+            && self.bundle.manifest().output.same_answer(scores, expected)
+    }
+
+    /// Whether a response's raw tensors are all of `expected`, and no more. A NaN score matches
+    /// nothing.
+    pub fn matches(&self, mut raw: &[u8], expected: &Output) -> bool {
+        let found = raw.split_off(..size_of_val(&*expected.scores)).map(scores).unwrap_or_default();
+        let is_close = |(a, b): (&f32, &f32)| (a - b).abs() <= TOLERANCE;
+        let specs = &self.bundle.manifest().other_outputs;
+        let mut others = specs.iter().zip(self.bundle.others(expected).unwrap_or_default());
+        let is_next = |(spec, tensor): (&TensorSpec, Tensor<&[u8]>)| {
+            let next = raw.split_off(..tensor.data.len());
+            next.is_some_and(|next| same_values(spec.datatype, next, tensor.data))
+        };
+        self.same_answer(&found, expected)
+            && found.iter().zip(expected.iter()).all(is_close)
+            && others.all(is_next)
+            && raw.is_empty()
+    }
 }
 
-/// NaN matches nothing.
-pub fn matches(scores: &[f32], expected: &[f32]) -> bool {
-    same_label(scores, expected)
-        && scores.iter().zip(expected).all(|(a, b)| (a - b).abs() <= TOLERANCE)
+fn same_values(datatype: Element, found: &[u8], expected: &[u8]) -> bool {
+    datatype.values(found).zip(datatype.values(expected)).all(|(found, expected)| {
+        let floats = datatype.float(found).zip(datatype.float(expected));
+        found == expected || floats.is_some_and(|(a, b)| (a - b).abs() <= TOLERANCE.into())
+    })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tailcut_workload::{Change, Ending, Node};
 
-use super::oracle::{matches, same_label, scores};
+use super::oracle::scores;
 use super::{Checker, Query, Rebuilt, Violation};
 use crate::record::{Entry, QueryId, Response};
 
@@ -142,9 +142,10 @@ impl<'a> Checker<'a> {
         };
         self.query(id).expect("it has just ended").version = Some(served);
 
-        let (got, direct) =
-            (scores(response.scores), &self.versions[served].direct[query.image as usize]);
-        let good = f64::from(same_label(&got, direct));
+        let version = &self.versions[served];
+        let direct = &version.direct[query.image as usize];
+        let got = scores(response.scores.get(..size_of_val(&*direct.scores)).unwrap_or_default());
+        let good = f64::from(version.same_answer(&got, direct));
         if kind == "reconstructed" {
             self.rebuilt.push(Rebuilt {
                 id,
@@ -154,8 +155,11 @@ impl<'a> Checker<'a> {
             });
             return Ending::Reconstructed { good };
         }
-        if !matches(&got, direct) {
-            self.flag(Violation::WrongExact, format_args!("query {id}: {got:?}, not {direct:?}"));
+        if !version.matches(response.scores, direct) {
+            self.flag(
+                Violation::WrongExact,
+                format_args!("query {id}: {got:?}, not {:?}", direct.scores),
+            );
         }
         Ending::Exact { good }
     }

@@ -9,7 +9,8 @@ use super::worker::{Counts, Tally};
 use crate::manifest::SizeSpec;
 use crate::{Bundle, CodeName, Dataset};
 
-/// Shares are from 0 to 1. *Agreement* is how often a reconstruction has the model's own label.
+/// Shares are from 0 to 1. *Agreement* is how often a reconstruction has the model's own label, or
+/// its very set of tags.
 /// Apart from `sizes`, each figure is for the best size that a group of its members has.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Summary {
@@ -70,7 +71,8 @@ impl Summary {
         let agreement = |counts: &Counts| share(counts.agreed, counts.rebuilt);
 
         let images = random.labels.len();
-        let labelled = data.label(0).is_some();
+        // A folder gives a photo one class, which is no measure of a tagger.
+        let labelled = data.label(0).is_some() && !manifest.output.form.is_tags();
         let right = random.labels.iter().filter(|&(&i, &label)| data.label(i) == Some(label));
         let size = |((spec, counts), &parity_cost): ((&SizeSpec, &Counts), _)| SizeSummary {
             members: spec.members,
@@ -123,10 +125,13 @@ impl fmt::Display for Summary {
             row(f, "the model", self.base_top1)?;
             row(f, "a reconstruction", self.rebuilt_top1)?;
         } else {
-            writeln!(f, "  unknown: the data has no labels for the model's classes")?;
+            writeln!(
+                f,
+                "  unknown: the data has no labels for the model's classes, or it is a tagger"
+            )?;
         }
 
-        writeln!(f, "\nA reconstruction has the model's own label")?;
+        writeln!(f, "\nA reconstruction has the model's own label, or set of tags")?;
         row(f, "in full groups", Some(self.agreement))?;
         row(f, "alone", Some(self.agreement_alone))?;
         row(f, "in partial groups, at worst", Some(self.agreement_partial))?;

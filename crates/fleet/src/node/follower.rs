@@ -275,6 +275,7 @@ impl Follower {
         (state.snapshots, state.report.joining) = (self.snapshots, !self.joined);
         (state.report.trials, state.report.strays) =
             (self.trials.counts(), self.loader.host.strays());
+        state.report.withheld = self.loader.host.withheld();
         let Report { epochs, settings, elsewhere, loaded, problems, .. } = &mut state.report;
         *epochs = self.models.values().map(|model| (model.name.clone(), model.epoch)).collect();
         *settings = Some(self.settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect());

@@ -80,6 +80,11 @@ pub trait Host: Send + Sync + 'static {
     /// names the others.
     fn serve(&self, _models: &[Served], _missing: &[String]) {}
 
+    /// As [`Report::withheld`](crate::Report::withheld).
+    fn withheld(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
+
     /// The fleet's members, whenever they change.
     fn route(&self, _ring: Ring) {}
 }

@@ -67,6 +67,7 @@ impl Status {
             warnings.extend(warnings::ignored_settings(&model.name, settings, &nodes));
             warnings.extend(warnings::unserved(model, &nodes));
             warnings.extend(warnings::failed_loads(model, &nodes));
+            warnings.extend(warnings::below_floor(model, &nodes));
         }
         warnings.extend(warnings::joining(&nodes));
         warnings.extend(warnings::unreached(&nodes));

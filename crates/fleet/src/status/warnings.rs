@@ -50,6 +50,25 @@ pub fn failed_loads(model: &Model, nodes: &[Report]) -> impl Iterator<Item = Str
     })
 }
 
+/// Live versions whose reconstructions were found too poor to serve, in training or since.
+pub fn below_floor(model: &Model, nodes: &[Report]) -> impl Iterator<Item = String> {
+    let live = model.versions.iter().filter(|(_, version)| model.live().any(|it| it == *version));
+    live.filter(|(_, version)| version.group_size > 1).filter_map(move |(name, version)| {
+        let key = format!("{}/{name}", model.name);
+        let why = version.exact_only.clone().or_else(|| {
+            let names = names(nodes.iter().filter(|node| node.withheld.contains(&key)))?;
+            Some(format!(
+                "its agreement is below the floor on {names}; if the photos have changed for good, \
+                 run `tailcut train` on recent ones"
+            ))
+        })?;
+        Some(format!(
+            "version {name} of `{}` serves exact answers only, and spends nothing on parity: {why}",
+            model.name
+        ))
+    })
+}
+
 /// A load that hangs reports no problem, so this goes by what is missing.
 pub fn unserved(model: &Model, nodes: &[Report]) -> Option<String> {
     let digest = &model.default_version().digest;
