@@ -23,6 +23,9 @@ job in a fixed ring, chooses when the query ends, and picks the group out of the
 SDK would have had only the encoding left to do, so we write OTLP's JSON ourselves, and the tests parse
 it with the project's own Protobuf definitions. We did not build the other versions.
 
+*Later:* `opentelemetry-otlp` took over the encoding and sending. The file is as long as it was and the build has
+five more crates, but the standard variables now work, among them the one for a vendor's keys.
+
 ## What it costs
 
 `perf` on the eight frontends during 10 s of `workloads/slice.toml`, seeds 51, 52 and 53, about 54,000

@@ -1,13 +1,10 @@
 """Traces, as a collector gets them, read with OpenTelemetry's own definition of the protocol."""
 
-import base64
-import json
 import socket
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 
 import pytest
-from google.protobuf.json_format import ParseDict
 from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
 
 from clients import TRANSPORTS, Triton, good_traffic
@@ -18,22 +15,17 @@ from test_stalls import SLOW_MODEL, first_disturbed
 TRACE, CALLER = "0af7651916cd43dd8448eb211c80319c", "b7ad6b7169203331"
 
 
-def with_protobuf_ids(fields: dict) -> dict:
-    """OTLP writes ids in hex, where Protobuf's JSON has base64."""
-    ids = fields.keys() & {"traceId", "spanId", "parentSpanId"}
-    return fields | {key: base64.b64encode(bytes.fromhex(fields[key])).decode() for key in ids}
-
-
 @pytest.fixture
 def collector(monkeypatch):
     """Fleets started after this send their `spans` to it."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
-            assert (self.path, self.headers["Content-Type"]) == ("/v1/traces", "application/json")
+            assert self.path == "/v1/traces"
+            assert self.headers["Content-Type"] == "application/x-protobuf"
+            assert self.headers["Api-Key"] == "secret"
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            fields = json.loads(body, object_hook=with_protobuf_ids)
-            [resource] = ParseDict(fields, ExportTraceServiceRequest()).resource_spans
+            [resource] = ExportTraceServiceRequest.FromString(body).resource_spans
             server.spans += resource.scope_spans[0].spans
             self.send_response(200)
             self.end_headers()
@@ -41,6 +33,7 @@ def collector(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.spans = []
         monkeypatch.setenv("OTEL_EXPORTER_OTLP_ENDPOINT", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("OTEL_EXPORTER_OTLP_HEADERS", "api-key=secret")
         Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()

@@ -1,12 +1,21 @@
-//! Sends spans to an OpenTelemetry collector: OTLP over HTTP, in its JSON encoding.
+//! Sends spans to an OpenTelemetry collector, as OTLP over HTTP.
+//!
+//! A query is chosen for tracing only once it has ended, so we use the exporter without a tracer.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_TYPE, HeaderName};
+use hyper::header::HeaderName;
+use opentelemetry::trace::{
+    SpanContext, SpanId, SpanKind, Status, TraceFlags, TraceId, TraceState,
+};
+use opentelemetry::{InstrumentationScope, KeyValue};
+use opentelemetry_otlp::{Protocol, SpanExporter, WithExportConfig, WithHttpConfig};
+use opentelemetry_sdk::Resource;
+use opentelemetry_sdk::trace::{SpanData, SpanExporter as _};
 use reqwest::Url;
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::sync::mpsc;
 
 /// With more than this many traces waiting, the collector is down or slow, and new ones are dropped.
@@ -30,8 +39,8 @@ pub struct TraceArgs {
 /// The caller's span, from a W3C `traceparent` header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parent {
-    trace: [u8; 16],
-    span: [u8; 8],
+    trace: TraceId,
+    span: SpanId,
     pub sampled: bool,
 }
 
@@ -46,7 +55,7 @@ impl Parent {
         };
         let (version, trace, span, flags) = (next(2)?, next(32)?, next(16)? as u64, next(2)?);
         let (sampled, is_valid) = (flags & 1 == 1, version != 0xff && trace != 0 && span != 0);
-        is_valid.then(|| Self { trace: trace.to_be_bytes(), span: span.to_be_bytes(), sampled })
+        is_valid.then(|| Self { trace: trace.into(), span: span.into(), sampled })
     }
 }
 
@@ -84,9 +93,18 @@ impl Exporter {
                 .context("cannot load the system's certificates, which `--otlp-endpoint` needs")?,
             _ => anyhow::bail!("`--otlp-endpoint` is `{base}`; write it as http://HOST:4318"),
         };
-        let url = format!("{}/v1/traces", base.as_str().trim_end_matches('/'));
+        let mut collector = SpanExporter::builder()
+            .with_http()
+            .with_http_client(client)
+            .with_protocol(Protocol::HttpBinary)
+            .with_endpoint(format!("{}/v1/traces", base.as_str().trim_end_matches('/')))
+            .build()
+            .context("cannot send traces; check the OTEL_EXPORTER_OTLP_* variables")?;
+        let instance = KeyValue::new("service.instance.id", node.to_owned());
+        let resource = Resource::builder().with_service_name("tailcut").with_attribute(instance);
+        collector.set_resource(&resource.build());
         let (traces, waiting) = mpsc::channel(MOST_WAITING);
-        let sending = send(client, url, node.to_owned(), waiting);
+        let sending = send(collector, waiting);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new()
             .name("traces".into())
@@ -100,22 +118,10 @@ impl Exporter {
     }
 }
 
-async fn send(
-    client: reqwest::Client,
-    url: String,
-    node: String,
-    mut waiting: mpsc::Receiver<Trace>,
-) {
-    let resource = [("service.name", json!("tailcut")), ("service.instance.id", json!(node))];
+async fn send(collector: SpanExporter, mut waiting: mpsc::Receiver<Trace>) {
     let (mut traces, mut failing) = (Vec::new(), false);
     while waiting.recv_many(&mut traces, MOST_WAITING).await > 0 {
-        let spans: Vec<_> = traces.drain(..).flat_map(encode).collect();
-        let body = json!({ "resourceSpans": [{
-            "resource": { "attributes": encode_attributes(&resource) },
-            "scopeSpans": [{ "scope": { "name": "tailcut" }, "spans": spans }],
-        }]});
-        let request = client.post(&url).header(CONTENT_TYPE, "application/json");
-        let sent = request.body(body.to_string()).send().await.and_then(|it| it.error_for_status());
+        let sent = collector.export(traces.drain(..).flat_map(spans).collect()).await;
         match (&sent, failing) {
             (Err(error), false) => {
                 tracing::warn!("dropping traces: {error}; check `--otlp-endpoint`")
@@ -128,46 +134,36 @@ async fn send(
     }
 }
 
-fn encode(Trace { parent, query, jobs }: Trace) -> Vec<Value> {
-    // The numbers of OTLP's `SpanKind` and `StatusCode`.
-    const SERVER: u8 = 2;
-    const CLIENT: u8 = 3;
-    const ERROR: u8 = 2;
-
-    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let nanos = |at: SystemTime| at.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-    let new_id = || hex(&rand::random::<[u8; 8]>());
-    let trace = hex(&parent.map_or_else(rand::random, |parent| parent.trace));
-    let span = |span: Span, kind: u8, id: &str, parent: &str| {
-        json!({
-            "traceId": trace,
-            "spanId": id,
-            "parentSpanId": parent,
-            "name": span.name,
-            "kind": kind,
-            "startTimeUnixNano": nanos(span.start).to_string(),
-            "endTimeUnixNano": nanos(span.end).to_string(),
-            "attributes": encode_attributes(&span.attributes),
-            "status": span.error.map_or(json!({}), |why| json!({ "code": ERROR, "message": why })),
-        })
+fn spans(Trace { parent, query, jobs }: Trace) -> Vec<SpanData> {
+    let new_id = || SpanId::from_bytes(rand::random());
+    let trace = parent.map_or_else(|| TraceId::from_bytes(rand::random()), |parent| parent.trace);
+    let span = |span: Span, span_kind, id, parent_span_id| SpanData {
+        span_context: SpanContext::new(trace, id, TraceFlags::SAMPLED, false, TraceState::NONE),
+        parent_span_id,
+        parent_span_is_remote: parent.is_some_and(|parent| parent.span == parent_span_id),
+        span_kind,
+        name: span.name.into(),
+        start_time: span.start,
+        end_time: span.end,
+        attributes: span.attributes.into_iter().filter_map(attribute).collect(),
+        dropped_attributes_count: 0,
+        events: Default::default(),
+        links: Default::default(),
+        status: span.error.map_or(Status::Unset, Status::error),
+        instrumentation_scope: InstrumentationScope::builder("tailcut").build(),
     };
-    let (root, caller) = (new_id(), parent.map(|parent| hex(&parent.span)).unwrap_or_default());
-    let jobs = jobs.into_iter().map(|job| span(job, CLIENT, &new_id(), &root));
-    [span(query, SERVER, &root, &caller)].into_iter().chain(jobs).collect()
+    let (root, caller) = (new_id(), parent.map_or(SpanId::INVALID, |parent| parent.span));
+    let jobs = jobs.into_iter().map(|job| span(job, SpanKind::Client, new_id(), root));
+    [span(query, SpanKind::Server, root, caller)].into_iter().chain(jobs).collect()
 }
 
-fn encode_attributes(attributes: &[(&str, Value)]) -> Vec<Value> {
-    let encode = |(key, value): &(&str, Value)| {
-        let value = match value {
-            Value::String(_) => json!({ "stringValue": value }),
-            Value::Bool(_) => json!({ "boolValue": value }),
-            Value::Number(number) if number.is_f64() => json!({ "doubleValue": value }),
-            Value::Number(number) => json!({ "intValue": number.to_string() }),
-            _ => return None,
-        };
-        Some(json!({ "key": key, "value": value }))
-    };
-    attributes.iter().filter_map(encode).collect()
+fn attribute((key, value): (&'static str, Value)) -> Option<KeyValue> {
+    Some(match value {
+        Value::String(text) => KeyValue::new(key, text),
+        Value::Bool(flag) => KeyValue::new(key, flag),
+        Value::Number(number) if number.is_i64() => KeyValue::new(key, number.as_i64()?),
+        other => KeyValue::new(key, other.as_f64()?),
+    })
 }
 
 #[cfg(test)]
@@ -180,7 +176,11 @@ mod tests {
             Parent::of(&HeaderMap::from_iter([(TRACEPARENT.clone(), text.parse().unwrap())]))
         };
         let (trace, span) = ("01".repeat(16), "02".repeat(8));
-        let expected = Parent { trace: [1; 16], span: [2; 8], sampled: true };
+        let expected = Parent {
+            trace: TraceId::from_bytes([1; 16]),
+            span: SpanId::from_bytes([2; 8]),
+            sampled: true,
+        };
         assert_eq!(parse(&format!("00-{trace}-{span}-01")), Some(expected));
         assert!(!parse(&format!("00-{trace}-{span}-00")).unwrap().sampled);
         for bad in [
