@@ -81,22 +81,23 @@ class Version:
 
     def rebuild(self, groups: np.ndarray, slot: int) -> np.ndarray:
         """The probabilities of the member in `slot`, for each row of image numbers."""
-        count, size = groups.shape
-        parity, present = np.zeros((count, 1, 28, 28), np.uint8), np.zeros((count, 4), np.uint8)
-        present[:, :size] = 1
-        for member in range(size):
-            top, left = 14 * (member // 2), 14 * (member % 2)
-            parity[:, 0, top : top + 14, left : left + 14] = self._tiles[groups[:, member]]
-        [pairs] = self._parity_model.run(["pairs"], {"parity": parity, "present": present})
+        size = groups.shape[1]
+        [pairs] = self._parity_model.run(["pairs"], {"parity": self._tiles[groups][:, :, None]})
+        known = np.zeros_like(pairs)
         for member in set(range(size)) - {slot}:
-            pairs[:, _values_of(member)] -= softmax(self.scores[groups[:, member]])
-        rebuilt = np.maximum(pairs[:, _values_of(slot)], LEAST_PROBABILITY)
+            known[:, _values_of(member)] += softmax(self.scores[groups[:, member]])
+        rest = (pairs - known) / (1 + self._size(size)["discount"] * known)
+        rebuilt = np.maximum(rest[:, _values_of(slot)], LEAST_PROBABILITY)
         return rebuilt / rebuilt.sum(1, keepdims=True)
 
     def confidence(self, probabilities: np.ndarray, size: int) -> np.ndarray:
         ranked = np.sort(probabilities)
-        gaps, confidences = np.transpose(self.code["confidence"][size - 1])
+        gaps, confidences = np.transpose(self._size(size)["confidence"])
         return np.interp(ranked[:, -1] - ranked[:, -2], gaps, confidences)
+
+    def _size(self, members: int) -> dict:
+        [only] = (size for size in self.code["sizes"] if size["members"] == members)
+        return only
 
 
 def _values_of(slot: int, k=4, half=5) -> list[int]:

@@ -7,11 +7,10 @@ import numpy as np
 import torch
 import torch.nn.functional as F
 
-from tailcut.train.bundle import to_onnx
-from tailcut.train.groups import augment
 from tailcut.train.images import Images
-from tailcut.train.networks import Classifier
-from tailcut.train.optimiser import Optimiser
+from tailcut.train.scratch.groups import augment
+from tailcut.train.scratch.networks import Classifier, to_onnx
+from tailcut.train.scratch.optimiser import Optimiser
 
 BATCH = 128
 TASKS = {

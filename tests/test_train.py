@@ -14,8 +14,8 @@ from torch import nn
 
 from fleets import DEMO_BUNDLE, TAILCUT
 from tailcut.train import Unusable, images, train
-from tailcut.train.bundle import to_onnx
 from tailcut.train.confidence import calibrate, confidence
+from tailcut.train.scratch.networks import to_onnx
 
 COLOURS = {"blue": (40, 40, 160), "green": (40, 160, 40), "red": (160, 40, 40)}
 QUICK = {"steps": 2, "threads": 1}
@@ -86,7 +86,9 @@ def test_a_trained_bundle_rebuilds_labels_in_rust(
     model = export(tmp_path, network, shape, np.float32 if floats else np.uint8)
     scaling = {"mean": [100, 100, 100], "std": 64} if floats else {}
     out = tmp_path / "bundle"
-    report = train(model, photos, out, code=code, k=k, steps=100, threads=1, **scaling)
+    report = train(
+        model, photos, out, code=code, k=k, weights="new", steps=100, threads=1, **scaling
+    )
 
     written = manifest(out)
     assert (written["model"], written["input"]["layout"]) == ("their-model", layout)
@@ -113,13 +115,16 @@ def test_a_large_model_with_its_weights_in_a_second_file(photos, tmp_path):
 
 def test_time_ends_a_run_that_has_steps_left(photos, tmp_path, capsys):
     model = DEMO_BUNDLE / "model.onnx"
-    assert train(model, photos, tmp_path, minutes=0.02, steps=10**9, threads=1).steps > 0
+    assert (
+        train(model, photos, tmp_path, weights="new", minutes=0.02, steps=10**9, threads=1).steps
+        > 0
+    )
     assert "more `--minutes` would help" in capsys.readouterr().err
 
 
 def test_an_interrupted_run_carries_on_but_only_as_the_same_run(photos, tmp_path, capsys):
     model, out = export(tmp_path, Colours()), tmp_path / "bundle"
-    flags = ["--model", model, "--data", photos, "--out", out, "--threads", "1"]
+    flags = ["--model", model, "--data", photos, "--out", out, "--threads", "1", "--weights", "new"]
     command = [TAILCUT, "train", *flags, "--steps", "1000000"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as run:
         try:
@@ -131,8 +136,8 @@ def test_an_interrupted_run_carries_on_but_only_as_the_same_run(photos, tmp_path
     step = torch.load(out / "checkpoint.pt")["step"]
 
     with pytest.raises(Unusable, match="unfinished run with another k"):
-        train(model, photos, out, k=2, **QUICK)
-    assert train(model, photos, out, steps=step + 3, threads=1).steps == step + 3
+        train(model, photos, out, k=2, weights="new", **QUICK)
+    assert train(model, photos, out, weights="new", steps=step + 3, threads=1).steps == step + 3
     assert f"resuming from step {step}" in capsys.readouterr().err
     with pytest.raises(Unusable, match="already holds a bundle"):
         train(model, photos, out, **QUICK)

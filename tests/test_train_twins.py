@@ -10,13 +10,18 @@ import numpy as np
 import pytest
 import torch
 
-from tailcut.train.codes import CODES, GRIDS, Learned, Task
+from tailcut.train.codes import CODES, GRIDS
 from tailcut.train.confidence import confidence
+from tailcut.train.derived.views import View
 from tailcut.train.forms import FORMS, Form
+from tailcut.train.model import open_session
+from tailcut.train.scratch.students import STUDENTS, Learned, Task
 
 FILE = Path(__file__).parents[1] / "crates/bundle/tests/twins.json"
 SHAPES = {2: (3, 5, 7), 3: (1, 9, 6), 4: (3, 6, 8), 9: (3, 8, 10)}
-CASES = [(name, k, full) for name in CODES for k in GRIDS for full in (True, False)]
+VIEWS = [View((3, 4), (2, 1), (3, 4)), View((4, 5), (0, 0), (6, 8)), View((3, 3), (1, 2), (4, 5))]
+CASES = [(name, k, full, None) for name in CODES for k in GRIDS for full in (True, False)]
+CASES += [("parity", 4, True, view) for view in VIEWS]
 
 
 def noise(*shape: int) -> torch.Tensor:
@@ -24,38 +29,43 @@ def noise(*shape: int) -> torch.Tensor:
 
 
 @torch.no_grad()
-def make_case(name: str, k: int, full: bool) -> dict:
+def make_case(name: str, k: int, full: bool, view: View | None) -> dict:
     members, classes = (k, 5) if full else (k // 2, 6)
     form = Form(FORMS[(list(GRIDS).index(k) + full) % len(FORMS)], threshold=0.4)
-    task = Task(SHAPES[k], classes, form)
-    code = CODES[name](task, k, [(2, 1)]).eval()
-    if isinstance(code, Learned):
+    code = CODES[name](k, classes, form)
+    student = STUDENTS[name](Task(code, SHAPES[k]), [(2, 1)]).eval()
+    if isinstance(student, Learned):
         # Wild enough to clip at both ends.
-        code.filter.weight += (noise(*code.filter.weight.shape) - 128) / 500
-        code.filter.brightness += 0.3
-    curves = [[(0.05, 0.1 + size / 100), (0.3, 0.6), (0.6, 0.9)] for size in range(k)]
+        student.filter.weight += (noise(*student.filter.weight.shape) - 128) / 500
+        student.filter.brightness += 0.3
+    size = {"time": 1, "work": 1, "agreement": 1, "discount": 3 * full}
+    size |= view.spec() if view else student.geometry()
+    size["confidence"] = [(0.05, 0.1), (0.3, 0.6), (0.6, 0.9)]
 
-    present = (torch.arange(k) < members).float()[None]
-    query = code.encode(noise(1, k, *task.shape).byte(), present)
-    exact = noise(1, k, classes) / 64 - 2
-    output = noise(*code(query, present).shape).flip(-1) / 256 + 0.01
+    pixels = noise(1, members, *SHAPES[k]).byte().numpy()
+    query = {"parity": view(pixels)} if view else student.encode(pixels)
+    exact = noise(1, members, classes) / 64 - 2
+    [output] = open_session(student.onnx()).run(None, student.encode(pixels))
+    output = noise(*output.shape).flip(-1) / 256 + 0.01
     if not form.is_logits:
         exact = form.activate(exact)
         output = form.activate(output) if name == "slots" else output
-    rebuilt = code.decode(output, exact, present)[0, :members]
+    [rebuilt] = code.decode(output.numpy(), exact.numpy(), size["discount"])
 
     def rounded(values: torch.Tensor | np.ndarray) -> list:
         return np.round(np.array(values.tolist()), 6).tolist()
 
     return {
-        "code": code.spec() | {"confidence": curves},
-        "shape": task.shape,
+        "code": code.spec()
+        | student.spec()
+        | {"sizes": [{"members": n + 1} | size for n in range(k)]},
+        "shape": SHAPES[k],
         "output": {"name": "x", "classes": classes} | form.spec(),
-        "exact": rounded(exact[0, :members]),
-        "parity_query_hex": torch.cat([query.flatten(), present[0]]).byte().numpy().tobytes().hex(),
+        "exact": rounded(exact[0]),
+        "parity_query_hex": "".join(tensor.tobytes().hex() for tensor in query.values()),
         "parity_output": rounded(output.flatten()),
         "rebuilt": rounded(rebuilt),
-        "confidence": rounded(confidence(curves[members - 1], form.gap(rebuilt))),
+        "confidence": rounded(confidence(size["confidence"], form.gap(rebuilt))),
     }
 
 

@@ -10,7 +10,7 @@ use tailcut_bundle::python_prefixes;
 
 /// Prints the first module that training needs and cannot find, without the cost of importing any.
 const FIND_MISSING: &str = "from importlib.util import find_spec
-print(next((m for m in ('tailcut', 'torch', 'onnx') if not find_spec(m)), ''))";
+print(next((m for m in ('tailcut', 'onnx', 'PIL', 'matplotlib') if not find_spec(m)), ''))";
 
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
@@ -46,7 +46,7 @@ fn check_packages(python: &Path) -> anyhow::Result<()> {
     match String::from_utf8_lossy(&output.stdout).trim() {
         "" => Ok(()),
         module => bail!(
-            "training needs PyTorch and the rest of the `train` extra, and `{shown}` has no \
+            "training needs the `train` extra, and `{shown}` has no \
              `{module}`\nhint: in a checkout run `make train-deps`; with a wheel run \
              `{shown} -m pip install 'WHEEL[train]'`"
         ),

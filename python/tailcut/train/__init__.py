@@ -3,7 +3,8 @@
     from tailcut.train import train
     report = train("model.onnx", "photos/", "bundle/", minutes=5)
 
-Start reading at `run.py`. The codes are in `codes.py`.
+Start reading at `run.py`. A parity model is `derived` from the user's own weights or trained from
+`scratch`, and `codes.py` says what its output holds.
 """
 
 import os

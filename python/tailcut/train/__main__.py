@@ -9,7 +9,7 @@ from .codes import CODES, GRIDS
 from .forms import FORMS
 from .images import RESIZES
 from .outputs import EMBEDDING
-from .run import MINUTES, STEPS
+from .run import MINUTES, MINUTES_IN_INT8, STEPS, WEIGHTS
 
 
 def numbers(text: str) -> list[float]:
@@ -40,6 +40,8 @@ add("--data", required=True, metavar="DIR", help="images like those you serve; n
 add("--out", required=True, metavar="BUNDLE", help="the folder to write")
 add("--code", choices=CODES, help="see docs/training.md (default: parity)")
 add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
+add("--weights", choices=WEIGHTS, help="the model's own, a new network's, or the better (default)")
+add("--no-quantise", dest="quantise", action="store_false", help="keep the model's own precision")
 
 add = parser.add_argument_group("what the ONNX file does not say").add_argument
 add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
@@ -54,8 +56,12 @@ add("--name", help="the name that clients ask for (default: the file's)")
 add("--version", help="(default: 1)")
 
 add = parser.add_argument_group("effort: training ends at the first limit").add_argument
-add("--minutes", type=float, help=f"for the whole run (default: {MINUTES:g})")
-add("--steps", type=int, help=f"(default: {STEPS})")
+add(
+    "--minutes",
+    type=float,
+    help=f"for the whole run (default: {MINUTES:g}, or {MINUTES_IN_INT8:g} in int8)",
+)
+add("--steps", type=int, help=f"0 trains nothing, and needs no PyTorch (default: {STEPS})")
 add("--threads", type=int, help="(default: one for each core)")
 add("--seed", type=int, help="(default: 0)")
 

@@ -1,19 +1,13 @@
 """Writes a bundle. `docs/bundles.md` describes the format."""
 
 import hashlib
-import io
 import json
 import os
 import re
-import warnings
 from pathlib import Path
 
-import numpy as np
 import onnx
-import torch
 
-from .codes import Code
-from .confidence import Curve
 from .errors import Unusable
 from .model import Model
 
@@ -45,51 +39,21 @@ def make_folder(out: Path) -> None:
         raise Unusable(f"cannot write to `{out}`: {error}", "pass another `--out`") from None
 
 
-def parity_feed(code: Code) -> dict[str, np.ndarray]:
-    return {
-        "parity": np.zeros((1, *code.task.shape), np.uint8),
-        "present": np.ones((1, code.k), np.uint8),
-    }
-
-
-def parity_onnx(code: Code) -> bytes:
-    return to_onnx(code, parity_feed(code), code.output_name)
-
-
-def to_onnx(network: torch.nn.Module, feed: dict[str, np.ndarray], output: str) -> bytes:
-    """Exports `network` with a dynamic batch size."""
-    file = io.BytesIO()
-    with warnings.catch_warnings():
-        # The tracing exporter is deprecated, but it is fast and needs no further packages.
-        warnings.simplefilter("ignore")
-        torch.onnx.export(
-            network.eval(),
-            tuple(torch.from_numpy(tensor) for tensor in feed.values()),
-            file,
-            input_names=list(feed),
-            output_names=[output],
-            dynamic_axes={name: {0: "N"} for name in (*feed, output)},
-            opset_version=17,
-            dynamo=False,
-        )
-    return file.getvalue()
-
-
 def write(
     out: Path,
     model: Model,
-    code: Code,
+    parity: bytes,
     *,
     name: str,
     version: str,
     labels: list[str] | None,
-    curves: list[Curve],
+    code: dict,
     measured: dict,
 ) -> None:
-    parity = onnx.load_from_string(parity_onnx(code))
+    parity = onnx.load_from_string(parity)
     onnx.helper.set_model_props(parity, {"tailcut.trained_for": sha256(model.bytes)})
     files = {"model.onnx": model.bytes, "parity.onnx": parity.SerializeToString()}
-    coding = {"code": code.spec() | {"confidence": curves}, "measured": measured}
+    coding = {"code": code, "measured": measured}
     _write(out, model, name, version, labels, files, coding)
 
 
@@ -107,7 +71,7 @@ def _write(
     coding: dict,
 ) -> None:
     manifest = {
-        "format": 2 if model.outputs.others else 1,
+        "format": 2,
         "model": name,
         "version": version,
         "input": {
@@ -139,6 +103,9 @@ def readable_json(value: object, indent: str = "") -> str:
     if isinstance(value, dict):
         lines = (f'{inner}"{key}": {readable_json(item, inner)}' for key, item in value.items())
         text = "{\n" + ",\n".join(lines) + f"\n{indent}}}"
+    elif isinstance(value, list) and value and isinstance(value[0], dict):
+        items = (inner + readable_json(item, inner) for item in value)
+        text = "[\n" + ",\n".join(items) + f"\n{indent}]"
     else:
         text = json.dumps(value)
     return text if indent else text + "\n"

@@ -1,23 +1,39 @@
 """The training loop: bounded by steps and by time, and able to stop and carry on."""
 
 import signal
-import sys
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from itertools import count
 from pathlib import Path
+from statistics import fmean
+from typing import Any, Protocol
 
 import torch
 
-from .codes import Code
+from .console import say
 from .errors import Unusable
-from .groups import Groups
-from .networks import Layers
-from .optimiser import Optimiser
 
 SAVE_EVERY_S = 20
 SHOW_EVERY_S = 10
+
+
+class Learner(Protocol):
+    workers: int
+    """Threads that prepare batches."""
+
+    def prepare(self, number: int) -> Any:
+        """One batch. Its images depend only on the seed and its number."""
+
+    def learn(self, batches: Iterator, progress: float) -> float:
+        """Takes one step, on as many batches as that needs, and returns the loss."""
+
+    def state_dict(self) -> dict: ...
+
+    def load_state_dict(self, state: dict) -> None: ...
 
 
 class Checkpoint:
@@ -39,51 +55,58 @@ class Checkpoint:
                 "repeat that run's command to finish it, or delete the file to start again",
             )
 
+    @property
+    def plan(self) -> Any:
+        """What the run chose by a stopwatch, and so might not choose again."""
+        return self.saved and self.saved["plan"]
+
     def save(self, **state) -> None:
         # Renaming keeps the last checkpoint whole if we are killed while writing the next.
         draft = self.path.with_suffix(".draft")
-        torch.save(state | {"settings": self.settings}, draft)
-        draft.replace(self.path)
+        try:
+            torch.save(state | {"settings": self.settings}, draft)
+            draft.replace(self.path)
+        except (OSError, RuntimeError) as error:
+            # A disk that is full for a moment should cost a checkpoint, and not the run.
+            draft.unlink(missing_ok=True)
+            say(f"warning: cannot save `{self.path}`: {error}")
 
 
-def fit(
-    code: Code,
-    layers: Layers,
-    groups: Groups,
-    checkpoint: Checkpoint,
-    *,
-    steps: int,
-    seconds: float,
-    device: torch.device,
-    workers: int,
-) -> int:
+def fit(learner: Learner, plan: Any, checkpoint: Checkpoint, *, steps: int, seconds: float) -> int:
     """Trains until the steps or the seconds run out, and returns the steps taken.
 
     The learning rate follows whichever is running out faster, so either way it ends at zero.
     """
-    code.to(device, memory_format=torch.channels_last).train()
-    optimiser = Optimiser(code)
-    step, spent = 0, 0.0
+    step, spent, used = 0, 0.0, 0
     if saved := checkpoint.saved:
-        code.load_state_dict(saved["code"])
-        optimiser.load_state_dict(saved["optimiser"])
-        step, spent = saved["step"], saved["spent"]
+        learner.load_state_dict(saved["learner"])
+        step, spent, used = saved["step"], saved["spent"], saved["batches"]
         say(f"resuming from step {step}")
 
     def save() -> None:
-        state = {"code": code.state_dict(), "optimiser": optimiser.state_dict()}
-        checkpoint.save(layers=layers, step=step, spent=spent, **state)
+        checkpoint.save(
+            plan=plan, step=step, spent=spent, batches=used, learner=learner.state_dict()
+        )
+
+    def stream() -> Iterator:
+        """Batches in order, prepared by other threads while this one learns."""
+        nonlocal used
+        with ThreadPoolExecutor(learner.workers) as pool:
+            ahead = deque()
+            for number in count(used):
+                ahead.append(pool.submit(learner.prepare, number))
+                if len(ahead) > learner.workers + 1:
+                    used += 1
+                    yield ahead.popleft().result()
 
     started = time.monotonic() - spent
     next_save, next_show, losses = spent + SAVE_EVERY_S, spent, []
-    with closing(groups.stream(step, workers)) as stream, _deferred_signals() as stop:
+    with closing(stream()) as batches, _deferred_signals() as stop:
         while (progress := max(step / steps, spent / seconds)) < 1:
-            loss = code.loss(*(tensor.to(device) for tensor in next(stream)))
-            optimiser.step(loss, progress)
-            losses.append(loss.detach())
+            losses.append(learner.learn(batches, progress))
             step, spent = step + 1, time.monotonic() - started
             if spent >= next_show:
-                _show(step, progress, spent, torch.stack(losses).mean().item())
+                _show(step, progress, spent, fmean(losses))
                 next_show, losses = spent + SHOW_EVERY_S, []
             if spent >= next_save or stop.is_set():
                 save()
@@ -92,17 +115,12 @@ def fit(
                 say(f"stopped at step {step}; the same command carries on from there")
                 raise KeyboardInterrupt
     save()
-    code.to("cpu", memory_format=torch.contiguous_format).eval()
     return step
 
 
 def _show(step: int, progress: float, spent: float, loss: float) -> None:
     left = f", {spent * (1 - progress) / progress / 60:.1f} min left" if progress else ""
     say(f"{progress:4.0%}  step {step}, loss {loss:.4f}{left}")
-
-
-def say(message: str) -> None:
-    print(message, file=sys.stderr, flush=True)
 
 
 @contextmanager

@@ -6,7 +6,7 @@ and `loss` take PyTorch's tensors, so that this module needs no PyTorch.
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -44,6 +44,10 @@ class Form:
     def activation(self) -> str:
         """The ONNX operator that turns logits into probabilities."""
         return "Sigmoid" if self.is_tags else "Softmax"
+
+    @property
+    def as_logits(self) -> Form:
+        return replace(self, name=self.name.replace("probabilities", "logits"))
 
     def spec(self) -> dict:
         """Its fields in the manifest's `output`."""
@@ -97,6 +101,13 @@ class Form:
             return np.maximum(above / (1 - self.threshold), -above / self.threshold).min(-1)
         tops = np.partition(shares, -2)
         return tops[..., -1] - tops[..., -2]
+
+    def divergence(self, logits: np.ndarray, exact: ArrayLike) -> float:
+        """How far estimated `logits` are from the model's `exact` scores, for the average row."""
+        wanted, found = self.probabilities(exact), self.as_logits.probabilities(logits)
+        if self.is_tags:
+            wanted, found = (np.concatenate([x, 1 - x], -1) for x in (wanted, found))
+        return float((wanted * np.log((wanted + FLOOR) / (found + FLOOR))).sum(-1).mean())
 
     def describe(self, scores: ArrayLike, names: list[str]) -> str:
         """One row's answer in words."""

@@ -1,7 +1,5 @@
 """The user's model: what it takes, what it gives and what it costs, read from the ONNX file."""
 
-import math
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,14 +10,19 @@ import onnxruntime as ort
 from . import outputs
 from .errors import Unusable
 
+Feed = dict[str, np.ndarray]
+"""A model's inputs, by name."""
+
 DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
 
 
-def open_session(model: bytes, gpu: bool = False) -> ort.InferenceSession:
+def open_session(model: bytes, gpu: bool = False, optimise: bool = True) -> ort.InferenceSession:
     """A single-threaded session, as a model server runs. Many threads may call it at once."""
     options = ort.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     options.log_severity_level = 4
+    if not optimise:
+        options.graph_optimization_level = ort.GraphOptimizationLevel.ORT_DISABLE_ALL
     wanted = ["CUDAExecutionProvider"] * gpu + ["CPUExecutionProvider"]
     providers = [name for name in wanted if name in ort.get_available_providers()]
     return ort.InferenceSession(model, options, providers=providers)
@@ -36,14 +39,13 @@ class Model:
         size: tuple[int, int] | None = None,
         output: str | None = None,
         resize: str = "squeeze",
-        gpu: bool = False,
         form: str | None = None,
         threshold: float | None = None,
     ):
         self.path, self.resize = path, resize
         try:
             self.bytes = _as_one_file(path)
-            self.session = open_session(self.bytes, gpu)
+            self.session = open_session(self.bytes, gpu=True)
         except Exception as error:
             raise Unusable(
                 f"cannot load `{path}`: {error}",
@@ -169,7 +171,7 @@ class Model:
         outputs = (self.session.run([self.output_name], {self.input_name: x}) for x in parts)
         return np.concatenate([scores for (scores,) in outputs])
 
-    def sample_feed(self) -> dict[str, np.ndarray]:
+    def sample_feed(self) -> Feed:
         return {self.input_name: self.tensor(np.zeros((1, *self.image_shape), np.uint8))}
 
 
@@ -180,40 +182,3 @@ def _as_one_file(path: Path) -> bytes:
     if any(tensor.data_location == onnx.TensorProto.EXTERNAL for tensor in tensors):
         return onnx.load(path).SerializeToString()
     return content
-
-
-def multiply_adds(model: bytes, feed: dict[str, np.ndarray]) -> int:
-    """Counts the convolutions' and matrix products' work on `feed`, by running the model."""
-    proto = onnx.load_from_string(model)
-    products = []
-    for node in proto.graph.node:
-        kind = node.op_type.removeprefix("QLinear").removesuffix("Integer")
-        if kind in ("Conv", "Gemm", "MatMul"):
-            weights = node.input[3 if node.op_type.startswith("QLinear") else 1]
-            products.append((kind, node.input[0], weights, node.output[0]))
-    names = list({name for _, *tensors in products for name in tensors})
-    if not names:
-        return 0
-    del proto.graph.output[:]
-    proto.graph.output.extend(onnx.ValueInfoProto(name=name) for name in names)
-    tensors = open_session(proto.SerializeToString()).run(names, feed)
-    shapes = {name: tensor.shape for name, tensor in zip(names, tensors, strict=True)}
-
-    total = 0
-    for kind, left, right, result in products:
-        terms = math.prod(shapes[right][1:]) if kind == "Conv" else shapes[left][-1]
-        total += math.prod(shapes[result]) * terms
-    return total
-
-
-def time_ratio(first: bytes, first_feed: dict, second: bytes, second_feed: dict) -> float:
-    """One model's time over another's. They take turns, so a busy machine slows both alike."""
-    runs = [(open_session(first), first_feed, []), (open_session(second), second_feed, [])]
-    end = time.perf_counter() + 0.2
-    while time.perf_counter() < end or len(runs[0][2]) < 15:
-        for session, feed, times in runs:
-            for _ in range(3):
-                start = time.perf_counter()
-                session.run(None, feed)
-                times.append(time.perf_counter() - start)
-    return float(np.median(runs[0][2]) / np.median(runs[1][2]))

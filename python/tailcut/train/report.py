@@ -4,19 +4,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-import torch
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure, SubFigure
 
-from .codes import Code
+from .codes import GRIDS
 from .confidence import Curve, confidence
-from .held_out import HeldOut, Rebuilt
+from .job import MOST_TIME, Job
+from .measure import AGREEMENT_FLOOR, NOISE, Measured, Rebuilt
 
 PICTURE_FILE = "report.png"
 BLUE, RED, GREY = "#2a6fb0", "#c23b22", "#555555"
-
-AGREEMENT_FLOOR = 0.6
-"""A frontend's default `--agreement-floor`."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +45,14 @@ class Report:
     """The parity model's multiply-adds over the model's."""
     parity_cost: float
     """Its time over the model's."""
+    method: str
+    """How the parity model was made."""
+    sizes: list[dict]
+    """As in the manifest."""
+    notes: list[str]
+    """What else was tried, and what could not be done."""
+    doubts: list[str]
+    """Warnings about what the run was given."""
 
     def __str__(self) -> str:
         shares = {
@@ -59,91 +64,104 @@ class Report:
         }
         return "\n".join(
             [
-                f"Wrote {self.bundle} after {self.steps} steps. On {self.images} held-out images:",
+                f"Wrote {self.bundle}. Its parity model is {self.method}.",
+                *(f"note: {note}" for note in self.notes),
+                f"On {self.images} held-out images:",
                 *(f"  {name:<40}{x:7.1%}" for name, x in shares.items() if x is not None),
-                f"The parity model takes {self.parity_work:.2f} times the model's multiply-adds "
+                f"A full group takes {self.parity_work:.2f} times the model's multiply-adds "
                 f"and {self.parity_cost:.2f} times its time.",
+                "  Members   Time   Agreement   Each member is",
+                *map(_describe, self.sizes),
                 f"Pictures: {self.bundle / PICTURE_FILE}",
                 *self.warnings(),
             ]
         )
 
     def warnings(self) -> list[str]:
-        if self.agreement >= AGREEMENT_FLOOR:
-            return []
-        return [
-            f"warning: {self.agreement:.1%} agreement is below the floor of {AGREEMENT_FLOOR:.0%}, "
-            "so this version will serve exact answers only and spend nothing on parity",
-            "hint: check `--mean`, `--std` and `--form`; try a smaller `--k` or more `--minutes`",
-        ]
+        warnings = list(self.doubts)
+        if self.agreement < AGREEMENT_FLOOR:
+            warnings += [
+                f"warning: {self.agreement:.1%} agreement is below the floor of "
+                f"{AGREEMENT_FLOOR:.0%}, so this version will serve exact answers only and spend "
+                "nothing on parity",
+                "hint: check `--mean`, `--std` and `--form`; try a smaller `--k`, or more time",
+            ]
+        if self.parity_cost > NOISE * MOST_TIME:
+            warnings += [
+                f"warning: nothing useful fits a full group in {MOST_TIME} times the model's time",
+                "hint: a smaller `--k` is quicker",
+            ]
+        return warnings
 
     def _repr_png_(self) -> bytes:
         """A notebook shows the picture."""
         return (self.bundle / PICTURE_FILE).read_bytes()
 
 
-def draw(
-    path: Path,
-    title: str,
-    code: Code,
-    held_out: HeldOut,
-    names: list[str],
-    by_size: list[Rebuilt],
-    one_class: Rebuilt | None,
-    curves: list[Curve],
-) -> None:
-    full = by_size[-1]
+def _describe(size: dict) -> str:
+    member = "part of one image"
+    if "tile" in size:
+        member = "{}x{} pixels".format(*size["tile"])
+    if "window" in size:
+        member += ", from {2}x{3} at row {0}, column {1}".format(*size["window"])
+    return f"  {size['members']:7} {size['time']:6.2f} {size['agreement']:11.1%}   {member}"
+
+
+def draw(path: Path, title: str, job: Job, measured: Measured, names: list[str]) -> None:
+    k, full = job.code.k, measured.full
+    partial = measured.best(k - 1)
     # The first groups, not the best ones, and then the next with a mistake.
-    rows = [("a group", full, 0), ("a partial group", by_size[-2], len(by_size[-2].images) - 1)]
-    if one_class:
-        rows.append(("one class", one_class, 0))
+    rows = [("a group", full, 0), ("a partial group", partial, len(partial.images) - 1)]
+    if measured.one_class:
+        rows.append(("one class", measured.one_class, 0))
     if mistakes := [group for group, row in enumerate(full.agrees) if group and not row.all()]:
         rows.append(("a mistake", full, mistakes[0]))
 
     heights = [2.3 * len(rows), 2.8]
-    figure = Figure((max(9, 1.9 * (code.k + 1)), sum(heights)), layout="constrained")
+    figure = Figure((max(9, 1.9 * (k + 1)), sum(heights)), layout="constrained")
     figure.suptitle(title, fontweight="bold")
     pictures, charts = figure.subfigures(2, 1, height_ratios=heights)
-    grid = pictures.subplots(len(rows), code.k + 1)
+    grid = pictures.subplots(len(rows), k + 1)
     for axes, (name, rebuilt, group) in zip(grid, rows, strict=True):
-        curve = curves[rebuilt.images.shape[1] - 1]
-        _draw_group(axes, code, held_out, names, rebuilt, group, curve)
+        curve = measured.best(rebuilt.size.members).curve
+        _draw_group(axes, job, names, rebuilt, group, curve)
         axes[0].set_ylabel(name)
     for slot, axis in enumerate(grid[0]):
-        axis.set_title(f"member {slot + 1}" if slot < code.k else "parity query", fontsize=10)
-    _draw_charts(charts, by_size, one_class, curves[-1])
+        axis.set_title(f"member {slot + 1}" if slot < k else "parity query", fontsize=10)
+    by_size = [measured.best(members) for members in range(1, k + 1)]
+    _draw_charts(charts, by_size, measured.one_class, full.curve)
     figure.savefig(path, dpi=90)
 
 
 def _draw_group(
-    axes: list[Axes],
-    code: Code,
-    held_out: HeldOut,
-    names: list[str],
-    rebuilt: Rebuilt,
-    group: int,
-    curve: Curve,
+    axes: list[Axes], job: Job, names: list[str], rebuilt: Rebuilt, group: int, curve: Curve
 ) -> None:
-    images, slots = rebuilt.images[group], torch.arange(code.k)
+    held_out, form, images = job.held_out, job.model.form, rebuilt.images[group]
     for axis in axes:
         axis.set(xticks=[], yticks=[], frame_on=False)
     for slot, image in enumerate(images):
         _show(axes[slot], held_out.pixels[image])
-        sure = confidence(curve, rebuilt.gap[group, slot].item())
+        sure = confidence(curve, rebuilt.gap[group, slot])
         lines = [
-            f"model: {names[held_out.labels[image]]:.18}",
-            f"rebuilt: {names[rebuilt.labels[group, slot]]:.14} ({sure:.2f})",
+            f"model: {form.describe(held_out.exact[image], names):.18}",
+            f"rebuilt: {form.describe(rebuilt.scores[group, slot], names):.14} ({sure:.2f})",
         ]
         if held_out.truth is not None:
             lines.insert(0, f"true: {names[held_out.truth[image]]:.18}")
         colour = GREY if rebuilt.agrees[group, slot] else RED
         axes[slot].set_xlabel("\n".join(lines), fontsize=9, color=colour)
-    members, present = held_out.pixels[images[slots % len(images)]], (slots < len(images)).float()
-    _show(axes[-1], code.encode(members[None], present[None])[0].detach().byte())
+    [query] = rebuilt.size.encode(held_out.pixels[images][None])["parity"]
+    _show(axes[-1], query if query.ndim == 3 else _side_by_side(query, job.code.k))
 
 
-def _show(axis: Axes, pixels: torch.Tensor) -> None:
-    axis.imshow(pixels.permute(1, 2, 0).squeeze(2).numpy(), cmap="gray", vmin=0, vmax=255)
+def _side_by_side(tiles: np.ndarray, k: int) -> np.ndarray:
+    rows, columns = GRIDS[k]
+    blank = np.full((rows * columns - len(tiles), *tiles.shape[1:]), 255, np.uint8)
+    return np.block([list(row) for row in np.split(np.concatenate([tiles, blank]), rows)])
+
+
+def _show(axis: Axes, pixels: np.ndarray) -> None:
+    axis.imshow(np.moveaxis(pixels, 0, 2), cmap="gray", vmin=0, vmax=255)
 
 
 def _draw_charts(
@@ -157,7 +175,7 @@ def _draw_charts(
     bars.bar_label(drawn, fmt="%.1f", fontsize=9)
     bars.set(title="Agreement with the model, %", xlabel="members in the group")
 
-    sure, agrees = confidence(curve, by_size[-1].gap.numpy()), by_size[-1].agrees.numpy()
+    sure, agrees = confidence(curve, by_size[-1].gap), by_size[-1].agrees
     floors = np.linspace(0, sure.max(), 100)
     gate.plot(floors, [100 * agrees[sure >= x].mean() for x in floors], color=BLUE, label="agree")
     gate.plot(floors, [100 * (sure >= x).mean() for x in floors], color=GREY, label="are served")

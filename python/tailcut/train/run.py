@@ -1,28 +1,33 @@
-"""A training run, start to finish: check, size, fit, measure, write."""
+"""A training run, start to finish: check, make candidates, measure them, write the best."""
 
 import os
 import re
 import time
 from collections.abc import Sequence
-from dataclasses import replace
+from importlib.util import find_spec
 from pathlib import Path
 
-import torch
+import onnx
 
-from . import bundle, report
-from .codes import CODES, GRIDS, Code, Task, tile_size
-from .confidence import calibrate
+from . import bundle, normalisation, report
+from .codes import CODES, GRIDS, Stacked
+from .console import say
+from .cost import Stopwatch, multiply_adds
+from .derived import Cannot, Derived
 from .errors import Unusable
-from .fit import Checkpoint, fit, say
-from .groups import Groups
-from .held_out import HeldOut, split
+from .held_out import Sample, split
 from .images import Images
-from .model import Model, multiply_adds, time_ratio
+from .job import Candidate, Job
+from .measure import Measured, measure
+from .model import Model
 from .report import ExactOnly, Report
-from .sizing import choose_layers
 
 STEPS = 12_000
 MINUTES = 15.0
+MINUTES_IN_INT8 = 4.5
+"""A quantised parity model sees most of each photo, so fine-tuning soon has little left to add."""
+
+WEIGHTS = ("best", "own", "new")
 
 
 def train(
@@ -42,7 +47,9 @@ def train(
     name: str | None = None,
     version: str = "1",
     labels: Sequence[str] | None = None,
-    minutes: float = MINUTES,
+    weights: str = "best",
+    quantise: bool = True,
+    minutes: float | None = None,
     steps: int = STEPS,
     threads: int | None = None,
     seed: int = 0,
@@ -55,31 +62,26 @@ def train(
     started, out, version = time.monotonic(), Path(out), str(version)
     name = name or re.sub(r"[^A-Za-z0-9_-]+", "-", Path(model).stem)
     threads = len(os.sched_getaffinity(0)) if threads is None else threads
-    _check_settings(code, k, seed, minutes=minutes, steps=steps, threads=threads)
+    limit = MINUTES if minutes is None else minutes
+    _check_settings(code, k, weights, seed=seed, steps=steps)
+    _check_positive(minutes=limit, threads=threads)
     bundle.check_name("--name", name)
     bundle.check_name("--version", version)
     bundle.check_free(out)
 
-    device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
-    model = Model(
-        Path(model), mean, std, size, output, resize, device.type == "cuda", form, threshold
-    )
+    model = Model(Path(model), mean, std, size, output, resize, form, threshold)
     for note in model.outputs.notes:
         say(f"note: {note}")
     if model.form is None:
         bundle.make_folder(out)
         bundle.write_exact_only(out, model, name, version)
         return ExactOnly(out)
-    task = Task(model.image_shape, model.classes, model.form)
-    _check_fit(model, task, k, labels)
+    _check_fit(model, k, labels)
     images = Images(Path(data), model.image_shape, resize)
     kept, training = split(images)
     say(f"{model}; {len(images)} images")
 
-    reading = time.monotonic()
-    held_out = HeldOut(model, images, kept, threads, seconds=3 * minutes)
-    # Measuring at the end runs these images through a network a few more times.
-    reserve = 2 + 3 * (time.monotonic() - reading)
+    held_out = Sample(model, images, kept, threads, seconds=3 * limit)
     if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
         say("warning: the model gives every image the same answer; check `--mean` and `--std`")
     if labels is None and held_out.truth is not None:
@@ -92,55 +94,129 @@ def train(
         "data": images.fingerprint(),
         "code": code,
         "k": k,
+        "quantise": quantise,
         "seed": seed,
     }
-    checkpoint = Checkpoint(out / "checkpoint.pt", settings)
-    bundle.make_folder(out)
-
-    # A small network gains nothing from more threads. The others read and label its images.
-    torch.set_num_threads(min(max(1, 2 * threads // 3), 8 if model.is_small else 24))
-    torch.set_flush_denormal(True)
-    task = replace(task, temperature=model.form.temperature(held_out.exact))
-    saved = checkpoint.saved
-    layers = saved["layers"] if saved else choose_layers(model, CODES[code], task, k)
-    torch.manual_seed(seed)
-    code = CODES[code](task, k, layers)
-    say(f"training `{code.name}` for k={k} on {device.type}: channels {[c for c, _ in layers]}")
-    taken = fit(
-        code,
-        layers,
-        Groups(model, images, training, k, seed),
-        checkpoint,
+    job = Job(
+        model=model,
+        code=CODES[code](k, model.classes, model.form),
+        images=images,
+        training=training,
+        held_out=held_out,
+        out=out,
+        settings=settings,
+        seed=seed,
         steps=steps,
-        seconds=max(60 * minutes - (time.monotonic() - started) - reserve, 15 * minutes),
-        device=device,
-        workers=max(1, threads - torch.get_num_threads()),
+        threads=threads,
+        started=started,
+        minutes=limit,
     )
-    if taken < steps / 10:
-        say(f"warning: time ran out after {taken} of {steps} steps; more `--minutes` would help")
+    bundle.make_folder(out)
+    doubts = [doubt] if (doubt := normalisation.check(job)) else []
+    for doubt in doubts:
+        say(doubt)
+
+    contest = _Contest(job)
+    if weights != "new" and isinstance(job.code, Stacked):
+        contest.try_own_weights(quantise, may_end_early=minutes is None)
+    if weights != "own":
+        contest.try_new_weights()
+    winner = contest.winner()
     if images.unreadable:
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
 
-    result = _finish(out, model, code, held_out, taken, name, version, labels and list(labels))
-    checkpoint.path.unlink()
+    result = _finish(job, contest, winner, name, version, labels and list(labels), doubts)
+    for checkpoint in ("checkpoint.pt", "tuning.pt"):
+        (out / checkpoint).unlink(missing_ok=True)
     return result
 
 
-def _check_settings(code: str, k: int, seed: int, **positive: float) -> None:
+class _Contest:
+    """Makes and measures the candidates that suit the model."""
+
+    def __init__(self, job: Job):
+        self.job, self.stopwatch = job, Stopwatch(job.model)
+        self.entries: list[Measured] = []
+        self.notes: list[str] = []
+        self.reserve = 2.0 + 3 * len(job.held_out) * self.stopwatch.model_seconds / job.threads
+        """Seconds that measuring one more will take."""
+
+    def try_own_weights(self, quantise: bool, may_end_early: bool) -> None:
+        say("searching sizes and crops for the model's own weights")
+        try:
+            derived = Derived(self.job, self.stopwatch, quantise, self.notes)
+        except Cannot as reason:
+            self.notes.append(f"the model's own weights could not be used: {reason}")
+            return
+        self._enter(derived.untuned())
+        # On tiny images the time is better spent on a new network.
+        if not self.job.model.is_small and self._can_train("fine-tuned"):
+            is_brief = may_end_early and derived.precision.operators
+            seconds = self.job.seconds_left(MINUTES_IN_INT8 if is_brief else None)
+            if seconds > 3 * self.reserve and (tuned := derived.tuned(seconds - 2 * self.reserve)):
+                self._enter(tuned)
+
+    def try_new_weights(self) -> None:
+        job = self.job
+        is_needed = job.model.is_small or not any(entry.is_in_time for entry in self.entries)
+        if is_needed and self._can_train("trained from scratch"):
+            from .scratch import from_scratch
+
+            seconds = max(job.seconds_left() - self.reserve, 15 * job.minutes)
+            self._enter(from_scratch(job, self.stopwatch, seconds))
+
+    def _can_train(self, how: str) -> bool:
+        if self.job.steps and not find_spec("torch"):
+            self.notes.append(f"nothing was {how}, since PyTorch is not installed")
+            return False
+        return self.job.steps > 0
+
+    def _enter(self, candidate: Candidate) -> None:
+        start = time.monotonic()
+        self.entries.append(measure(self.job, candidate, self.stopwatch))
+        self.reserve = 2 + time.monotonic() - start
+        say(_outcome(self.entries[-1]))
+
+    def winner(self) -> Measured:
+        if not self.entries:
+            raise Unusable(
+                "; ".join(["no parity model could be made", *self.notes]),
+                "training one from scratch needs PyTorch (`make train-deps`, or the `train` "
+                "extra), `--steps` above 0, and `--weights` other than `own`",
+            )
+        return max(self.entries, key=lambda entry: entry.merit)
+
+
+def _outcome(entry: Measured) -> str:
+    full = entry.full
+    return (
+        f"{entry.candidate.description}: {full.agreement:.1%} agreement in full groups, "
+        f"in {full.time:.2f} times the model's time"
+    )
+
+
+def _check_settings(code: str, k: int, weights: str, **counts: int) -> None:
     if code not in CODES:
         raise Unusable(f"there is no code `{code}`", f"pass one of {', '.join(CODES)}")
     if k not in GRIDS:
         raise Unusable(f"groups of {k} are not supported", f"pass `--k` from {list(GRIDS)}")
-    if seed < 0:
-        raise Unusable(f"`--seed` is {seed}", "pass 0 or more")
-    for flag, value in positive.items():
+    if weights not in WEIGHTS:
+        raise Unusable(f"`--weights` is `{weights}`", f"pass one of {', '.join(WEIGHTS)}")
+    for flag, value in counts.items():
+        if value < 0:
+            raise Unusable(f"`--{flag}` is {value}", "pass 0 or more")
+
+
+def _check_positive(**values: float) -> None:
+    for flag, value in values.items():
         if not value > 0:
             raise Unusable(f"`--{flag}` is {value}", "pass a number above 0")
 
 
-def _check_fit(model: Model, task: Task, k: int, labels: Sequence[str] | None) -> None:
-    if min(tile_size(task, k)) < 2:
+def _check_fit(model: Model, k: int, labels: Sequence[str] | None) -> None:
+    rows, columns = GRIDS[k]
+    if min(model.height // rows, model.width // columns) < 2:
         raise Unusable(
             f"images of {model.height}x{model.width} are too small to fit {k} in one",
             "pass a smaller `--k`",
@@ -153,51 +229,54 @@ def _check_fit(model: Model, task: Task, k: int, labels: Sequence[str] | None) -
 
 
 def _finish(
-    out: Path,
-    model: Model,
-    code: Code,
-    held_out: HeldOut,
-    steps: int,
+    job: Job,
+    contest: _Contest,
+    winner: Measured,
     name: str,
     version: str,
     labels: list[str] | None,
+    doubts: list[str],
 ) -> Report:
-    """Measures and calibrates the trained code, and writes the picture and the bundle."""
-    by_size = [held_out.rebuild(code, held_out.random_groups(n + 1)) for n in range(code.k)]
-    albums = held_out.one_class_groups(code.k)
-    one_class = held_out.rebuild(code, albums) if len(albums) else None
-    curves = [calibrate(rebuilt.gap.numpy(), rebuilt.agrees.numpy()) for rebuilt in by_size]
-
-    base = model.bytes, model.sample_feed()
-    parity = bundle.parity_onnx(code), bundle.parity_feed(code)
+    """Writes the picture and the bundle."""
+    model, held_out, full, k = job.model, job.held_out, winner.full, job.code.k
+    code = job.code.spec() | winner.spec()
+    losers = [f"also tried {_outcome(entry)}" for entry in contest.entries if entry is not winner]
+    model_work = multiply_adds(onnx.load_from_string(model.bytes), model.sample_feed())
     result = Report(
-        bundle=out,
+        bundle=job.out,
         images=len(held_out),
-        steps=steps,
+        steps=winner.candidate.steps,
         base_top1=held_out.top1(held_out.labels),
-        rebuilt_top1=held_out.top1(by_size[-1].labels, by_size[-1].images),
-        agreement=by_size[-1].agreement,
-        agreement_partial=min(rebuilt.agreement for rebuilt in by_size[:-1]),
-        agreement_one_class=one_class and one_class.agreement,
-        parity_work=multiply_adds(*parity) / max(1, multiply_adds(*base)),
-        parity_cost=time_ratio(*parity, *base),
+        rebuilt_top1=held_out.top1(full.scores.argmax(-1), full.images),
+        agreement=full.agreement,
+        agreement_partial=min(winner.best(members).agreement for members in range(1, k)),
+        agreement_one_class=winner.one_class and winner.one_class.agreement,
+        parity_work=full.size.multiply_adds / model_work,
+        parity_cost=full.time,
+        method=winner.candidate.description,
+        sizes=code["sizes"],
+        notes=contest.notes + losers,
+        doubts=doubts,
     )
 
-    title = f"{name} version {version}: code {code.name}, k = {code.k}, on held-out images"
+    title = f"{name} version {version}: code {job.code.name}, k = {k}, on held-out images"
     names = labels or [f"class {number}" for number in range(model.classes)]
-    report.draw(out / report.PICTURE_FILE, title, code, held_out, names, by_size, one_class, curves)
+    report.draw(job.out / report.PICTURE_FILE, title, job, winner, names)
     measured = {
         "base_top1": result.base_top1 and round(result.base_top1, 4),
         "agreement": round(result.agreement, 4),
+        "model_ms": round(1000 * contest.stopwatch.model_seconds, 3),
+        "method": result.method,
+        "notes": result.notes,
     }
     bundle.write(
-        out,
+        job.out,
         model,
-        code,
+        winner.candidate.onnx,
         name=name,
         version=version,
         labels=labels,
-        curves=curves,
+        code=code,
         measured=measured,
     )
     return result

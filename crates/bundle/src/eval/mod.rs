@@ -117,7 +117,7 @@ fn measure(
 }
 
 /// One parity inference's time over one base inference's. The two take turns, so that a busy machine
-/// slows both alike, and the lower quartile ignores the runs that were disturbed.
+/// slows both alike, and the fastest tenth leaves out the runs that were disturbed.
 fn time(
     bundle: &Bundle,
     runtime: &mut Runtime,
@@ -141,10 +141,10 @@ fn time(
         base_times.push(time(Role::Model, query)?);
         parity_times.push(time(Role::Parity(size), &parity)?);
     }
-    Ok(lower_quartile(parity_times).div_duration_f64(lower_quartile(base_times)))
+    Ok(lowest_decile(parity_times).div_duration_f64(lowest_decile(base_times)))
 }
 
-fn lower_quartile(mut times: Vec<Duration>) -> Duration {
+fn lowest_decile(mut times: Vec<Duration>) -> Duration {
     times.sort();
-    times[times.len() / 4]
+    times[times.len() / 10]
 }

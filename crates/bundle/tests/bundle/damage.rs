@@ -65,6 +65,24 @@ fn a_parity_model_must_say_what_it_was_trained_for() {
 }
 
 #[test]
+fn a_size_that_cannot_be_encoded_is_refused() {
+    for (change, phrase) in [
+        (json!({"tile": [7, 7]}), "a `tile` of [14, 14]"),
+        (json!({"window": [20, 0, 14, 14]}), "beyond the image"),
+        (json!({"window": [u64::MAX, 0, 14, 14]}), "beyond the image"),
+        (json!({"window": [0, 0, 10, 20]}), "larger than its `window`"),
+        (json!({"window": [0, 0, 14, 14], "tile": [0, 14]}), "is empty"),
+        (json!({"discount": -1}), "`discount`"),
+        (json!({"confidence": [[0.5, 2]]}), "from 0 to 1"),
+    ] {
+        let mut size =
+            json!({"members": 4, "time": 1, "work": 1, "agreement": 1, "tile": [14, 14]});
+        size.as_object_mut().unwrap().extend(change.as_object().unwrap().clone());
+        assert_refused(Scratch::new().set("/code/sizes/0", size).open(), &[MANIFEST_FILE, phrase]);
+    }
+}
+
+#[test]
 fn an_impossible_manifest_is_refused() {
     let escaping = json!({"model.onnx": "", "parity.onnx": "", "../secret": ""});
     for (pointer, value, phrase) in [

@@ -20,13 +20,22 @@ fn demo(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../demo").join(path)
 }
 
-/// A copy of the first demo bundle, for a test to change.
+/// A bundle as release 0.1 wrote them: one mosaic for any number of members, and no sizes.
+fn format_1() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1")
+}
+
+/// A copy of a bundle, by default the demo's first, for a test to change.
 struct Scratch(TempDir);
 
 impl Scratch {
     fn new() -> Self {
+        Self::of(&demo("bundles/1"))
+    }
+
+    fn of(bundle: &Path) -> Self {
         let scratch = Self(TempDir::new().unwrap());
-        for entry in fs::read_dir(demo("bundles/1")).unwrap().map(Result::unwrap) {
+        for entry in fs::read_dir(bundle).unwrap().map(Result::unwrap) {
             fs::copy(entry.path(), scratch.0.path().join(entry.file_name())).unwrap();
         }
         scratch

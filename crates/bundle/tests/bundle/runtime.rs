@@ -5,8 +5,9 @@ use std::fs;
 use serde_json::json;
 use tailcut_bundle::eval::{Summary, evaluate};
 use tailcut_bundle::{Bundle, Dataset, MODEL_FILE, Runtime, Split};
+use tailcut_core::{Code, Role};
 
-use crate::{Scratch, assert_refused, demo};
+use crate::{Scratch, assert_refused, demo, format_1};
 
 #[test]
 fn a_wrong_length_is_rejected_and_harms_no_later_query() {
@@ -25,6 +26,7 @@ fn a_wrong_length_is_rejected_and_harms_no_later_query() {
 
 #[test]
 fn models_that_do_not_fit_the_manifest_are_refused() {
+    let tile = json!({"name": "tile", "k": 4, "losses_covered": 1});
     for (pointer, value, phrases) in [
         ("/input/name", json!("pixels"), ["model.onnx", "no input named `pixels`"]),
         ("/input/datatype", json!("FP32"), ["model.onnx", "calls for FP32"]),
@@ -32,8 +34,29 @@ fn models_that_do_not_fit_the_manifest_are_refused() {
         ("/output/name", json!("logits"), ["model.onnx", "no output named `logits`"]),
         ("/code/k", json!(3), ["parity.onnx", "`present`"]),
     ] {
-        let scratch = Scratch::coded("tile", 4, [1, 28, 28]).set(pointer, value);
+        let scratch = Scratch::of(&format_1()).set("/code", tile.clone()).set(pointer, value);
         assert_refused(Runtime::load(&scratch.open().unwrap()), &phrases);
+    }
+}
+
+#[test]
+fn a_bundle_from_before_sizes_still_rebuilds() {
+    let bundle = Bundle::open(format_1()).unwrap();
+    let data = Dataset::open(demo("images"), &bundle, Split::Test).unwrap();
+    let summary = evaluate(&bundle, &data, 0, 2).unwrap();
+    // What the release that wrote it measured.
+    assert!((summary.agreement - 0.9535).abs() < 0.002, "{summary}");
+    assert!((summary.agreement_alone - 0.9555).abs() < 0.002, "{summary}");
+    assert!(summary.calibration_error < 0.012, "{summary}");
+}
+
+#[test]
+fn a_parity_query_holds_only_its_filled_slots() {
+    let bundle = Bundle::open(demo("bundles/1")).unwrap();
+    for members in 1..=4 {
+        let role = Role::Parity(bundle.best_size(members).unwrap());
+        assert_eq!(bundle.input_bytes(role), members * 14 * 14);
+        assert_eq!(bundle.work(role), members as f32 / 4.0);
     }
 }
 

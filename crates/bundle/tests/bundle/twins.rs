@@ -40,8 +40,12 @@ fn every_code_and_group_size_matches_the_trainer() {
             pixels.chunks(values).map(|row| Bytes::copy_from_slice(row).into()).collect();
         let size = bundle.best_size(members.len()).unwrap();
         let query = bundle.encode(size, &members).as_ref().to_vec();
-        let hex: String = query.iter().map(|byte| format!("{byte:02x}")).collect();
-        assert_eq!(hex, case.parity_query_hex, "{name}");
+        let hex = &case.parity_query_hex;
+        let byte = |at| u8::from_str_radix(&hex[2 * at..][..2], 16).unwrap();
+        // The two sides interpolate with different roundings. All else is in whole numbers.
+        let slack = u8::from(bundle.manifest().code.sizes[0].window.is_some());
+        assert_eq!(2 * query.len(), hex.len(), "{name}");
+        assert!((0..query.len()).all(|at| query[at].abs_diff(byte(at)) <= slack), "{name}");
 
         let parity = case.parity_output.into();
         for (slot, expected) in case.rebuilt.iter().enumerate() {

@@ -1,16 +1,12 @@
 """The stream of training groups: images, lightly altered, with the model's outputs for them."""
 
-from collections import deque
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import count
 
 import numpy as np
 import torch
 
-from .images import Images
-from .model import Model
+from ..images import Images
+from ..model import Model
 
 Batch = tuple[torch.Tensor, torch.Tensor, torch.Tensor]
 """Members [G, k, C, H, W], their exact outputs [G, k, classes], and `present` [G, k]."""
@@ -45,15 +41,6 @@ class Groups:
             torch.from_numpy(exact).unflatten(0, (groups, self.k)),
             torch.from_numpy(present).float(),
         )
-
-    def stream(self, first_step: int, workers: int) -> Iterator[Batch]:
-        """Batches in order, prepared by `workers` threads while the caller trains."""
-        with ThreadPoolExecutor(workers) as pool:
-            ahead = deque()
-            for step in count(first_step):
-                ahead.append(pool.submit(self.batch, step))
-                if len(ahead) > workers + 1:
-                    yield ahead.popleft().result()
 
 
 def augment(pixels: np.ndarray, random: np.random.Generator) -> np.ndarray:

@@ -3,37 +3,43 @@
 import math
 from collections.abc import Iterator
 
-from .bundle import parity_feed, parity_onnx
-from .codes import Code, Task
-from .model import Model, multiply_adds, time_ratio
+import numpy as np
+import onnx
+
+from ..cost import Stopwatch, multiply_adds
+from ..job import MOST_TIME
+from ..model import Model, open_session
 from .networks import Layers, classifier_multiply_adds
+from .students import Student, Task
 
 MOST_WORK = 1.25
 """The parity model's multiply-adds, over the model's."""
 
-MOST_TIME = 1.45
-"""Its time over the model's. We promise 1.5, and leave room for noise in measuring it."""
+AIM = 0.94 * MOST_TIME
+"""Its time over the model's. A few microseconds are hard to measure, so this leaves room."""
 
 WIDEST_UNIT = 48
 """A wider network could not be trained in any reasonable time, however large the model."""
 
 
-def choose_layers(model: Model, code: type[Code], task: Task, k: int) -> Layers:
+def choose_layers(model: Model, student: type[Student], task: Task, stopwatch: Stopwatch) -> Layers:
     """The largest network within both limits, or else the smallest there is."""
-    images, shape = code.view(task, k)
-    feed = model.sample_feed()
-    budget = MOST_WORK * multiply_adds(model.bytes, feed) / images
+    images, shape = student.view(task, task.code.k)
+    budget = (
+        MOST_WORK * multiply_adds(onnx.load_from_string(model.bytes), model.sample_feed()) / images
+    )
+    group = np.zeros((1, task.code.k, *task.shape), np.uint8)
     candidates = list(_candidates(max(shape[1:])))
     too_slow = budget
     for layers in candidates[:-1]:
-        work = classifier_multiply_adds(shape, layers, task.classes)
+        work = classifier_multiply_adds(shape, layers, task.code.classes)
         if work > too_slow:
             continue
-        trial = code(task, k, layers)
-        ratio = time_ratio(parity_onnx(trial), parity_feed(trial), model.bytes, feed)
-        if ratio <= MOST_TIME:
+        trial = student(task, layers)
+        [ratio] = stopwatch.ratios([(open_session(trial.onnx()), trial.encode(group))], seconds=1)
+        if ratio <= AIM:
             return layers
-        too_slow = work * min(0.95, 1.1 * MOST_TIME / ratio)
+        too_slow = work * min(0.97, 1.1 * AIM / ratio)
     return candidates[-1]
 
 

@@ -1,11 +1,19 @@
 """Small convolutional classifiers, sized to a budget of multiply-adds."""
 
+import io
 import math
+import warnings
 from itertools import pairwise
 
 import torch
 import torch.nn.functional as F
 from torch import nn
+
+from ..graphs import OPSET
+from ..model import Feed
+
+MEAN, SPREAD = 128, 64
+"""How a network normalises its pixels."""
 
 Shape = tuple[int, int, int]
 """Channels, height and width."""
@@ -39,7 +47,7 @@ class Classifier(nn.Module):
         self.pools = self.head.in_features != math.prod(maps[-1])
 
     def forward(self, pixels: torch.Tensor) -> torch.Tensor:
-        x = (pixels.float() - 128) / 64
+        x = (pixels.float() - MEAN) / SPREAD
         if self.training:
             x = x.contiguous(memory_format=torch.channels_last)
         x = self.blocks(x)
@@ -65,3 +73,22 @@ def _features(shape: Shape) -> int:
     """The head reads a map of up to 2x2 whole, and a larger one's averages."""
     channels, height, width = shape
     return channels * height * width if height * width <= 4 else channels
+
+
+def to_onnx(network: torch.nn.Module, feed: Feed, output: str) -> bytes:
+    """Exports `network` with a dynamic batch size."""
+    file = io.BytesIO()
+    with warnings.catch_warnings():
+        # The tracing exporter is deprecated, but it is fast and needs no further packages.
+        warnings.simplefilter("ignore")
+        torch.onnx.export(
+            network.eval(),
+            tuple(torch.from_numpy(tensor) for tensor in feed.values()),
+            file,
+            input_names=list(feed),
+            output_names=[output],
+            dynamic_axes={name: {0: "N"} for name in (*feed, output)},
+            opset_version=OPSET,
+            dynamo=False,
+        )
+    return file.getvalue()

@@ -1,0 +1,80 @@
+"""What running a model costs: its multiply-adds, and its time beside the user's model."""
+
+import math
+import time
+from collections.abc import Sequence
+
+import numpy as np
+import onnx
+import onnxruntime as ort
+from onnx import helper
+
+from .model import Feed, Model, open_session
+
+Run = tuple[ort.InferenceSession, Feed]
+
+
+def trace(model: onnx.ModelProto, feed: Feed) -> dict[str, tuple[int, ...]]:
+    """The shape of every tensor, by running the model."""
+    traced = onnx.ModelProto()
+    traced.CopyFrom(model)
+    names = [name for node in model.graph.node for name in node.output if name]
+    del traced.graph.output[:]
+    traced.graph.output.extend(onnx.ValueInfoProto(name=name) for name in names)
+    values = open_session(traced.SerializeToString(), optimise=False).run(names, feed)
+    tensors = feed | dict(zip(names, values, strict=True))
+    shapes = {name: x.shape for name, x in tensors.items() if isinstance(x, np.ndarray)}
+    return shapes | {tensor.name: tuple(tensor.dims) for tensor in model.graph.initializer}
+
+
+def multiply_adds(model: onnx.ModelProto, feed: Feed) -> int:
+    """Counts the convolutions' and matrix products' work on `feed`. It is at least 1."""
+    shapes, total = trace(model, feed), 0
+    for node in model.graph.node:
+        kind = node.op_type.removeprefix("QLinear").removesuffix("Integer")
+        if kind == "Conv":
+            weights = node.input[3 if node.op_type.startswith("QLinear") else 1]
+            total += math.prod(shapes[node.output[0]]) * math.prod(shapes[weights][1:])
+        elif kind in ("Gemm", "QGemm", "MatMul"):
+            total += math.prod(shapes[node.output[0]]) * shapes[node.input[0]][-1]
+    return max(1, total)
+
+
+class Stopwatch:
+    """Times other models against the user's. They take turns, so a busy machine slows all alike,
+    and the fastest tenth leaves out the runs that were disturbed."""
+
+    FEWEST_ROUNDS, MOST_ROUNDS = 8, 300
+
+    def __init__(self, model: Model):
+        self._model = open_session(model.bytes), model.sample_feed()
+        self._nothing = _nothing()
+        self.model_seconds = 0.0
+        """As of the last measurement."""
+        self.ratios([], seconds=0.1)
+
+    def ratios(self, runs: Sequence[Run], seconds: float) -> list[float]:
+        """Each one's time over the model's, measured for about `seconds`."""
+        # As on a server, each finds the caches as a query left them.
+        turns = [x for run in (self._nothing, *runs) for x in (self._model, run)]
+        rounds, end = [], time.perf_counter() + seconds
+        while len(rounds) < (self.MOST_ROUNDS if time.perf_counter() < end else self.FEWEST_ROUNDS):
+            rounds.append([_time(*run) for run in turns])
+        rounds = np.array(rounds)
+        # A server does not pay for Python, which is a fifth of a tiny model's time.
+        overhead, *others = np.quantile(rounds[:, 1::2], 0.1, axis=0).tolist()
+        self.model_seconds = max(float(np.quantile(rounds[:, ::2], 0.1)) - overhead, 1e-6)
+        return [max(other - overhead, 1e-6) / self.model_seconds for other in others]
+
+
+def _time(session: ort.InferenceSession, feed: Feed) -> float:
+    start = time.perf_counter()
+    session.run(None, feed)
+    return time.perf_counter() - start
+
+
+def _nothing() -> Run:
+    ports = ([helper.make_tensor_value_info(name, onnx.TensorProto.UINT8, [1])] for name in "xy")
+    graph = helper.make_graph([helper.make_node("Identity", ["x"], ["y"])], "nothing", *ports)
+    model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
+    return open_session(model.SerializeToString()), {"x": np.zeros(1, np.uint8)}

@@ -1,0 +1,179 @@
+"""From the user's file to candidates, with a note of every step that it did not allow."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+
+import numpy as np
+import onnx
+
+from ..console import say
+from ..cost import Stopwatch, multiply_adds
+from ..errors import Unusable
+from ..held_out import Sample
+from ..job import MOST_TIME, Candidate, Job, Size
+from . import network as networks
+from . import quantising
+from .network import Cannot
+from .resizing import resizable
+from .search import Search, Trial
+from .views import View, Views
+
+LIMITS = (MOST_TIME, 0.55, 0.38)
+"""For each number of members we offer the best size within each of these times."""
+
+SEARCH_PHOTOS = 384
+SEARCH_RUNS = 40
+"""Roughly how many of the model's inferences the whole search costs for each photo."""
+
+RANGE_PHOTOS = 96
+
+
+@dataclass(frozen=True)
+class Precision:
+    name: str
+    operators: set[str] | None = None
+    """Those that we quantise."""
+
+
+class Derived:
+    """Constructing it searches. It raises `Cannot` if the graph is of no use at all."""
+
+    def __init__(self, job: Job, stopwatch: Stopwatch, quantise: bool, notes: list[str]):
+        self.job, self.notes = job, notes
+        affordable = job.seconds_left() / 4 * job.threads / SEARCH_RUNS / stopwatch.model_seconds
+        count = int(np.clip(affordable, 16, SEARCH_PHOTOS))
+        indices = np.random.default_rng(job.seed).permutation(job.training)[:count]
+        self.sample = Sample(job.model, job.images, indices, job.threads, job.seconds_left() / 10)
+        self.network = self._open()
+        self.views = Views((job.model.height, job.model.width), networks.first_stride(self.network))
+        self.takes_batches = networks.takes_batches(self.network, self.sample.pixels[:3])
+
+        searches = {}
+        for precision in self._precisions(quantise):
+            with self._attempt(f"the model's graph could not be used in {precision.name}"):
+                search = Search(
+                    job, self._prepared(self.network, precision), self.views, self.sample
+                )
+                search.time_tiles(stopwatch)
+                searches[search] = precision
+        if not searches:
+            raise Cannot("it runs in no precision")
+        self.search = min(searches, key=self._shortfall)
+        self.precision = searches[self.search]
+        if len(self.search.times) == 1:
+            notes.append("the model's graph takes no other image size, so it was not resized")
+        if self.precision.operators is None and any(p.operators for p in searches.values()):
+            notes.append("int8 was tried, and did no better in the same time on this machine")
+        self.plan = self._plan()
+
+    def _open(self) -> onnx.ModelProto:
+        model, pixels = self.job.model, self.sample.pixels[:4]
+        exact = model.form.probabilities(self.sample.exact[:4])
+
+        def checked(network: onnx.ModelProto) -> onnx.ModelProto:
+            found = model.form.as_logits.probabilities(networks.run(network, pixels))
+            if not np.allclose(found, exact, 0, 0.05):
+                raise Cannot("its answers changed")
+            return network
+
+        try:
+            network = checked(networks.from_model(model))
+        except Exception as error:
+            raise Cannot(error) from error
+        with self._attempt("the model's graph could not be freed from its image size"):
+            network = checked(resizable(network, pixels[0]))
+        return network
+
+    @contextmanager
+    def _attempt(self, failure: str) -> Iterator[None]:
+        """ONNX's tools raise errors of every type on a graph that they do not know."""
+        try:
+            yield
+        except Unusable:
+            raise
+        except Exception as error:
+            self.notes.append(f"{failure}: {Cannot(error)}")
+
+    def _precisions(self, quantise: bool) -> list[Precision]:
+        if quantising.is_quantised(self.network):
+            self.notes.append("the model is quantised already, so only fewer pixels can save time")
+            return [Precision("its own int8")]
+        recipes = quantising.recipes(self.network) if quantise else []
+        return [Precision("its own precision"), *(Precision("int8", recipe) for recipe in recipes)]
+
+    def _prepared(
+        self, network: onnx.ModelProto, precision: Precision, views: list[View] | None = None
+    ) -> onnx.ModelProto:
+        """Ready to take a group. Without `views`, it is quantised for the whole image."""
+        if precision.operators:
+            views = views or [self.views.whole]
+            photos = enumerate(self.sample.pixels[:RANGE_PHOTOS])
+            tiles = [views[number % len(views)](photo) for number, photo in photos]
+            network = quantising.quantised(network, precision.operators, tiles)
+        return network if self.takes_batches else networks.one_by_one(network)
+
+    def _shortfall(self, search: Search) -> tuple:
+        """Lower is better: first a full group in time, and failing that a quick one."""
+        k = self.job.code.k
+        if trial := search.best(k, MOST_TIME):
+            return 0, trial.divergence
+        return 1, search.time(k, search.quickest().view.tile)
+
+    def _plan(self) -> list[tuple[int, Trial]]:
+        """Members and their view, for each size. The first is a full group's best."""
+        plan = []
+        for members in range(self.job.code.k, 0, -1):
+            trials = [trial for limit in LIMITS if (trial := self.search.best(members, limit))]
+            plan += [(members, x) for x in dict.fromkeys(trials) or [self.search.quickest()]]
+        return plan
+
+    def untuned(self) -> Candidate:
+        return self._candidate(self.search.network, self.plan, "not fine-tuned")
+
+    def tuned(self, seconds: float) -> Candidate | None:
+        """The weights are fine-tuned on a full group's view, and used for the sizes they help."""
+        job, full, network = self.job, self.plan[0][1], None
+        if full.view == self.views.whole:
+            return None
+        with self._attempt("the parity model could not be fine-tuned"):
+            from .tuning import tune
+
+            say(f"fine-tuning on {full.view}")
+            tuned, view, steps = tune(job, self.network, full, self.takes_batches, seconds)
+            network = self._prepared(tuned, self.precision, [view])
+        if network is None:
+            return None
+
+        search, plain = (
+            Search(job, network, self.views, job.held_out),
+            Search(job, self.search.network, self.views, job.held_out),
+        )
+        helped = {}
+        for view in {trial.view for _, trial in self.plan}:
+            trial = search.trial(view, len(job.held_out))
+            if trial.divergence < plain.trial(view, len(job.held_out)).divergence:
+                helped[view] = trial
+        if not helped:
+            self.notes.append("fine-tuning did not help")
+            return None
+        network = networks.either({view.tile[0] for view in helped}, network, self.search.network)
+        plan = [(members, helped.get(trial.view, trial)) for members, trial in self.plan]
+        return replace(self._candidate(network, plan, f"fine-tuned for {steps} steps"), steps=steps)
+
+    def _candidate(
+        self, network: onnx.ModelProto, plan: list[tuple[int, Trial]], tuning: str
+    ) -> Candidate:
+        model = self.job.model
+        temperatures = {trial.view.tile[0]: trial.temperature for _, trial in plan}
+        parity = self.job.code.parity_model(
+            networks.softened(network, temperatures), (model.channels, "h", "w")
+        )
+        sizes = [self._size(members, trial.view) for members, trial in plan]
+        return Candidate(
+            f"the model's own weights in {self.precision.name}, {tuning}", parity, sizes
+        )
+
+    def _size(self, members: int, view: View) -> Size:
+        each = multiply_adds(self.network, {"pixels": view(self.sample.pixels[:1])})
+        return Size(members, lambda pixels: {"parity": view(pixels)}, view.spec(), members * each)

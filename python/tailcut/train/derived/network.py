@@ -1,0 +1,139 @@
+"""The user's graph as a *network*: `pixels` in, UINT8 [M, C, h, w], and `logits` out."""
+
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import onnx
+import onnxruntime as ort
+from onnx import TensorProto, helper, version_converter
+
+from ..graphs import OPSET, Graph, attributes
+from ..model import Model, open_session
+
+NORMALISED = "tailcut/normalised"
+"""The name of `(pixels - mean) * scale`, in a network that takes floats."""
+
+
+class Cannot(Exception):
+    """A step that this graph does not allow. The run goes on without it, and says why."""
+
+    def __init__(self, problem: object):
+        super().__init__(str(problem).strip().splitlines()[0][:200])
+
+
+def finish(graph: Graph, logits: str = "logits") -> onnx.ModelProto:
+    return graph.finish(("pixels", ["M", "C", "h", "w"]), (logits, "logits", ["M", "classes"]))
+
+
+def from_model(model: Model) -> onnx.ModelProto:
+    proto = onnx.load_from_string(model.bytes)
+    if _opset(proto) < OPSET:
+        proto = version_converter.convert_version(proto, OPSET)
+    graph = Graph(proto)
+    for name in ("pixels", "logits", "parity"):
+        graph.rename(name, f"theirs/{name}")
+    image, scores = (
+        f"theirs/{name}" if name in ("pixels", "logits", "parity") else name
+        for name in (model.input_name, model.output_name)
+    )
+
+    tensor = "pixels"
+    if model.datatype == "FP32":
+        mean, std = (np.float32(x).reshape(1, -1, 1, 1) for x in (model.mean, model.std))
+        centred = graph.add("Sub", graph.add("Cast", tensor, to=TensorProto.FLOAT), mean)
+        tensor = graph.add("Mul", centred, 1 / std)
+        graph.rename(tensor, tensor := NORMALISED)
+    if model.layout == "HWC":
+        tensor = graph.add("Transpose", tensor, perm=[0, 2, 3, 1])
+    graph.replace(image, tensor)
+    return _simplified(finish(graph, _logits(graph, model, scores)))
+
+
+def _opset(model: onnx.ModelProto) -> int:
+    return next(opset.version for opset in model.opset_import if opset.domain in ("", "ai.onnx"))
+
+
+def _logits(graph: Graph, model: Model, scores: str) -> str:
+    """Before the activation, if the graph ends in one, since int8 has too few steps for shares."""
+    if model.form.is_logits:
+        return scores
+    last = graph.maker(scores)
+    while last.op_type in ("Identity", "QuantizeLinear", "DequantizeLinear"):
+        last = graph.maker(last.input[0])
+    if last.op_type == model.form.activation:
+        return graph.add("Reshape", last.input[0], [-1, model.classes])
+
+    def log(shares: str) -> str:
+        return graph.add("Log", graph.add("Max", shares, np.float32(1e-12)))
+
+    if not model.form.is_tags:
+        return log(scores)
+    return graph.add("Sub", log(scores), log(graph.add("Sub", np.float32(1), scores)))
+
+
+def _simplified(network: onnx.ModelProto) -> onnx.ModelProto:
+    """With constants, padding and batch norm folded in. Only standard operators result."""
+    with tempfile.TemporaryDirectory() as folder:
+        options = ort.SessionOptions()
+        options.intra_op_num_threads, options.log_severity_level = 1, 4
+        options.graph_optimization_level = ort.GraphOptimizationLevel.ORT_ENABLE_BASIC
+        options.optimized_model_filepath = str(Path(folder, "network.onnx"))
+        ort.InferenceSession(network.SerializeToString(), options, ["CPUExecutionProvider"])
+        return finish(Graph(onnx.load(options.optimized_model_filepath)))
+
+
+def first_stride(network: onnx.ModelProto) -> int:
+    convolutions = (attributes(node) for node in network.graph.node if node.op_type == "Conv")
+    return next(convolutions, {}).get("strides", [1])[0]
+
+
+def run(network: onnx.ModelProto, pixels: np.ndarray) -> np.ndarray:
+    """One image at a time."""
+    session = open_session(network.SerializeToString())
+    return np.concatenate([session.run(None, {"pixels": x[None]})[0] for x in pixels])
+
+
+def takes_batches(network: onnx.ModelProto, pixels: np.ndarray) -> bool:
+    """Whether it runs on several images at once, with none affecting another."""
+    try:
+        [together] = open_session(network.SerializeToString()).run(None, {"pixels": pixels})
+    except Exception:
+        return False
+    alone = run(network, pixels)
+    return together.shape == alone.shape and np.allclose(together, alone, 0, 1e-4 * np.ptp(alone))
+
+
+def one_by_one(network: onnx.ModelProto) -> onnx.ModelProto:
+    """Loops over the members, for a network that does not take batches."""
+    graph = Graph(network)
+    body = onnx.compose.add_prefix_graph(network.graph, "member/")
+    rows = graph.add("Scan", graph.add("Unsqueeze", "pixels", [1]), body=body, num_scan_inputs=1)
+    return finish(graph, graph.add("Flatten", rows))
+
+
+def either(heights: set[int], first: onnx.ModelProto, second: onnx.ModelProto) -> onnx.ModelProto:
+    """Runs `first` on tiles of these heights, and `second` on the rest."""
+
+    def branch(network: onnx.ModelProto, prefix: str) -> onnx.GraphProto:
+        graph = onnx.compose.add_prefix_graph(network.graph, prefix)
+        graph.node.insert(0, helper.make_node("Identity", ["pixels"], [graph.input.pop().name]))
+        return graph
+
+    graph = Graph(first)
+    is_first = _by_height(graph, np.isin(np.arange(max(heights) + 2), list(heights)))
+    branches = {"then_branch": branch(first, "first/"), "else_branch": branch(second, "second/")}
+    return finish(graph, graph.add("If", is_first, **branches))
+
+
+def softened(network: onnx.ModelProto, temperatures: dict[int, float]) -> onnx.ModelProto:
+    """Divides the logits by the temperature for the tiles' height."""
+    graph = Graph(network)
+    table = np.float32([temperatures.get(height, 1) for height in range(max(temperatures) + 2)])
+    return finish(graph, graph.add("Div", "logits", _by_height(graph, table)))
+
+
+def _by_height(graph: Graph, table: np.ndarray) -> str:
+    """The last entry serves all greater heights."""
+    height = graph.add("Min", graph.add("Shape", "pixels", start=2, end=3), [len(table) - 1])
+    return graph.add("Gather", table, height)

@@ -1,0 +1,112 @@
+"""Static int8. Every scale is fixed here, so no member's pixels can affect another's scores."""
+
+import logging
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import onnx
+from onnxruntime.quantization import CalibrationDataReader, QuantType, quantize_static
+
+from ..graphs import Graph, attributes, walk
+from .network import NORMALISED, finish
+
+PRODUCTS = {"Conv", "Gemm", "MatMul"}
+_BETWEEN = {"Relu", "Clip", "Add", "Concat", "MaxPool", "AveragePool", "GlobalAveragePool"}
+_BETWEEN |= {"Reshape", "Flatten", "Transpose"}
+_GATES = {"Sigmoid", "Mul", "LeakyRelu"}
+
+
+def is_quantised(network: onnx.ModelProto) -> bool:
+    operators = {inner.op_type for node in network.graph.node for inner in walk(node)}
+    return any("Quantize" in name or name.startswith("QLinear") for name in operators)
+
+
+def recipes(network: onnx.ModelProto) -> list[set[str]]:
+    """The sets of operators that are worth quantising. More is faster, and may be less exact."""
+    operators = {node.op_type for node in network.graph.node}
+    if operators & {"Softmax", "LayerNormalization"}:
+        return [PRODUCTS]
+    return [PRODUCTS | _BETWEEN] + [PRODUCTS | _BETWEEN | _GATES] * ("Sigmoid" in operators)
+
+
+def quantised(
+    network: onnx.ModelProto, operators: set[str], tiles: list[np.ndarray]
+) -> onnx.ModelProto:
+    """`tiles` show the range of each tensor."""
+    graph = Graph(network)
+    _fourth_channel(graph)
+    network = finish(graph)
+    for number, node in enumerate(network.graph.node):
+        node.name = f"node/{number}"
+    # What comes before the first product only normalises pixels, which are 8 bits already.
+    first = next((n for n, x in enumerate(network.graph.node) if x.op_type in PRODUCTS), 0)
+
+    with tempfile.TemporaryDirectory() as folder, _quiet():
+        path = Path(folder, "network.onnx")
+        onnx.save(network, path)
+        quantize_static(
+            path,
+            path,
+            _Tiles(tiles),
+            op_types_to_quantize=list(operators),
+            nodes_to_exclude=[node.name for node in network.graph.node[:first]],
+            per_channel=True,
+            activation_type=QuantType.QUInt8,
+            weight_type=QuantType.QInt8,
+            extra_options={"MatMulConstBOnly": True},
+        )
+        graph = Graph(onnx.load(path))
+    return finish(graph, _unrounded(graph, "logits"))
+
+
+def _fourth_channel(graph: Graph) -> None:
+    """ONNX Runtime's fast int8 convolution takes channels in fours. A blank one saves a tenth of a
+    mobile network's whole time."""
+    first = next((node for node in graph.nodes if node.op_type == "Conv"), None)
+    weights = graph.value(first.input[1]) if first else None
+    if weights is None or weights.shape[1:2] != (3,) or attributes(first).get("group", 1) != 1:
+        return
+    first.input[1] = graph.constant(np.pad(weights, [(0, 0), (0, 1), (0, 0), (0, 0)]))
+    one_more = [0, 0, 0, 0, 0, 1, 0, 0]
+    if first.input[0] != NORMALISED:
+        first.input[0] = graph.add("Pad", first.input[0], one_more)
+        return
+    # Padding bytes, and normalising in one pass, saves another fiftieth.
+    scaling = graph.maker(NORMALISED)
+    mean, scale = (
+        graph.value(node.input[1]).ravel() for node in (graph.maker(scaling.input[0]), scaling)
+    )
+    zero = np.append(mean.round().clip(0, 255), 0).astype(np.uint8)
+    padded = graph.add("Pad", "pixels", one_more)
+    first.input[0] = graph.add("DequantizeLinear", padded, np.append(scale, scale[0]), zero)
+
+
+def _unrounded(graph: Graph, logits: str) -> str:
+    """The logits as they were before being rounded to 256 steps, which makes ties at the top."""
+    node = graph.maker(logits)
+    if node.op_type == "DequantizeLinear":
+        return _unrounded(graph, graph.maker(node.input[0]).input[0])
+    if node.op_type in ("Reshape", "Flatten"):
+        node.input[0] = _unrounded(graph, node.input[0])
+    return logits
+
+
+class _Tiles(CalibrationDataReader):
+    def __init__(self, tiles: list[np.ndarray]):
+        self._feeds = ({"pixels": tile[None]} for tile in tiles)
+
+    def get_next(self) -> dict | None:
+        return next(self._feeds, None)
+
+
+@contextmanager
+def _quiet() -> Iterator[None]:
+    """The quantiser advises, through the root logger, steps that we have taken our own way."""
+    logging.disable(logging.WARNING)
+    try:
+        yield
+    finally:
+        logging.disable(logging.NOTSET)

@@ -1,0 +1,124 @@
+"""Which views keep the model's answers best, on the user's own photos, within a time limit."""
+
+import math
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+import onnx
+
+from ..cost import Stopwatch
+from ..held_out import Sample
+from ..job import Job
+from ..model import open_session
+from .network import Cannot
+from .views import Sides, View, Views
+
+MARGIN = 0.97
+"""Of a time limit, leaving the rest for noise in measuring it."""
+
+MOST_BYTES = 2.75
+"""A parity query's pixels, over one query's. With k = 4 parity then adds 69% to the traffic."""
+
+TILES_TRIED = 3
+"""The largest tile that fits is not always the best, since it may suit the strides less."""
+
+FINALISTS = 3
+TEMPERATURES = 2 ** np.linspace(-0.5, 1.25, 15)
+
+
+@dataclass(frozen=True)
+class Trial:
+    view: View
+    divergence: float
+    """From the model's scores. It tells views apart on far fewer photos than agreement does."""
+    temperature: float
+    """A network is too sure of what it sees in a smaller map, and this makes up for that."""
+
+
+class Search:
+    """The times and the best views of one network."""
+
+    def __init__(self, job: Job, network: onnx.ModelProto, views: Views, sample: Sample):
+        self.job, self.network, self.views, self.sample = job, network, views, sample
+        self.session = open_session(network.SerializeToString())
+        self.times: dict[Sides, tuple[float, float]] = {}
+        """For each tile that the network takes: one member's, and each of a full group's."""
+        self.logits, self.best_view = cache(self._logits), cache(self._best_view)
+
+    def time_tiles(self, stopwatch: Stopwatch) -> None:
+        job, k = self.job, self.job.code.k
+        session = open_session(job.code.parity_model(self.network, (job.model.channels, "h", "w")))
+
+        def query(members: int, tile: Sides) -> tuple:
+            return session, {"parity": np.zeros((1, members, job.model.channels, *tile), np.uint8)}
+
+        def is_taken(tile: Sides) -> bool:
+            try:
+                return self._run(query(1, tile)[1]["parity"][0]).shape == (1, job.model.classes)
+            except Exception:
+                return False
+
+        tiles = list(filter(is_taken, self.views.tiles()))
+        if not tiles:
+            raise Cannot("it does not run")
+        alone = stopwatch.ratios([query(1, tile) for tile in tiles], seconds=1.5)
+        self.times = {tile: (time, time) for tile, time in zip(tiles, alone, strict=True)}
+        # Members are a little cheaper together. That matters only where a group might fit.
+        near = [tile for tile in tiles if k * self.times[tile][0] < 1.8] or tiles[-1:]
+        together = stopwatch.ratios([query(k, tile) for tile in near], seconds=4)
+        for tile, time in zip(near, together, strict=True):
+            self.times[tile] = self.times[tile][0], time / k
+
+    def time(self, members: int, tile: Sides) -> float:
+        alone, together = self.times[tile]
+        return float(np.interp(members, [1, self.job.code.k], [alone, self.job.code.k * together]))
+
+    def best(self, members: int, limit: float) -> Trial | None:
+        """The best view for a group that may take `limit` times the model's time."""
+        most_pixels = MOST_BYTES * math.prod(self.views.image) / members
+        fitting = [
+            tile
+            for tile in self.times
+            if self.time(members, tile) <= MARGIN * limit and math.prod(tile) <= most_pixels
+        ]
+        if self.views.image in fitting:
+            return self.best_view(self.views.image)
+        return _least(map(self.best_view, fitting[:TILES_TRIED]))
+
+    def quickest(self) -> Trial:
+        return self.best_view(min(self.times, key=math.prod))
+
+    def _best_view(self, tile: Sides) -> Trial:
+        """Tries every view on a quarter of the photos, and the best few on all."""
+        few = max(len(self.sample) // 4, min(len(self.sample), 24))
+        trials = {view: self.trial(view, few) for view in self.views.central(tile)}
+        # Subjects may lie to one side, so walk that way for as long as it helps.
+        while new := [
+            x for x in self.views.beside(_least(trials.values()).view) if x not in trials
+        ]:
+            trials |= {view: self.trial(view, few) for view in new}
+        finalists = sorted(trials, key=lambda view: trials[view].divergence)[:FINALISTS]
+        return _least(self.trial(view, len(self.sample)) for view in finalists)
+
+    def trial(self, view: View, photos: int) -> Trial:
+        logits, exact = self.logits(view, photos), self.sample.exact[:photos]
+        errors = [self.job.model.form.divergence(logits / t, exact) for t in TEMPERATURES]
+        errors = np.nan_to_num(errors, nan=np.inf)
+        return Trial(view, float(errors.min()), float(TEMPERATURES[errors.argmin()]))
+
+    def _logits(self, view: View, photos: int) -> np.ndarray:
+        return self.run(view, self.sample.pixels[:photos])
+
+    def run(self, view: View, pixels: np.ndarray) -> np.ndarray:
+        parts = np.array_split(
+            pixels, max(1, len(pixels) // (32 if self.job.model.is_small else 2))
+        )
+        return np.concatenate(self.job.map(lambda part: self._run(view(part)), parts))
+
+    def _run(self, tiles: np.ndarray) -> np.ndarray:
+        return self.session.run(None, {"pixels": tiles})[0]
+
+
+def _least(trials) -> Trial | None:
+    return min(trials, key=lambda trial: trial.divergence, default=None)

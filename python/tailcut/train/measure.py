@@ -1,0 +1,135 @@
+"""Runs a candidate as a fleet would, on the held-out images, and calibrates each of its sizes."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import onnxruntime as ort
+
+from .confidence import Curve, calibrate
+from .cost import Stopwatch
+from .job import MOST_TIME, Candidate, Job, Size
+from .model import open_session
+
+AGREEMENT_FLOOR = 0.6
+"""A frontend's default `--agreement-floor`."""
+
+NOISE = 1.1
+"""How far a second measurement of a time may exceed the first."""
+
+
+@dataclass(frozen=True)
+class Rebuilt:
+    """Groups of held-out images at one size, each member rebuilt in turn."""
+
+    size: Size
+    time: float
+    discount: float
+    images: np.ndarray
+    """[G, members], as are the next two."""
+    agrees: np.ndarray
+    gap: np.ndarray
+    """How far the rebuilt scores are from giving another answer."""
+    scores: np.ndarray
+
+    @property
+    def agreement(self) -> float:
+        return float(self.agrees.mean())
+
+    @property
+    def curve(self) -> Curve:
+        return calibrate(self.gap, self.agrees)
+
+
+@dataclass(frozen=True)
+class Measured:
+    candidate: Candidate
+    sizes: list[Rebuilt]
+    """Those worth offering: full groups first, and for each number of members the best first."""
+    one_class: Rebuilt | None
+
+    def best(self, members: int) -> Rebuilt:
+        return next(rebuilt for rebuilt in self.sizes if rebuilt.size.members == members)
+
+    @property
+    def full(self) -> Rebuilt:
+        return self.sizes[0]
+
+    @property
+    def is_in_time(self) -> bool:
+        return self.full.time <= NOISE * MOST_TIME
+
+    @property
+    def merit(self) -> tuple:
+        """A slow parity model is of some use, and one that is never served is of none."""
+        return self.full.agreement >= AGREEMENT_FLOOR, self.is_in_time, self.full.agreement
+
+    def spec(self) -> dict:
+        """Its part of the manifest's `code`."""
+        sizes = [
+            {
+                "members": rebuilt.size.members,
+                "time": _ratio(rebuilt.time),
+                "work": _ratio(rebuilt.size.multiply_adds / self.full.size.multiply_adds),
+                "agreement": round(rebuilt.agreement, 4),
+                **rebuilt.size.geometry,
+                "discount": rebuilt.discount,
+                "confidence": rebuilt.curve,
+            }
+            for rebuilt in self.sizes
+        ]
+        return self.candidate.spec | {"sizes": sizes}
+
+
+def _ratio(value: float) -> float:
+    """Within what a manifest may state."""
+    return float(np.clip(round(value, 3), 0.002, 999))
+
+
+def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
+    session, held_out = open_session(candidate.onnx), job.held_out
+    feeds = (size.encode(held_out.pixels[None, : size.members]) for size in candidate.sizes)
+    times = stopwatch.ratios(
+        [(session, feed) for feed in feeds], seconds=0.25 * len(candidate.sizes)
+    )
+    sizes = [
+        _rebuild(job, session, size, time, held_out.random_groups(size.members), job.code.discounts)
+        for size, time in zip(candidate.sizes, times, strict=True)
+    ]
+
+    offered = []
+    for rebuilt in sorted(sizes, key=lambda x: (-x.size.members, -x.agreement, x.time)):
+        last = offered[-1] if offered else None
+        is_best = last is None or last.size.members != rebuilt.size.members
+        if is_best or (rebuilt.time < 0.9 * last.time and rebuilt.agreement >= AGREEMENT_FLOOR):
+            offered.append(rebuilt)
+
+    full, albums = offered[0], held_out.one_class_groups(job.code.k)
+    if not len(albums):
+        return Measured(candidate, offered, None)
+    one_class = _rebuild(job, session, full.size, full.time, albums, (full.discount,))
+    return Measured(candidate, offered, one_class)
+
+
+def _rebuild(
+    job: Job,
+    session: ort.InferenceSession,
+    size: Size,
+    time: float,
+    groups: np.ndarray,
+    discounts: tuple[float, ...],
+) -> Rebuilt:
+    """With whichever of `discounts` agrees most often."""
+    form, pixels, exact = job.model.form, job.held_out.pixels, job.held_out.exact[groups]
+    parts = np.array_split(
+        groups, max(1, groups.size // (64 if job.model.is_small else size.members * 2))
+    )
+    output = np.concatenate(
+        job.map(lambda part: session.run(None, size.encode(pixels[part]))[0], parts)
+    )
+
+    def decode(discount: float) -> Rebuilt:
+        scores = job.code.decode(output, exact, discount)
+        agrees = form.same_answer(scores, exact)
+        return Rebuilt(size, time, discount, groups, agrees, form.gap(scores), scores)
+
+    return max(map(decode, discounts), key=lambda rebuilt: rebuilt.agreement)

@@ -1,0 +1,227 @@
+"""Parity models made of the user's own weights, for graphs that resist it in every usual way."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pytest
+import torch
+import torch.nn.functional as F
+from onnxruntime.quantization import QuantType, quantize_dynamic
+from PIL import Image
+from torch import nn
+
+from fleets import TAILCUT
+from tailcut.train import train
+from tailcut.train.cost import Stopwatch
+from tailcut.train.derived import network as networks
+from tailcut.train.derived.interpreter import Interpreter
+from tailcut.train.derived.resizing import resizable
+from tailcut.train.model import Model, open_session
+from tailcut.train.scratch.networks import to_onnx
+
+SIDE = 80
+SCALING = {"mean": 127.5, "std": 127.5}
+
+
+class Mobile(nn.Module):
+    """Names the strongest colour. Its padding is TensorFlow's, and its pooling a fixed window."""
+
+    def __init__(self, finish=lambda scores: scores):
+        super().__init__()
+        self.finish, self.head = finish, nn.Linear(12, 3)
+        self.stem, self.depthwise = nn.Conv2d(3, 12, 3, 2), nn.Conv2d(12, 12, 5, 2, 2, groups=12)
+        with torch.no_grad():
+            self.stem.weight[:] = torch.eye(3).repeat(4, 1)[..., None, None] / 9
+            self.depthwise.weight[:] = 1 / 25
+            self.head.weight[:] = 20 * torch.eye(3).repeat(1, 4)
+            for layer in (self.stem, self.depthwise, self.head):
+                layer.bias.zero_()
+
+    def pool(self, x):
+        return F.avg_pool2d(x, SIDE // 4).flatten(1)
+
+    def forward(self, x):
+        x = F.relu6(self.depthwise(F.relu(self.stem(F.pad(x, (0, 1, 0, 1))))))
+        return self.finish(self.head(self.pool(x)))
+
+
+class Dense(Mobile):
+    """Has a weight for each position, and takes one image at a time."""
+
+    def pool(self, x):
+        weights = torch.eye(12).repeat_interleave((SIDE // 4) ** 2, 0) / (SIDE // 4) ** 2
+        return x.reshape(1, len(weights)) @ weights
+
+
+class Rigid(Mobile):
+    def pool(self, x):
+        return (x * torch.linspace(0.5, 1.5, SIDE // 4)).mean((2, 3))
+
+
+class Attention(nn.Module):
+    """Its counts of tokens are written down as numbers."""
+
+    def __init__(self):
+        super().__init__()
+        self.patches, self.mix = nn.Conv2d(3, 16, 8, 8), nn.Linear(16, 48)
+        self.token, self.places = (nn.Parameter(torch.randn(1, n, 16) / 20) for n in (1, 101))
+        self.norm, self.head = nn.LayerNorm(16), nn.Linear(16, 3)
+
+    def forward(self, x):
+        x = self.patches(x).reshape(-1, 16, 100).transpose(1, 2)
+        x = torch.cat([self.token.expand(x.shape[0], -1, -1), x], 1) + self.places
+        q, k, v = self.mix(self.norm(x)).reshape(-1, 101, 3, 2, 8).permute(2, 0, 3, 1, 4)
+        mixed = ((q @ k.transpose(2, 3)).softmax(-1) @ v).transpose(1, 2).reshape(-1, 101, 16)
+        return self.head(F.gelu(x + mixed)[:, 0])
+
+
+def export(folder: Path, network: nn.Module) -> Path:
+    path = folder / "model.onnx"
+    path.write_bytes(to_onnx(network, {"x": np.zeros((1, 3, SIDE, SIDE), np.float32)}, "logits"))
+    return path
+
+
+def paint(folder: Path, top: int, left: int) -> Path:
+    """Dark photos, each with one coloured square."""
+    random = np.random.default_rng(0)
+    for index in range(120):
+        pixels = random.integers(120, size=(SIDE, SIDE, 3), dtype=np.uint8)
+        pixels[top : top + 16, left : left + 16, index % 3] = random.integers(170, 256)
+        Image.fromarray(pixels).save(folder / f"{index}.png")
+    return folder
+
+
+@pytest.fixture(scope="module")
+def photos(tmp_path_factory) -> Path:
+    return paint(tmp_path_factory.mktemp("photos"), 32, 32)
+
+
+@pytest.fixture(autouse=True)
+def steady_clock(monkeypatch):
+    """Time follows pixels, and int8 halves it, however busy this machine is."""
+
+    def ratios(stopwatch, runs, seconds):
+        stopwatch.model_seconds = 0.001
+        return [
+            feed["parity"].size / (3 * SIDE**2) / (1 + (b"QuantizeLinear" in session._model_bytes))
+            for session, feed in runs
+        ]
+
+    monkeypatch.setattr(Stopwatch, "ratios", ratios)
+
+
+def build(model: Path, photos: Path, **settings):
+    settings = SCALING | {"weights": "own", "steps": 0, "threads": 2} | settings
+    return train(model, photos, model.parent / "bundle", **settings)
+
+
+def evaluate(bundle: Path, data: Path) -> dict:
+    command = [TAILCUT, "eval", bundle, "--data", data, "--json", "--threads", "1"]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+
+@pytest.mark.parametrize("kind", [Mobile, Dense, Attention])
+def test_a_freed_graph_takes_other_sizes_and_pytorch_runs_it_alike(tmp_path, kind):
+    torch.manual_seed(0)
+    model = Model(export(tmp_path, kind()), form="logits", **SCALING)
+    pixels = np.random.default_rng(0).integers(256, size=(1, 3, SIDE, SIDE), dtype=np.uint8)
+    network = resizable(networks.from_model(model), pixels[0])
+    assert np.allclose(networks.run(network, pixels), model.run(pixels), atol=1e-4)
+    for side in (SIDE, 56, 49):
+        tile = np.ascontiguousarray(pixels[..., :side, :side])
+        logits = Interpreter(network)(torch.from_numpy(tile), {})["logits"]
+        assert np.allclose(logits, networks.run(network, tile), atol=1e-3)
+
+
+def test_gradients_pass_through_a_fixed_depthwise_layer_as_through_any(tmp_path):
+    network = networks.from_model(Model(export(tmp_path, Mobile()), **SCALING))
+    pixels = torch.randint(256, (2, 3, SIDE, SIDE), dtype=torch.uint8)
+    interpreter = Interpreter(network)
+
+    def gradient(*names: str) -> torch.Tensor:
+        changed = {name: interpreter.constants[name].clone().requires_grad_() for name in names}
+        loss = interpreter(pixels, changed)["logits"].square().sum()
+        return torch.autograd.grad(loss, changed["stem.weight"])[0]
+
+    assert torch.allclose(
+        gradient("stem.weight"), gradient("stem.weight", "depthwise.weight"), 1e-3
+    )
+
+
+@pytest.mark.parametrize(
+    "network, settings",
+    [
+        (Mobile(), {"steps": 4}),
+        (Mobile(lambda scores: scores.softmax(1)), {"code": "slots", "k": 3}),
+        (Mobile(lambda scores: (scores - 0.3).sigmoid()), {"k": 2}),
+        (Dense(), {"quantise": False, "steps": 2}),
+    ],
+)
+def test_each_size_rebuilds_in_rust_as_the_manifest_says(photos, tmp_path, network, settings):
+    report = build(export(tmp_path, network), photos, **settings)
+    assert not any("could not" in note for note in report.notes), report.notes
+    assert len(list(report.bundle.iterdir())) == 4 and report.parity_cost <= 1.2
+    if settings.get("quantise") is False:
+        assert b"Quantize" not in (report.bundle / "parity.onnx").read_bytes()
+
+    summary = evaluate(report.bundle, photos)
+    assert summary["agreement"] > 0.9 and summary["agreement_alone"] > 0.9
+    for stated, found in zip(report.sizes, summary["sizes"], strict=True):
+        assert found["agreement"] == pytest.approx(stated["agreement"], abs=0.2)
+        assert stated["members"] * np.prod(stated["tile"]) <= 2.75 * SIDE**2
+
+
+def test_the_window_follows_subjects_that_are_off_centre(tmp_path):
+    report = build(export(tmp_path, Mobile()), paint(tmp_path, 60, 2), quantise=False)
+    top, left, height, _ = report.sizes[0]["window"]
+    assert report.agreement > 0.9 and top + height >= 68 and left <= 10
+
+
+def test_a_graph_that_takes_one_size_is_quantised_whole(photos, tmp_path):
+    report = build(export(tmp_path, Rigid()), photos)
+    assert {tuple(size["tile"]) for size in report.sizes} == {(SIDE, SIDE)}
+    assert "was not resized" in str(report) and "a smaller `--k` is quicker" in str(report)
+    assert "int8" in report.method and evaluate(report.bundle, photos)["agreement"] > 0.9
+
+
+def test_a_graph_that_we_cannot_train_is_left_as_it_is(photos, tmp_path):
+    report = build(export(tmp_path, Mobile(torch.atan)), photos, steps=2, form="logits")
+    assert "could not be fine-tuned" in str(report) and "Atan" in str(report)
+    assert report.agreement > 0.9
+
+
+def test_no_member_affects_another_in_a_dynamically_quantised_model(photos, tmp_path):
+    model = export(tmp_path, Mobile())
+    quantize_dynamic(model, model, weight_type=QuantType.QUInt8)
+    report = build(model, photos, code="slots")
+    assert "quantised already" in str(report)
+
+    session = open_session((report.bundle / "parity.onnx").read_bytes())
+    tiles = np.random.default_rng(0).integers(160, size=(2, 4, 3, 32, 32), dtype=np.uint8)
+    [before] = session.run(None, {"parity": tiles})
+    tiles[0, 1:], tiles[1] = 255, 0
+    assert (session.run(None, {"parity": tiles})[0][0, 0] == before[0, 0]).all()
+
+
+def test_a_normalisation_that_leaves_the_model_unsure_is_pointed_out(photos, tmp_path):
+    assert not build(export(tmp_path, Mobile()), photos, quantise=False).doubts
+    (tmp_path / "wrong").mkdir()
+    report = build(
+        export(tmp_path / "wrong", Mobile()), photos, quantise=False, mean=[30, 127, 127], std=999
+    )
+    assert "clearly surer with `--mean" in str(report)
+
+
+def test_without_pytorch_everything_but_training_is_done(photos, tmp_path):
+    model, out = export(tmp_path, Mobile()), tmp_path / "bundle"
+    script = "import sys; sys.modules['torch'] = None; import tailcut.train.__main__"
+    flags = ["--model", model, "--data", photos, "--out", out, "--mean", "127", "--std", "128"]
+    result = subprocess.run(
+        [sys.executable, "-c", script, *flags, "--threads", "2"], capture_output=True, text=True
+    )
+    assert "since PyTorch is not installed" in result.stdout, result.stderr
+    onnx.checker.check_model(out / "parity.onnx")
