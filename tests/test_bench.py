@@ -193,3 +193,9 @@ def test_no_process_outlives_up(tmp_path, ending):
         runner.send_signal(ending)
         assert runner.wait() == (-ending if ending == signal.SIGKILL else 0)
         wait_until(lambda: not states(), "every process to end")
+
+
+def test_behind_proxies_no_fault_breaks_a_connection_or_a_promise(tmp_path):
+    summary = checked("bench", workload(tmp_path, EVERY_FAULT), "--client=tailcut")
+    assert summary["broken"] == 0
+    assert summary["exact"] > 0 and summary["proxy_rss_mb"] > 0

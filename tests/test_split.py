@@ -72,12 +72,29 @@ def test_the_parts_add_up_to_the_whole_run(tmp_path, store):
     assert "two records hold rack-0" in tailcut("check", *records, records[0]).stderr
 
 
+def test_clients_with_proxies_have_hosts_of_their_own(tmp_path, store):
+    hosts = [["racks:0/1", "frontends:0/2"], ["frontends:1/2"], ["clients:0/1"]]
+    start_at = int(time.time()) + 15
+    commands = [bench(tmp_path, store, start_at, parts, str(i)) for i, parts in enumerate(hosts)]
+    running = [subprocess.Popen([TAILCUT, *command, "--client=tailcut"]) for command in commands]
+    assert [host.wait() for host in running] == [0, 0, 0]
+
+    records = [tmp_path / f"{index}/record.bin" for index in range(len(hosts))]
+    summary = checked("check", *records)
+    assert [host["offered"] for host in summary["hosts"]] == [0, 0, summary["offered"]]
+    assert summary["exact"] > summary["offered"] / 2
+    assert "no record holds client-0 to client-3" in tailcut("check", *records[:2]).stderr
+    # As when a frontends' host loses power.
+    assert checked("check", records[0], records[2], "--partial")["offered"] == summary["offered"]
+
+
 @pytest.mark.parametrize(
     ("delay_s", "part", "complaint"),
     [
         (-10, "racks:0/2", "a later time"),
         (600, "racks:2/2", "I from 0 to N-1"),
         (600, "frontends:0/9", "fewer parts"),
+        (600, "clients:0/1", "--client tailcut"),
     ],
 )
 def test_a_host_that_cannot_play_its_part_says_why(tmp_path, delay_s, part, complaint):

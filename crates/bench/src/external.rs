@@ -130,6 +130,7 @@ impl System for External {
             server_cpu: Duration::from_millis(used.server_cpu_ms),
             frontend_rss_kib: used.frontend_rss_kib,
             server_rss_kib: used.server_rss_kib,
+            ..Usage::default()
         })
     }
 }

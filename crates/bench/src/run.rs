@@ -68,7 +68,7 @@ fn play(
     workload_text: &str,
     images: &Images,
 ) -> Result<Record> {
-    let (workload, homes) = (setup.workload, setup.frontends_here());
+    let (workload, homes) = (setup.workload, setup.clients_here());
     let manifest = setup.bundles[0].manifest();
     let load = Load {
         workload,
@@ -85,6 +85,7 @@ fn play(
         workload: workload_text.into(),
         seed: workload.seed,
         policy: setup.policy.to_string(),
+        client: setup.client,
         bundles: setup.bundles.iter().map(|bundle| bundle.digest().to_string()).collect(),
         images: images.clone(),
         images_digest: digest_of(images),

@@ -1,8 +1,9 @@
 //! A run that is split over hosts. Each is started by its owner, and none talks to another: they
 //! share only the workload file, an etcd and a start time.
 //!
-//! Clients run beside their frontends, so every time that the checker compares comes from one
-//! clock. If hosts' clocks differ, that only shifts one's faults against another's traffic.
+//! Stock clients run beside their frontends, and proxies beside their clients, so every time that
+//! the checker compares comes from one clock.
+//! If hosts' clocks differ, that only shifts one's faults against another's traffic.
 
 use std::fmt;
 use std::ops::Range;
@@ -13,15 +14,16 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tailcut_fleet::store::Address;
-use tailcut_workload::{Target, Workload};
+use tailcut_workload::{Client, Target, Workload};
 
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Splitting a run over hosts")]
 #[group(id = "split")]
 pub struct Args {
     /// This host's part, counted from 0: `racks:2/30` is the third of 30 shares of the racks, and
-    /// `frontends:0/8` the first of 8 shares of the frontends, with their clients. Give both to
-    /// run both here.
+    /// `frontends:0/8` the first of 8 shares of the frontends, with their clients. With
+    /// `--client tailcut`, the clients and their proxies are a part of their own: `clients:0/4`.
+    /// A host can take one of each kind.
     #[arg(long = "part", value_name = "KIND:I/N", requires_all = ["store", "start_at", "out"])]
     parts: Vec<Part>,
     /// The etcd that all hosts share: `etcd://HOST:PORT,HOST:PORT`.
@@ -60,7 +62,7 @@ pub struct Split {
 }
 
 impl Args {
-    pub fn resolve(self, workload: &Workload) -> Result<Option<Split>> {
+    pub fn resolve(self, workload: &Workload, client: Client) -> Result<Option<Split>> {
         let Self { parts, store, start_at, host, first_port, bundle_store, .. } = self;
         let Some((store, start_at)) = store.zip(start_at) else { return Ok(None) };
         let Address::Etcd { endpoints, cluster, credentials } = store else {
@@ -74,6 +76,10 @@ impl Args {
              hint: take the faults on `control` out of the workload, and make them by hand"
         );
         for (place, part) in parts.iter().enumerate() {
+            ensure!(
+                part.kind != Kind::Clients || client == Client::Tailcut,
+                "stock clients run beside their frontends\nhint: pass `--client tailcut` with `{part}`"
+            );
             ensure!(
                 parts[..place].iter().all(|other| other.kind != part.kind),
                 "a host takes one part of each kind, and `{part}` is a second"
@@ -109,22 +115,32 @@ pub fn share(parts: &[Part], kind: Kind, workload: &Workload) -> Range<usize> {
 pub enum Kind {
     Racks,
     Frontends,
+    Clients,
 }
 
 impl Kind {
-    const ALL: [Self; 2] = [Self::Racks, Self::Frontends];
+    const ALL: [Self; 3] = [Self::Racks, Self::Frontends, Self::Clients];
+
+    /// The kind of part that plays the traffic.
+    pub fn of_clients(client: Client) -> Self {
+        match client {
+            Client::Stock => Self::Frontends,
+            Client::Tailcut => Self::Clients,
+        }
+    }
 
     fn name(self) -> &'static str {
         match self {
             Self::Racks => "racks",
             Self::Frontends => "frontends",
+            Self::Clients => "clients",
         }
     }
 
     fn count(self, workload: &Workload) -> usize {
         match self {
             Self::Racks => workload.fleet.racks,
-            Self::Frontends => workload.fleet.frontends,
+            Self::Frontends | Self::Clients => workload.fleet.frontends,
         }
     }
 }
@@ -144,9 +160,11 @@ impl Part {
 }
 
 /// The racks and frontends that none of `parts` played. It is an error if two played the same.
-pub fn unplayed(parts: &[Part], workload: &Workload) -> Result<Vec<String>> {
+pub fn unplayed(parts: &[Part], workload: &Workload, client: Client) -> Result<Vec<String>> {
     let mut unplayed = Vec::new();
-    for kind in Kind::ALL {
+    for kind in
+        Kind::ALL.into_iter().filter(|&kind| kind != Kind::Clients || client == Client::Tailcut)
+    {
         let name = |index| format!("{}-{index}", kind.name().trim_end_matches('s'));
         let of_kind = parts.iter().filter(|part| part.kind == kind);
         let mut played: Vec<_> = of_kind.map(|part| part.range(workload)).collect();
@@ -177,7 +195,7 @@ impl FromStr for Part {
             Some(Self { kind, index: index.parse().ok()?, of: of.parse().ok()? })
         };
         let part = parse().filter(|part| part.index < part.of);
-        part.context("write `racks:I/N` or `frontends:I/N`, with I from 0 to N-1")
+        part.context("write `racks:I/N`, `frontends:I/N` or `clients:I/N`, with I from 0 to N-1")
     }
 }
 

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::record::Usage;
 
 pub trait System {
-    /// Each frontend's HTTP address, by index.
+    /// The HTTP address of each frontend, or of the proxy that stands for it, by index.
     fn frontends(&self) -> Vec<SocketAddr>;
 
     fn apply(&mut self, node: Node, change: Change) -> Result<()>;
@@ -25,7 +25,7 @@ pub trait System {
 
 impl System for Cluster {
     fn frontends(&self) -> Vec<SocketAddr> {
-        Cluster::frontends(self)
+        self.entrances()
     }
 
     fn apply(&mut self, node: Node, change: Change) -> Result<()> {

@@ -32,6 +32,9 @@ pub struct Args {
     /// Where HTTP clients connect. Port 0 picks a free one, which the ready line on stdout names.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8000")]
     http: SocketAddr,
+    /// The HTTP address that the fleet's list of members gives for this frontend [default: `--http`].
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
     /// Where gRPC clients connect.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8001")]
     grpc: SocketAddr,
@@ -148,7 +151,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let signalled = runtime::shutdown_signal()?;
     let view = View { catalog: Catalog::default(), dispatcher, withheld: Arc::default() };
-    let mut member = Member::frontend(&name, &address.to_string());
+    let mut member =
+        Member::frontend(&name, &args.advertise.unwrap_or_else(|| address.to_string()));
     member.metrics = Some(metrics.advertised(&member.address));
     let node = Node::start(&args.node, member, view.clone())?;
 

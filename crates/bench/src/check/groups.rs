@@ -52,7 +52,7 @@ struct Recipe<'a> {
 #[derive(Default)]
 struct Membership<'a> {
     of_group: FxHashMap<&'a str, Vec<QueryId>>,
-    of_query: FxHashMap<QueryId, (&'a str, usize)>,
+    of_query: FxHashMap<(QueryId, &'a str), (&'a str, usize)>,
 }
 
 impl<'a> Checker<'a> {
@@ -82,6 +82,9 @@ impl<'a> Checker<'a> {
                     recipes[answer.version].push(Recipe { answer, size, slot, members })
                 }
                 Some(None) => {}
+                None if self.lost_audit_logs.iter().any(|frontend| {
+                    answer.group.is_some_and(|group| group.starts_with(frontend))
+                }) => {}
                 None => self.flag(
                     Violation::Unaudited,
                     format_args!("query {}, group {:?}", answer.id, answer.group),
@@ -109,18 +112,24 @@ impl<'a> Checker<'a> {
         let ids = ids.ok_or(Violation::CrossGroup)?;
         let queries: Option<Vec<_>> = ids.iter().map(|&id| self.query(id).copied()).collect();
         let queries = queries.ok_or(Violation::CrossGroup)?;
+        // A group's name is that of its frontend's run, and a number.
+        let run = line.group.rsplit_once('-').filter(|_| self.queries_move).unwrap_or_default().0;
         let one_place_each = ids.iter().enumerate().all(|(slot, &id)| {
-            *seen.of_query.entry(id).or_insert((line.group, slot)) == (line.group, slot)
+            *seen.of_query.entry((id, run)).or_insert((line.group, slot)) == (line.group, slot)
         });
         let same_members = *seen.of_group.entry(line.group).or_insert_with(|| ids.clone()) == ids;
-        let one_frontend = queries.iter().all(|query| query.frontend == queries[0].frontend);
+        let one_frontend =
+            self.queries_move || queries.iter().all(|query| query.frontend == queries[0].frontend);
         require(
             one_place_each && same_members && one_frontend && ids.len() <= bundle.group_size(),
             Violation::CrossGroup,
         )?;
 
+        // One that moved may have had its answer from elsewhere. Computing the reconstruction again,
+        // all from the answer's version, still shows a mix.
         require(
-            queries.iter().all(|query| query.version.is_none() || query.version == version),
+            self.queries_move
+                || queries.iter().all(|query| query.version.is_none() || query.version == version),
             Violation::MixedVersions,
         )?;
 

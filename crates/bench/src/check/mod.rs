@@ -5,6 +5,7 @@
 
 mod groups;
 mod oracle;
+mod pauses;
 mod responses;
 mod violations;
 
@@ -13,17 +14,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tailcut_bundle::Bundle;
-use tailcut_workload::{FaultEvent, Histogram, Node, Tally};
+use tailcut_workload::{Client, FaultEvent, Histogram, Node, Tally, Workload};
 
 use self::oracle::Version;
+use self::pauses::Pauses;
 pub use self::violations::{Violation, Violations};
 use crate::record::{QueryId, Record};
+use crate::split::{Kind, share};
 
 pub struct Verdict {
     pub violations: Violations,
     pub tally: Tally,
     /// How long after they were due the queries left.
     pub generator_lag: Histogram,
+    pub missed_in_client_pauses: u64,
 }
 
 /// Checks the records of one run, one from each host. `bundles` must include those it served.
@@ -34,9 +38,9 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         (workload.clone(), *seed, policy.clone(), bundles.clone(), *images_digest, *start_at)
     };
     ensure!(
-        records.iter().all(|record| run(record) == run(first)),
+        records.iter().all(|record| run(record) == run(first) && record.client == first.client),
         "the records are not all of one run\n\
-         hint: give every host the same workload, seed, policy, bundles, images and start time"
+         hint: give every host the same workload, seed, policy, client, bundles, images and start time"
     );
     let workload = first.workload()?;
 
@@ -59,20 +63,36 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         frontend_faults: faults.filter(|event| matches!(event.node, Node::Frontend(_))).collect(),
         queries: vec![Vec::new(); workload.fleet.frontends],
         rebuilt: Vec::new(),
+        queries_move: first.client == Client::Tailcut,
+        lost_audit_logs: lost_audit_logs(records, &workload),
+        pauses: Pauses::new(workload.deadline()),
         verdict: Verdict {
             violations: Violations::default(),
             tally: Tally::new(&workload),
             generator_lag: Histogram::default(),
+            missed_in_client_pauses: 0,
         },
     };
     for log in records.iter().flat_map(|record| &record.logs) {
         log.entries().try_for_each(|entry| checker.read(entry?))?;
+        checker.verdict.missed_in_client_pauses += checker.pauses.count_and_reset();
     }
     checker.find_dropped();
     checker.check_groups(
         records.iter().flat_map(|record| &record.audit_logs).flat_map(|log| log.lines()),
     )?;
     Ok(checker.verdict)
+}
+
+/// How the names of groups begin whose frontends' hosts left no record.
+fn lost_audit_logs(records: &[Record], workload: &Workload) -> Vec<String> {
+    let is_lost = |index: &usize| {
+        !records
+            .iter()
+            .any(|record| share(&record.parts, Kind::Frontends, workload).contains(index))
+    };
+    let lost = (0..workload.fleet.frontends).filter(is_lost);
+    lost.map(|index| format!("{}-", Node::Frontend(index))).collect()
 }
 
 struct Checker<'a> {
@@ -82,6 +102,11 @@ struct Checker<'a> {
     queries: Vec<Vec<Query>>,
     /// Reconstructions wait here until every query that may be in their groups has been read.
     rebuilt: Vec<Rebuilt<'a>>,
+    /// Behind a proxy, a query can be in a group on each frontend that it has been to, and no
+    /// frontend's fault excuses a broken connection.
+    queries_move: bool,
+    lost_audit_logs: Vec<String>,
+    pauses: Pauses,
     verdict: Verdict,
 }
 

@@ -33,6 +33,7 @@ impl<'a> Checker<'a> {
                     ended: frontend.is_none(),
                     version: None,
                 });
+                self.pauses.sent(due, at);
                 if self.verdict.tally.measures(due) {
                     self.verdict.generator_lag.record(at.saturating_sub(due));
                 }
@@ -53,7 +54,7 @@ impl<'a> Checker<'a> {
             }
             Entry::Broken { query: id, at } => {
                 if let Some(query) = self.end(id)? {
-                    if !self.was_disturbed(query, at) {
+                    if self.queries_move || !self.was_disturbed(query, at) {
                         self.flag(Violation::Disconnected, format_args!("query {id}, at {at:?}"));
                     }
                     self.count(query, at, Ending::Broken);
@@ -100,6 +101,9 @@ impl<'a> Checker<'a> {
 
     fn count(&mut self, query: Query, at: Duration, ending: Ending) {
         let frontend = query.frontend.expect("only a query that was sent can end later");
+        if self.verdict.tally.measures(query.due) {
+            self.pauses.ended(query.due, at, ending);
+        }
         self.verdict.tally.record(
             frontend as usize,
             query.due,

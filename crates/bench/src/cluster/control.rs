@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
-use tailcut_fleet::Model;
 use tailcut_fleet::store::{Address, LocalEtcd};
+use tailcut_fleet::{Kind, Model, Report};
 use tailcut_workload::{Change, FaultEvent, Node};
 use tokio::runtime::Runtime;
 
@@ -102,6 +102,27 @@ impl ControlPlane {
             std::thread::sleep(Duration::from_millis(100));
         }
         Ok(())
+    }
+
+    /// The addresses of all hosts' frontends, once that many have joined.
+    pub fn wait_for_frontends(&self, count: usize) -> Result<Vec<String>> {
+        let (store, started) = (self.address.open()?, Instant::now());
+        loop {
+            let members =
+                self.runtime.block_on(Report::list(&*store))?.into_iter().map(|it| it.member);
+            let found =
+                Vec::from_iter(members.filter(|it| it.kind == Kind::Frontend).map(|it| it.address));
+            if found.len() >= count {
+                return Ok(found);
+            } else if started.elapsed() > 2 * READY_LIMIT {
+                bail!(
+                    "only {} of {count} frontends have joined\nhint: start every part",
+                    found.len()
+                );
+            }
+            interrupt::check()?;
+            std::thread::sleep(Duration::from_millis(500));
+        }
     }
 
     /// One relay to each member of etcd, for a node that will be cut off.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::store::Address;
-use tailcut_workload::{Node, Spent, WorkLog, Workload};
+use tailcut_workload::{Client, Node, Spent, WorkLog, Workload};
 
 use super::control::ControlPlane;
 use super::port::{Doors, LOOPBACK, Port};
@@ -29,7 +29,7 @@ pub struct Home {
     /// Between such a node and each member of etcd.
     store_relays: Vec<Relay>,
     store: Address,
-    /// For a server that other hosts reach.
+    /// For a node that other hosts reach.
     host: Option<String>,
     pub disk: PathBuf,
 }
@@ -38,11 +38,13 @@ impl Home {
     pub fn reserve(
         node: Node,
         will_be_cut: bool,
+        client: Client,
         control: &ControlPlane,
         doors: &mut Doors,
     ) -> Result<Self> {
-        // A frontend's clients are on its own host.
-        let host = doors.host.clone().filter(|_| matches!(node, Node::Server(_)));
+        // A frontend's stock clients are on its own host.
+        let is_reached = matches!(node, Node::Server(_)) || client == Client::Tailcut;
+        let host = doors.host.clone().filter(|_| is_reached);
         let door = if host.is_some() { doors.next() } else { LOOPBACK };
         let main = Port::reserve_at(if will_be_cut { LOOPBACK } else { door })?;
         let grpc = matches!(node, Node::Frontend(_)).then(Port::reserve).transpose()?;
@@ -129,6 +131,9 @@ impl Launcher {
             _ => bail!("this fleet has no {node}"),
         }
         command.args([format!("--name={node}"), format!("--store={}", home.store)]);
+        command.arg(format!("--advertise={}", home.advertised()));
+        // `--host` is only taken together with the same flag.
+        command.args(home.host.as_ref().map(|_| "--insecure"));
         command.arg("--cache").arg(&home.disk);
         Process::spawn(command, &self.log(node)).with_context(|| format!("cannot start {node}"))
     }
@@ -138,15 +143,12 @@ impl Launcher {
         command.args([
             "server".into(),
             format!("--listen={}", home.main.address),
-            format!("--advertise={}", home.advertised()),
             format!("--rack={}", rack_name(&self.workload, index)),
             format!("--lanes={}", service.lanes),
         ]);
         if let Some(log) = self.work_logs.get(&Node::Server(index)) {
             command.arg(format!("--work-log=/proc/{}/fd/{}", std::process::id(), log.as_raw_fd()));
         }
-        // `--host` is only taken together with the same flag.
-        command.args(home.host.as_ref().map(|_| "--insecure"));
         command.args(service.batches.then_some("--batches"));
         command.args(service.parity_cost.map(|cost| format!("--inject-parity-cost={cost}")));
         let seed = self.workload.seed.rotate_left(40) ^ (self.launches << 20) ^ index as u64;

@@ -4,6 +4,7 @@ mod control;
 mod launch;
 mod port;
 mod process;
+mod proxies;
 mod relay;
 pub mod tether;
 
@@ -19,13 +20,14 @@ use serde_json::{Value, json};
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::store::Address;
-use tailcut_workload::{Change, FaultEvent, Node, Workload};
+use tailcut_workload::{Change, Client, FaultEvent, Node, Workload};
 
 use self::control::ControlPlane;
 pub use self::launch::rack_name;
 use self::launch::{Home, Launcher};
 use self::port::Doors;
 use self::process::{Footprint, Process};
+use self::proxies::Proxies;
 use crate::record::Usage;
 use crate::split::{Kind, Part, Split, share};
 use crate::{interrupt, load};
@@ -35,6 +37,9 @@ const READY_LIMIT: Duration = Duration::from_secs(60);
 pub struct Setup<'a> {
     pub workload: &'a Workload,
     pub policy: Policy,
+    pub client: Client,
+    /// A shell command that stands in for `tailcut proxy`.
+    pub other_proxy: Option<&'a str>,
     /// The fleet starts on the first.
     pub bundles: &'a [Bundle],
     /// For the nodes' files and logs.
@@ -59,6 +64,11 @@ impl Setup<'_> {
 
     pub fn frontends_here(&self) -> Range<usize> {
         share(self.parts(), Kind::Frontends, self.workload)
+    }
+
+    /// Whose shares of the traffic are played on this host.
+    pub fn clients_here(&self) -> Range<usize> {
+        share(self.parts(), Kind::of_clients(self.client), self.workload)
     }
 
     pub fn is_here(&self, node: Node) -> bool {
@@ -92,6 +102,7 @@ pub struct Cluster {
     spent: BTreeMap<Node, Footprint>,
     homes: BTreeMap<Node, Home>,
     launcher: Launcher,
+    proxies: Proxies,
     control: ControlPlane,
 }
 
@@ -107,7 +118,7 @@ impl Cluster {
         for &node in servers.iter().chain(&frontends) {
             let will_be_cut =
                 faults.iter().any(|event| event.node == node && event.change == Change::Cut);
-            let home = Home::reserve(node, will_be_cut, &control, &mut doors)
+            let home = Home::reserve(node, will_be_cut, setup.client, &control, &mut doors)
                 .with_context(|| format!("cannot get a port for {node}"));
             homes.insert(node, home?);
         }
@@ -120,11 +131,20 @@ impl Cluster {
             spent: BTreeMap::new(),
             homes,
             launcher,
+            proxies: Proxies::default(),
             control,
         };
         cluster.start_all(&servers)?;
         cluster.start_all(&frontends)?;
-        cluster.wait_until_ready()?;
+        cluster.wait_until_ready(cluster.frontends())?;
+        if setup.client == Client::Tailcut && !setup.clients_here().is_empty() {
+            let frontends = match setup.split {
+                Some(_) => cluster.control.wait_for_frontends(setup.workload.fleet.frontends)?,
+                None => cluster.frontends().iter().map(ToString::to_string).collect(),
+            };
+            cluster.proxies = Proxies::start(setup, &frontends)?;
+            cluster.wait_until_ready(cluster.proxies.addresses())?;
+        }
         Ok(cluster)
     }
 
@@ -141,9 +161,9 @@ impl Cluster {
         Ok(())
     }
 
-    fn wait_until_ready(&mut self) -> Result<()> {
+    fn wait_until_ready(&mut self, addresses: Vec<SocketAddr>) -> Result<()> {
         let started = Instant::now();
-        for address in self.frontends() {
+        for address in addresses {
             while !load::is_ready(address) {
                 interrupt::check()?;
                 if let Some(crash) = self.crashes().pop() {
@@ -151,7 +171,7 @@ impl Cluster {
                 }
                 ensure!(
                     started.elapsed() < READY_LIMIT,
-                    "the frontend at {address} is not ready after {READY_LIMIT:?}"
+                    "the frontend or proxy at {address} is not ready after {READY_LIMIT:?}"
                 );
                 std::thread::sleep(Duration::from_millis(10));
             }
@@ -169,6 +189,13 @@ impl Cluster {
             .range(Node::Frontend(0)..Node::Control(0))
             .map(|(_, home)| home.address())
             .collect()
+    }
+
+    /// Where this host's clients connect, in order.
+    pub fn entrances(&self) -> Vec<SocketAddr> {
+        Some(self.proxies.addresses())
+            .filter(|it| !it.is_empty())
+            .unwrap_or_else(|| self.frontends())
     }
 
     /// The contents of `fleet.json`.
@@ -248,6 +275,7 @@ impl Cluster {
     /// Reports each node that has exited by itself since the last call.
     pub fn crashes(&mut self) -> Vec<String> {
         let mut crashes = self.control.crashes();
+        crashes.extend(self.proxies.crashes());
         self.running.retain(|node, process| {
             if self.restarting.contains(node) {
                 return true;
@@ -271,7 +299,10 @@ impl Cluster {
                 Node::Control(_) => {}
             }
         }
+        let proxies = self.proxies.footprint();
         Ok(Usage {
+            proxy_cpu: proxies.cpu,
+            proxy_rss_kib: proxies.peak_rss_kib,
             inference,
             frontend_cpu: frontends.cpu,
             server_cpu: servers.cpu,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::WorkloadArgs;
+use tailcut_workload::{Client, WorkloadArgs};
 
 use crate::assets::{BundleArgs, Images};
 use crate::cluster::Setup;
@@ -18,6 +18,13 @@ pub struct Args {
     /// How the frontends spend the spare servers.
     #[arg(long, default_value_t)]
     policy: Policy,
+    /// Who sends the queries.
+    #[arg(long, value_enum, default_value_t)]
+    client: Client,
+    /// With `--client tailcut`, runs this shell command in place of each `tailcut proxy`. It must
+    /// listen on $TAILCUT_HTTP, and $TAILCUT_FRONTENDS lists the frontends.
+    #[arg(long, value_name = "COMMAND", requires = "client")]
+    proxy: Option<String>,
     #[command(flatten)]
     bundles: BundleArgs,
     /// Images to send: a folder of photos or of IDX files [default: the demo's, or synthetic ones
@@ -35,7 +42,7 @@ pub struct Args {
     rolling_restart: bool,
     /// Plays the workload on another serving system, which this shell command runs. See
     /// docs/benchmarking.md.
-    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "rolling_restart", "parts"])]
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "client", "rolling_restart", "parts"])]
     external: Option<String>,
     /// Prints the summary as one JSON object.
     #[arg(long)]
@@ -47,7 +54,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     interrupt::catch()?;
     let (workload, text) = args.workload.load()?;
-    let split = args.split.resolve(&workload)?;
+    let split = args.split.resolve(&workload, args.client)?;
     let bundles = args.bundles.open(&workload)?;
     let images = Images::load(&bundles[0], args.data.as_deref(), args.photos, workload.seed)?;
 
@@ -56,6 +63,8 @@ pub fn run(args: Args) -> Result<()> {
     let setup = Setup {
         workload: &workload,
         policy: args.policy,
+        client: args.client,
+        other_proxy: args.proxy.as_deref(),
         bundles: &bundles,
         dir,
         audited: true,

@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
     let bundles = args.bundles.open(&workload)?;
     let parts: Vec<_> = records.iter().flat_map(|record| record.parts.clone()).collect();
     if !parts.is_empty() {
-        let unplayed = split::unplayed(&parts, &workload)?.join(", ");
+        let unplayed = split::unplayed(&parts, &workload, records[0].client)?.join(", ");
         ensure!(
             unplayed.is_empty() || args.partial,
             "no record holds {unplayed}\n\

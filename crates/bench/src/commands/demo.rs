@@ -75,6 +75,8 @@ pub fn run(args: Args) -> Result<()> {
             bundles: &bundles,
             dir: dir.path(),
             audited: true,
+            client: tailcut_workload::Client::Stock,
+            other_proxy: None,
             rolling_restart: false,
             split: None,
         };

@@ -61,6 +61,8 @@ pub fn run(args: Args) -> Result<()> {
         bundles: &bundles,
         dir: &args.state,
         audited: false,
+        client: tailcut_workload::Client::Stock,
+        other_proxy: None,
         rolling_restart: false,
         split: None,
     };

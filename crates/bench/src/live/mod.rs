@@ -47,6 +47,8 @@ pub fn run(port: u16) -> Result<()> {
         bundles: &bundles,
         dir: dir.path(),
         audited: false,
+        client: tailcut_workload::Client::Stock,
+        other_proxy: None,
         rolling_restart: false,
         split: None,
     };

@@ -15,7 +15,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tailcut_workload::{FaultEvent, Spent, Workload};
+use tailcut_workload::{Client, FaultEvent, Spent, Workload};
 
 use crate::assets::Images;
 use crate::machine::Ticks;
@@ -31,6 +31,7 @@ pub struct Record {
     pub workload: String,
     pub seed: u64,
     pub policy: String,
+    pub client: Client,
     /// The digests of the bundles that may have answered.
     pub bundles: Vec<String>,
     /// The file of a split run's record has only their digest.
@@ -72,9 +73,11 @@ pub struct Usage {
     pub inference: Spent,
     pub frontend_cpu: Duration,
     pub server_cpu: Duration,
+    pub proxy_cpu: Duration,
     /// The most that any one process has held.
     pub frontend_rss_kib: u64,
     pub server_rss_kib: u64,
+    pub proxy_rss_kib: u64,
 }
 
 impl Usage {
@@ -83,6 +86,7 @@ impl Usage {
             inference: self.inference.since(earlier.inference),
             frontend_cpu: self.frontend_cpu.saturating_sub(earlier.frontend_cpu),
             server_cpu: self.server_cpu.saturating_sub(earlier.server_cpu),
+            proxy_cpu: self.proxy_cpu.saturating_sub(earlier.proxy_cpu),
             ..self
         }
     }
@@ -94,6 +98,8 @@ impl Usage {
             server_cpu: self.server_cpu + other.server_cpu,
             frontend_rss_kib: self.frontend_rss_kib.max(other.frontend_rss_kib),
             server_rss_kib: self.server_rss_kib.max(other.server_rss_kib),
+            proxy_cpu: self.proxy_cpu + other.proxy_cpu,
+            proxy_rss_kib: self.proxy_rss_kib.max(other.proxy_rss_kib),
         }
     }
 }
