@@ -9,19 +9,18 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, WORKLOAD, digest_of, frozen, wait_until
+from proxies import addresses
 from tailcut.client import AsyncClient, BadRequest, Client, Refused
 
-# Long, so that a busy machine changes nothing. A frozen frontend is left after 0.4 s.
+# Long, so that a busy machine changes nothing. A frozen frontend is left within 2.2 s.
 SLOW = {"deadline": 20, "patience": 0.01}
-
-
-def addresses(fleet) -> list[str]:
-    return [frontend["http"] for frontend in fleet.description["frontends"]]
 
 
 def test_a_blocking_client_is_shared_by_threads(fleet, images, oracle):
@@ -142,3 +141,34 @@ def test_the_benchmarks_that_use_it_run(script, tmp_path):
     result = json.loads(subprocess.check_output(command, cwd=ROOT / "benchmarks", env=environment))
     assert result["offered"] > 0
     assert result["missed"] == 0
+
+
+def children(pid: int) -> list[int]:
+    found = []
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with suppress(OSError):
+            if f"\nPPid:\t{pid}\n" in status.read_text():
+                found.append(int(status.parent.name))
+    return found
+
+
+def test_its_proxy_is_started_again_if_it_dies(fleet, images, oracle):
+    before = set(children(os.getpid()))
+    with Client(fleet.http, "fashion", **SLOW) as client:
+        client.infer(images[:1])
+        (proxy,) = set(children(os.getpid())) - before
+        os.kill(proxy, signal.SIGKILL)
+        wait_until(lambda: client.submit(images[:1]).exception() is None, "a new proxy")
+        oracle.check_exact(images[:1], client.infer(images[:1]).scores)
+    assert set(children(os.getpid())) == before
+
+
+def test_its_proxy_does_not_outlive_a_caller_that_is_killed(fleet):
+    program = f"import tailcut.client as c; it = c.Client('{fleet.http}', 'm'); print(); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-uc", program], **pipes) as caller:
+        caller.stdout.readline()
+        assert len(children(caller.pid)) == 1
+        caller.kill()
+        # The proxy shares its stderr.
+        caller.communicate(timeout=PATIENCE_S)

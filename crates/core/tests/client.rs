@@ -80,7 +80,7 @@ impl Scene {
     }
 
     fn alive(&mut self, link: LinkId, ready: bool) {
-        let message = FromFrontend::Alive { ready, usual_timeout: DEADLINE };
+        let message = FromFrontend::Alive { ready, usual_timeout: Some(DEADLINE) };
         self.handle(Event::Message { link, message });
     }
 

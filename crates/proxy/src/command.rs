@@ -28,8 +28,8 @@ pub struct Args {
     /// and names are looked up again every few seconds. Do not name a load balancer.
     #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
     frontends: Vec<Name>,
-    /// Where HTTP callers connect: an address, or `unix:PATH`. Port 0 picks a free one, which the
-    /// ready line on stdout names.
+    /// Where HTTP callers connect: an address, `unix:PATH`, or `unix:@NAME` for an abstract socket
+    /// that serves only this user. Port 0 picks a free one, which the ready line on stdout names.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8000")]
     http: Address,
     /// Where gRPC callers connect.

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
-use crate::link::{self, Request, Response};
+use crate::link::{self, Request, Response, Target};
 use crate::names::Found;
 
 const COMMANDS_PER_TURN: usize = 128;
@@ -205,10 +205,10 @@ impl Driver {
         let name = self.frontends.get(&address).filter(|name| name.tls);
         let tls = self.tls.clone().zip(name.map(|name| name.host.clone()));
         let ((outbox, outgoing), handle) = (mpsc::unbounded_channel(), self.handle.clone());
-        let dialled = address.clone();
+        let target = Target { address: address.clone(), tls };
         let task = tokio::spawn(async move {
             let hear = |message| handle.send(Command::Event(Event::Message { link: id, message }));
-            if let Err(error) = link::run(dialled, tls, outgoing, hear).await {
+            if let Err(error) = link::run(target, outgoing, hear).await {
                 handle.send(Command::LinkEnded(id, error));
             }
         });

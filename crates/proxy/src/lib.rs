@@ -11,6 +11,7 @@ mod driver;
 mod link;
 mod listener;
 mod names;
+mod plain;
 mod requests;
 mod streams;
 

@@ -16,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::driver::Relayed;
+use crate::plain;
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
 
@@ -31,30 +32,47 @@ pub struct Response {
     pub trailers: Option<HeaderMap>,
 }
 
-/// Runs until the connection fails. `tls` is with the name that the certificate must have.
-pub async fn run(
-    address: Arc<str>,
-    tls: Option<(CallerTls, String)>,
-    outgoing: UnboundedReceiver<FromClient<Relayed>>,
-    hear: impl Fn(FromFrontend<Relayed>),
-) -> io::Result<()> {
-    let socket = TcpStream::connect(&*address).await?;
-    socket.set_nodelay(true)?;
-    match tls {
-        None => talk(socket, &address, outgoing, hear).await,
-        Some((tls, host)) => {
-            talk(tls.connect(&host, socket).await?, &address, outgoing, hear).await
+impl Response {
+    pub fn answering(self, id: CallId) -> FromFrontend<Relayed> {
+        FromFrontend::Response {
+            id,
+            refusal: refusal_in(self.status, &self.headers),
+            response: self,
         }
     }
 }
 
-async fn talk(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    address: &str,
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Socket for S {}
+
+pub struct Target {
+    pub address: Arc<str>,
+    /// With the name that its certificate must have.
+    pub tls: Option<(CallerTls, String)>,
+}
+
+impl Target {
+    pub async fn dial(&self) -> io::Result<Box<dyn Socket>> {
+        let socket = TcpStream::connect(&*self.address).await?;
+        socket.set_nodelay(true)?;
+        Ok(match &self.tls {
+            None => Box::new(socket),
+            Some((tls, host)) => Box::new(tls.connect(host, socket).await?),
+        })
+    }
+}
+
+/// Runs until the connection fails.
+pub async fn run(
+    target: Target,
     outgoing: UnboundedReceiver<FromClient<Relayed>>,
     hear: impl Fn(FromFrontend<Relayed>),
 ) -> io::Result<()> {
-    upgrade(&mut socket, address).await?;
+    let mut socket = target.dial().await?;
+    if !upgrade(&mut socket, &target.address).await? {
+        drop(socket);
+        return plain::run(&target, outgoing, hear).await;
+    }
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
         let mut reader = Reader::new(reader);
@@ -69,8 +87,8 @@ async fn talk(
     }
 }
 
-/// A frontend says nothing after its response until we speak, so nothing more can be read here.
-async fn upgrade(socket: &mut (impl AsyncRead + AsyncWrite + Unpin), host: &str) -> io::Result<()> {
+/// Returns whether the frontend agrees. It then says nothing until we speak, so we read no further.
+async fn upgrade(socket: &mut impl Socket, host: &str) -> io::Result<bool> {
     let request = format!(
         "GET /v2/health/live HTTP/1.1\r\nhost: {host}\r\nconnection: upgrade\r\n\
          upgrade: {PROTOCOL}\r\n\r\n"
@@ -79,17 +97,16 @@ async fn upgrade(socket: &mut (impl AsyncRead + AsyncWrite + Unpin), host: &str)
     socket.flush().await?;
     let mut response = Vec::with_capacity(512);
     while response.len() < MOST_GREETING_BYTES && socket.read_buf(&mut response).await? > 0 {
-        let (wanted, length) = (b"HTTP/1.1 101 ", response.len().min(13));
-        if response[..length] != wanted[..length] {
-            let said = String::from_utf8_lossy(&response);
-            return Err(malformed(format!(
-                "it answered {:.200?}, and not as a frontend does; name the HTTP ports of \
-                 frontends of release 0.2 or later, with `https://` if they have `--tls`",
-                said.lines().next().unwrap_or_default()
-            )));
-        }
-        if response.ends_with(b"\r\n\r\n") {
-            return Ok(());
+        match response.get(.."HTTP/1.1 101".len()) {
+            Some(b"HTTP/1.1 101") if response.ends_with(b"\r\n\r\n") => return Ok(true),
+            Some(b"HTTP/1.1 101") | None => {}
+            Some(b"HTTP/1.1 200") => return Ok(false),
+            Some(_) => {
+                return Err(malformed(
+                    "it does not answer as a frontend does; name the HTTP ports, with `https://` \
+                     if the frontends have `--tls`",
+                ));
+            }
         }
     }
     Err(io::ErrorKind::UnexpectedEof.into())
@@ -111,16 +128,16 @@ fn encode(message: FromClient<Relayed>) -> (FromProxy, Bytes) {
 
 fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
     Ok(match head {
-        ToProxy::Alive { ready, usual_timeout } => FromFrontend::Alive { ready, usual_timeout },
+        ToProxy::Alive { ready, usual_timeout } => {
+            FromFrontend::Alive { ready, usual_timeout: Some(usual_timeout) }
+        }
         ToProxy::Receipt { id, receipt, timeout } => {
             FromFrontend::Receipt { id: CallId(id), receipt, timeout }
         }
         ToProxy::Response { id, response: ResponseHead { status, headers, trailers } } => {
             let (status, headers) = (status.try_into().map_err(malformed)?, headers.parse()?);
             let trailers = trailers.map(|trailers| trailers.parse()).transpose()?;
-            let refusal = refusal_in(status, &headers);
-            let response = Response { status, headers, body, trailers };
-            FromFrontend::Response { id: CallId(id), response, refusal }
+            Response { status, headers, body, trailers }.answering(CallId(id))
         }
     })
 }

@@ -59,7 +59,11 @@ pub struct Listener {
 
 enum Socket {
     Tcp(TcpListener, Option<Arc<EdgeTls>>),
-    Unix(UnixListener),
+    Unix {
+        listener: UnixListener,
+        /// An abstract socket has no file, whose permissions would keep other users out.
+        is_private: bool,
+    },
 }
 
 impl Listener {
@@ -72,6 +76,14 @@ impl Listener {
             }
             Address::Unix(path) => {
                 ensure!(tls.is_none(), "`--tls` is not for a Unix socket");
+                let address = address.clone();
+                if let Some(name) = path.to_str().and_then(|path| path.strip_prefix('@')) {
+                    let listener = UnixListener::bind(format!("\0{name}"))?;
+                    return Ok(Self {
+                        address,
+                        socket: Socket::Unix { listener, is_private: true },
+                    });
+                }
                 // One that was killed leaves its socket behind.
                 let refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
                 if std::os::unix::net::UnixStream::connect(path).is_err_and(refused)
@@ -79,10 +91,8 @@ impl Listener {
                 {
                     std::fs::remove_file(path)?;
                 }
-                Ok(Self {
-                    address: address.clone(),
-                    socket: Socket::Unix(UnixListener::bind(path)?),
-                })
+                let listener = UnixListener::bind(path)?;
+                Ok(Self { address, socket: Socket::Unix { listener, is_private: false } })
             }
         }
     }
@@ -99,8 +109,11 @@ impl Listener {
     async fn accept_one(&self, proxy: Arc<Proxy>, all: &GracefulShutdown) -> io::Result<()> {
         let (listener, tls) = match &self.socket {
             Socket::Tcp(listener, tls) => (listener, tls.clone()),
-            Socket::Unix(listener) => {
-                tokio::spawn(serve(listener.accept().await?.0, proxy, all.watcher()));
+            Socket::Unix { listener, is_private } => {
+                let (socket, _) = listener.accept().await?;
+                if !is_private || socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
+                    tokio::spawn(serve(socket, proxy, all.watcher()));
+                }
                 return Ok(());
             }
         };

@@ -12,7 +12,7 @@ use hyper::http::request::Parts;
 use tailcut_core::Time;
 use tailcut_core::client::{Reply, Stats};
 use tailcut_frontend::edge::Protocol;
-use tailcut_frontend::edge::relay::frames::{Headers, RequestHead};
+use tailcut_frontend::edge::relay::frames::RequestHead;
 use tailcut_frontend::edge::relay::intake::{Intake, error_response};
 use tailcut_observe::metrics::{self, Text};
 use tailcut_observe::web;
@@ -60,13 +60,7 @@ impl Proxy {
 
     pub async fn call(&self, protocol: Protocol, head: &Parts, body: Bytes, at: Time) -> Outcome {
         let timeout = self.intake.timeout(protocol, head, &body).await;
-        let text = |text: &str| Bytes::copy_from_slice(text.as_bytes());
-        let head = RequestHead {
-            protocol,
-            method: text(head.method.as_str()),
-            target: text(head.uri.path_and_query().map_or("/", |target| target.as_str())),
-            headers: Headers::new(&head.headers),
-        };
+        let head = RequestHead::new(protocol, head);
         self.client.call(link::Request { head, body }, at, timeout).await
     }
 

@@ -175,7 +175,7 @@ impl World<'_> {
             FromClient::Ping { sent_at } => {
                 clock.prompt_arrival(sent_at, self.now);
                 let (ready, usual_timeout) =
-                    (node.condition.looks_ready(self.now), self.workload.deadline());
+                    (node.condition.looks_ready(self.now), Some(self.workload.deadline()));
                 self.relay(channel, Relayed::ToProxy(FromFrontend::Alive { ready, usual_timeout }));
                 None
             }

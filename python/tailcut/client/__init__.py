@@ -1,5 +1,7 @@
 """A client that keeps the deadline itself, and moves on from a frontend that freezes or dies.
 
+It runs a `tailcut proxy` of its own, which makes those decisions.
+
 Each call has exactly one outcome: it returns an `Answer`, or raises `Refused` or `BadRequest`.
 See docs/client.md.
 """

@@ -1,15 +1,16 @@
 """The client for asyncio."""
 
+import asyncio
 import ssl
 from collections.abc import Sequence
 from time import monotonic
+from typing import Any
 
 import numpy as np
 
-from .messages import Request
-from .outcomes import Answer
-from .pool import Pool
-from .query import Query
+from .messages import Request, decode
+from .outcomes import Answer, Refused
+from .proxy import Proxy
 
 # The event loop's timers round up to a millisecond, so we give up that much early.
 TIMER_SLACK_S = 0.001
@@ -19,9 +20,9 @@ class AsyncClient:
     """Use it as `async with AsyncClient(...) as client`. Times are in seconds.
 
     `frontends` are `[https://]HOST:PORT`, and every address of a name counts as a frontend.
-    `input` is the name of the model's input tensor. `patience` is the share of `deadline` that a
-    frontend may stay silent before it is pinged, and again before its queries move; None sends no
-    pings. `tls` is for a private authority, and `token` for frontends with `--tokens`.
+    `input` is the name of the model's input tensor. `patience` is the share of `deadline` for which
+    a frontend may leave a ping unanswered before its queries move; None sends no pings.
+    `tls` is for a private authority, and `token` for frontends with `--tokens`.
     """
 
     def __init__(
@@ -31,7 +32,7 @@ class AsyncClient:
         *,
         input: str = "image",
         deadline: float = 0.06,
-        patience: float | None = 0.1,
+        patience: float | None = 1 / 15,
         token: str | None = None,
         tls: ssl.SSLContext | None = None,
     ):
@@ -40,17 +41,22 @@ class AsyncClient:
         self.model, self.input, self.deadline = model, input, check_deadline(deadline)
         self._token = token.strip() if token else None
         names = [frontends] if isinstance(frontends, str) else list(frontends)
-        self._pool = Pool(names, tls, patience and patience * deadline)
+        self._proxy = Proxy(names, tls, patience)
+        self._calls = 0
+        self._no_calls = asyncio.Event()
         self._is_open = False
 
     async def __aenter__(self) -> "AsyncClient":
-        await self._pool.open()
+        await self._proxy.open()
         self._is_open = True
         return self
 
-    async def __aexit__(self, *_):
+    async def __aexit__(self, *_: object) -> None:
+        """Waits for the calls under way, each of which ends by its deadline."""
         self._is_open = False
-        self._pool.close()
+        while self._calls:
+            await self._no_calls.wait()
+        await self._proxy.close()
 
     async def infer(
         self,
@@ -61,7 +67,7 @@ class AsyncClient:
         version: str | None = None,
         id: str | None = None,
         outputs: Sequence[str] = (),
-        **parameters,
+        **parameters: Any,
     ) -> Answer:
         """Returns the answer for `batch` [rows, ...], or raises `Refused` or `BadRequest`.
 
@@ -83,7 +89,32 @@ class AsyncClient:
             parameters=parameters,
             token=self._token,
         )
-        return await Query(request, give_up_at, self._pool).outcome
+        self._calls += 1
+        self._no_calls.clear()
+        try:
+            return await self._ask(request, give_up_at)
+        except TimeoutError:
+            raise Refused("deadline", "deadline: no frontend answered in time") from None
+        except OSError as error:
+            raise Refused("unavailable", f"unavailable: the client's proxy: {error}") from error
+        finally:
+            self._calls -= 1
+            if not self._calls:
+                self._no_calls.set()
+
+    async def _ask(self, request: Request, give_up_at: float) -> Answer:
+        async with asyncio.timeout(time_left(give_up_at)):
+            connection = await self._proxy.connection()
+            response = await connection.exchange(request.encode(give_up_at - monotonic()))
+        answer = decode(response)
+        time_left(give_up_at)
+        return answer
+
+
+def time_left(until: float) -> float:
+    if (seconds := until - monotonic()) <= 0:
+        raise TimeoutError
+    return seconds
 
 
 def check_deadline(deadline: float) -> float:

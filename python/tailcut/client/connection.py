@@ -1,7 +1,9 @@
 """One HTTP/1.1 connection, which carries one request at a time."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import cast
 
 import httptools
 
@@ -14,55 +16,48 @@ class Response:
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, on_data):
-        self.on_data = on_data
-        self.parser = httptools.HttpResponseParser(self)
-        self.response = Response()
-        self.waiter: asyncio.Future | None = None
+    """Calls `on_idle` once a response is whole, even if nobody waits for it any more."""
+
+    def __init__(self, on_idle: Callable[["Connection"], None]):
+        self._on_idle = on_idle
+        self._parser = httptools.HttpResponseParser(self)
+        self._response = Response()
+        self._waiter: asyncio.Future[Response] | None = None
 
     @property
     def is_open(self) -> bool:
-        return not self.transport.is_closing()
+        return not self._transport.is_closing()
 
-    async def exchange(self, request: bytes) -> Response:
-        self.waiter = asyncio.get_running_loop().create_future()
-        self.transport.write(request)
-        try:
-            return await self.waiter
-        except asyncio.CancelledError:
-            # Or its response would be taken for the next request's.
-            self.close()
-            raise
+    def exchange(self, request: bytes) -> asyncio.Future[Response]:
+        self._waiter = asyncio.get_running_loop().create_future()
+        self._transport.write(request)
+        return self._waiter
 
-    def close(self):
-        self.transport.abort()
+    def close(self) -> None:
+        self._transport.abort()
 
-    def connection_made(self, transport):
-        self.transport = transport
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
 
-    def connection_lost(self, error):
-        if self.waiter and not self.waiter.done():
-            self.waiter.set_exception(error or ConnectionResetError("the connection was closed"))
+    def connection_lost(self, error: Exception | None) -> None:
+        if self._waiter and not self._waiter.done():
+            self._waiter.set_exception(error or ConnectionResetError("the connection was closed"))
 
-    def data_received(self, data: bytes):
-        self.on_data()
-        try:
-            self.parser.feed_data(data)
-        except httptools.HttpParserError:
-            self.connection_lost(ConnectionError("it does not speak HTTP/1.1"))
-            self.close()
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed_data(data)
 
-    def on_header(self, name: bytes, value: bytes):
-        self.response.headers[name.decode().lower()] = value.decode()
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._response.headers[name.decode().lower()] = value.decode()
 
-    def on_body(self, part: bytes):
-        self.response.body += part
+    def on_body(self, part: bytes) -> None:
+        self._response.body += part
 
-    def on_message_complete(self):
-        response, self.response = self.response, Response()
-        response.status = self.parser.get_status_code()
-        expected = self.waiter and not self.waiter.done()
-        if expected:
-            self.waiter.set_result(response)
-        if not (expected and self.parser.should_keep_alive()):
+    def on_message_complete(self) -> None:
+        response, self._response = self._response, Response()
+        response.status = self._parser.get_status_code()
+        if self._waiter and not self._waiter.done():
+            self._waiter.set_result(response)
+        if self._parser.should_keep_alive():
+            self._on_idle(self)
+        else:
             self.close()

@@ -1,7 +1,9 @@
 """Requests and responses: the Open Inference Protocol over HTTP, with binary tensors."""
 
 import json
+from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 from urllib.parse import quote
 
 import numpy as np
@@ -17,11 +19,22 @@ JSON_LENGTH = "inference-header-content-length"
 class Request:
     path: str
     headers: str
-    description: dict
+    description: dict[str, Any]
     tensor: bytes
 
     @classmethod
-    def infer(cls, model, version, name, batch, *, id, outputs, parameters, token) -> "Request":
+    def infer(
+        cls,
+        model: str,
+        version: str | None,
+        name: str,
+        batch: np.ndarray,
+        *,
+        id: str | None,
+        outputs: Sequence[str],
+        parameters: dict[str, Any],
+        token: str | None,
+    ) -> "Request":
         if getattr(batch, "dtype", None) not in DATATYPES:
             raise BadRequest("bad_input", "pass a NumPy array of uint8 or float32, as [rows, ...]")
         path = f"/v2/models/{quote(model, safe='')}"
@@ -33,7 +46,10 @@ class Request:
             "shape": batch.shape,
             "parameters": {"binary_data_size": batch.nbytes},
         }
-        description = {"inputs": [tensor], "parameters": parameters | {"binary_data_output": True}}
+        description: dict[str, Any] = {
+            "inputs": [tensor],
+            "parameters": parameters | {"binary_data_output": True},
+        }
         if outputs:
             description["outputs"] = [{"name": output} for output in outputs]
         if id is not None:
@@ -41,23 +57,26 @@ class Request:
         headers = f"authorization: Bearer {token}\r\n" if token else ""
         return cls(f"{path}/infer", headers, description, batch.tobytes())
 
-    def encode(self, host: str, seconds_left: float) -> bytes:
-        """Each frontend is told the time that is left when it is asked."""
+    def encode(self, seconds_left: float) -> bytes:
         self.description["parameters"]["timeout"] = max(1, int(seconds_left * 1e6))
         text = json.dumps(self.description).encode()
         head = (
-            f"POST {self.path} HTTP/1.1\r\nhost: {host}\r\n{self.headers}"
+            f"POST {self.path} HTTP/1.1\r\nhost: tailcut\r\n{self.headers}"
             f"content-length: {len(text) + len(self.tensor)}\r\n{JSON_LENGTH}: {len(text)}\r\n\r\n"
         )
         return b"".join([head.encode(), text, self.tensor])
 
 
-def decode(response: Response, frontend: str) -> Answer | Failure:
+def decode(response: Response) -> Answer:
+    """Raises the `Failure` that any other response stands for."""
+    frontend = response.headers.get("tailcut-frontend", "the proxy")
     try:
-        return _answer(response, frontend) if response.status == 200 else _failure(response)
+        if response.status != 200:
+            raise _failure(response)
+        return _answer(response, frontend)
     except (ValueError, LookupError, TypeError):
         problem = f"{frontend} answered {response.status}, but not as a tailcut frontend does"
-        return Refused("unavailable", f"unavailable: {problem}")
+        raise Refused("unavailable", f"unavailable: {problem}") from None
 
 
 def _answer(response: Response, frontend: str) -> Answer:
@@ -72,10 +91,10 @@ def _answer(response: Response, frontend: str) -> Answer:
     return Answer(outputs, marks["kind"], description["model_version"], marks, frontend)
 
 
-def _values(datatype: str, data: bytes) -> np.ndarray:
+def _values(datatype: str, data: bytearray) -> np.ndarray:
     if datatype == "BF16":
         # NumPy has no such type, and it is the upper half of a float32.
-        return (np.frombuffer(data, "<u2").astype("<u4") << 16).view("<f4")
+        return np.asarray(np.frombuffer(data, "<u2").astype("<u4") << 16).view("<f4")
     if datatype != "BYTES":
         return np.frombuffer(data, datatype.lower().replace("fp", "float"))
     texts, end = [], 0

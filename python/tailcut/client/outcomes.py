@@ -1,6 +1,7 @@
 """The three ways in which a call ends."""
 
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -12,7 +13,7 @@ class Answer:
     kind: str
     """"exact" or "reconstructed". For a batch, the weakest among its rows."""
     version: str
-    parameters: dict
+    parameters: dict[str, Any]
     """All of the response's marks, such as `confidence`, `group` and `row_kinds`."""
     frontend: str
     """The address that answered."""
@@ -34,7 +35,7 @@ class Failure(Exception):
         self.reason = reason
 
     def __str__(self) -> str:
-        return self.args[1]
+        return str(self.args[1])
 
 
 class Refused(Failure):

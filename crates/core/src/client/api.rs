@@ -89,7 +89,7 @@ pub enum FromFrontend<C: Cargo> {
     Alive {
         ready: bool,
         /// The deadline of a request that names none, as a rule.
-        usual_timeout: Duration,
+        usual_timeout: Option<Duration>,
     },
     /// The call's jobs have left for their servers. It replaces any earlier receipt.
     Receipt {

@@ -137,7 +137,7 @@ impl<C: Cargo> Client<C> {
         match message {
             FromFrontend::Alive { ready, usual_timeout } => {
                 frontend.is_alive(ready, now);
-                self.usual_timeout = usual_timeout;
+                self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
             }
             FromFrontend::Receipt { id, receipt, timeout } => {
                 let call = self.calls.get_mut(id).filter(|call| call.open.last() == Some(&link));

@@ -8,8 +8,9 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, Request, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -44,9 +45,25 @@ pub enum ToProxy {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RequestHead {
     pub protocol: Protocol,
-    pub method: Bytes,
-    pub target: Bytes,
-    pub headers: Headers,
+    method: Bytes,
+    target: Bytes,
+    headers: Headers,
+}
+
+impl RequestHead {
+    pub fn new(protocol: Protocol, head: &Parts) -> Self {
+        let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+        let [method, target] = [head.method.as_str(), target].map(|text| text.to_owned().into());
+        Self { protocol, method, target, headers: Headers::new(&head.headers) }
+    }
+
+    pub fn to_request<B>(&self, body: B) -> io::Result<Request<B>> {
+        let mut request = Request::new(body);
+        *request.method_mut() = Method::from_bytes(&self.method).map_err(malformed)?;
+        *request.uri_mut() = Uri::from_maybe_shared(self.target.clone()).map_err(malformed)?;
+        *request.headers_mut() = self.headers.parse()?;
+        Ok(request)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

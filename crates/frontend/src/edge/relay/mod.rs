@@ -18,9 +18,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::StatusCode;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
-use hyper::{Method, StatusCode, Uri};
 use tailcut_core::{PeerClock, Time};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -138,10 +138,7 @@ impl Session<'_> {
     ) -> io::Result<()> {
         let place = self.take_place().await;
         let (chunks, receiver) = mpsc::channel(1);
-        let mut request = hyper::Request::new(Upload { chunks: receiver, left: reader.unread() });
-        *request.method_mut() = Method::from_bytes(&head.method).map_err(malformed)?;
-        *request.uri_mut() = Uri::from_maybe_shared(head.target).map_err(malformed)?;
-        *request.headers_mut() = head.headers.parse()?;
+        let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
         let call = tokio::spawn(escort.accompany(async move {
