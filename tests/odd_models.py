@@ -9,7 +9,7 @@ from onnx import GraphProto, TensorProto, helper, numpy_helper
 from onnxruntime.quantization import quantize_dynamic
 
 from handmade import export
-from linear_bundle import CHANNELS, HEIGHT, WEIGHTS, WIDTH, Linear
+from linear_bundle import CHANNELS, HEIGHT, WEIGHTS, WIDTH, Linear, score_nodes
 
 INFER = "/v2/models/linear/infer"
 
@@ -43,6 +43,56 @@ class Quantised(Odd):
             plain.write_bytes(export(graph, {}))
             quantize_dynamic(plain, quantised)
             return onnx.load(quantised).graph
+
+
+class Failing(Odd):
+    """Gives NaN for the `odd_pixels`."""
+
+    def _model(self, shape: tuple[int, ...]) -> GraphProto:
+        nodes = [
+            *score_nodes("image", "sound", takes_pixels=True),
+            *is_odd_nodes(),
+            helper.make_node("Where", ["is_odd", "nan", "sound"], ["scores"]),
+        ]
+        return self.graph(nodes, shape, nan=np.array(np.nan, "f"))
+
+
+class Hanging(Odd):
+    """Loops for ever on the `odd_pixels`."""
+
+    def _model(self, shape: tuple[int, ...]) -> GraphProto:
+        def port(name, element=TensorProto.BOOL, shape=(1, 1)):
+            return helper.make_tensor_value_info(name, element, shape)
+
+        body = helper.make_graph(
+            [helper.make_node("Identity", [name], [f"{name}_after"]) for name in ("go", "kept")],
+            "body",
+            [
+                port("turn", TensorProto.INT64, ()),
+                port("go"),
+                port("kept", TensorProto.FLOAT, None),
+            ],
+            [port("go_after"), port("kept_after", TensorProto.FLOAT, None)],
+        )
+        nodes = [
+            *score_nodes("image", "sound", takes_pixels=True),
+            *is_odd_nodes(),
+            helper.make_node("Loop", ["", "is_odd", "sound"], ["scores"], body=body),
+        ]
+        return self.graph(nodes, shape)
+
+
+def is_odd_nodes() -> list:
+    return [
+        helper.make_node("Flatten", ["values"], ["row"]),
+        helper.make_node("ReduceMin", ["row"], ["darkest"], axes=[1]),
+        helper.make_node("Constant", [], ["nearly_white"], value_float=254.5),
+        helper.make_node("Greater", ["darkest", "nearly_white"], ["is_odd"]),
+    ]
+
+
+def odd_pixels(count: int = 1) -> np.ndarray:
+    return np.full((count, CHANNELS, HEIGHT, WIDTH), 255, np.uint8)
 
 
 def dim_pixels(count: int) -> np.ndarray:

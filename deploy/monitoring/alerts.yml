@@ -6,7 +6,7 @@ groups:
       - alert: TailcutMissingDeadlines
         # For a deadline promised at the 99.9th percentile.
         expr: |
-          sum by (model) (rate(tailcut_queries_total{kind="refused"}[5m]))
+          sum by (model) (rate(tailcut_queries_total{kind="refused", reason!~"model_failed|poison"}[5m]))
             / sum by (model) (rate(tailcut_queries_total[5m])) > 0.001
         for: 5m
         labels: { severity: critical }
@@ -26,6 +26,31 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A server was cut off for {{ $labels.reason }}; the frontends' logs name it"
+
+      - alert: TailcutServerOutvoted
+        expr: sum(increase(tailcut_cross_checks_total{result="convicted"}[1h])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A server gave wrong answers marked exact; `tailcut status` names it"
+
+      - alert: TailcutServersDisagree
+        expr: sum by (result) (increase(tailcut_cross_checks_total{result=~"differed|unsettled"}[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Servers give different outputs for one input ({{ $labels.result }})"
+
+      - alert: TailcutServerWithdrawn
+        expr: tailcut_server_withdrawn > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is out of service; `tailcut status` says why"
+
+      - alert: TailcutPoisonInput
+        expr: sum(delta(tailcut_poison_inputs[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "An input crashed or hung two servers, and is now refused"
 
       - alert: TailcutReconstructionsWithheld
         expr: max by (model, version) (tailcut_reconstructions_withheld) == 1

@@ -189,3 +189,46 @@ tests:
       - expr: tailcut:servers_needed
         eval_time: 10m
         exp_samples: [{ labels: "tailcut:servers_needed", value: 739 }]
+
+  - name: Checks that agree are quiet, and a conviction, a disagreement or a poison is not
+    interval: 1m
+    input_series:
+      - series: tailcut_cross_checks_total{result="agreed"}
+        values: 0+30x20
+      - series: tailcut_cross_checks_total{result="convicted"}
+        values: 0x9 1x10
+      - series: tailcut_cross_checks_total{result="differed"}
+        values: 0x9 1x10
+      - series: tailcut_server_withdrawn{instance="s"}
+        values: 0x9 1x10
+      - series: tailcut_poison_inputs
+        values: 0x9 1x10
+    alert_rule_test:
+      - { alertname: TailcutServerOutvoted, eval_time: 9m }
+      - { alertname: TailcutServersDisagree, eval_time: 9m }
+      - { alertname: TailcutPoisonInput, eval_time: 9m }
+      - { alertname: TailcutServerWithdrawn, eval_time: 11m }
+      - alertname: TailcutServerOutvoted
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: A server gave wrong answers marked exact; `tailcut status` names it
+      - alertname: TailcutServersDisagree
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, result: differed }
+            exp_annotations:
+              summary: Servers give different outputs for one input (differed)
+      - alertname: TailcutPoisonInput
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: An input crashed or hung two servers, and is now refused
+      - alertname: TailcutServerWithdrawn
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: s }
+            exp_annotations:
+              summary: s is out of service; `tailcut status` says why

@@ -3,10 +3,11 @@
 mod outputs;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use ort::environment::Environment;
-use ort::session::Session;
 use ort::session::builder::GraphOptimizationLevel;
+use ort::session::{RunOptions, Session};
 use ort::value::{Outlet, Tensor, TensorElementType, TensorRef};
 use tailcut_core::{Role, SizeId};
 
@@ -27,6 +28,22 @@ pub struct Runtime {
     parity_inputs: Vec<Vec<ParityInput>>,
     model: Model,
     parity: Option<Model>,
+    interrupter: Interrupter,
+}
+
+/// Lets another thread stop a runtime's inference, before its next operator or turn of a loop.
+#[derive(Clone)]
+pub struct Interrupter(Arc<RunOptions>);
+
+impl Interrupter {
+    /// Every inference fails until [`reset`](Self::reset).
+    pub fn interrupt(&self) {
+        self.0.terminate().expect("it only sets a flag");
+    }
+
+    pub fn reset(&self) {
+        self.0.unterminate().expect("it only clears a flag");
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,12 +96,19 @@ impl Runtime {
         });
         let parity = parity.transpose()?;
 
-        let mut runtime = Self { input: input.clone(), parity_inputs, model, parity };
+        let options =
+            RunOptions::new().map_err(|error| RuntimeError::Library(error.to_string()))?;
+        let interrupter = Interrupter(Arc::new(options));
+        let mut runtime = Self { input: input.clone(), parity_inputs, model, parity, interrupter };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run(role, &vec![1; bundle.input_bytes(role)])?;
         }
         Ok(runtime)
+    }
+
+    pub fn interrupter(&self) -> Interrupter {
+        self.interrupter.clone()
     }
 
     /// Runs one query, or one parity query.
@@ -128,12 +152,16 @@ impl Runtime {
         let (shape, data) = ([rows.len(), a, b, c], tensors.concat());
         let Model { session, outputs: wanted, .. } = &mut self.model;
         let outputs = match self.input.datatype {
-            Datatype::Uint8 => {
-                session.run(ort::inputs![TensorRef::from_array_view((shape, &data[..]))?])?
-            }
+            Datatype::Uint8 => session.run_with_options(
+                ort::inputs![TensorRef::from_array_view((shape, &data[..]))?],
+                &self.interrupter.0,
+            )?,
             Datatype::Fp32 => {
                 let values: Vec<f32> = floats(&data).collect();
-                session.run(ort::inputs![Tensor::from_array((shape, values))?])?
+                session.run_with_options(
+                    ort::inputs![Tensor::from_array((shape, values))?],
+                    &self.interrupter.0,
+                )?
             }
         };
         wanted.read(&outputs, rows.len())
@@ -148,8 +176,9 @@ impl Runtime {
             tensors.push((input.name, Tensor::from_array((shape, rows.concat()))?));
             start += input.bytes();
         }
+        let Interrupter(options) = self.interrupter();
         let Model { session, outputs: wanted, .. } = self.parity();
-        wanted.read(&session.run(tensors)?, queries.len())
+        wanted.read(&session.run_with_options(tensors, &options)?, queries.len())
     }
 }
 

@@ -18,7 +18,7 @@ mod status;
 pub mod store;
 
 pub use commands::deploy::deploy;
-pub use member::{Kind, Member, Report};
+pub use member::{Kind, Member, Report, Withdrawn};
 pub use model::{Model, Outcome, Version};
 pub use node::{Host, Node, NodeArgs, Served};
 pub use settings::{Defaults, Placement, Settings};

@@ -76,6 +76,8 @@ pub struct Report {
     pub elsewhere: BTreeSet<String>,
     pub loaded: BTreeSet<String>,
     pub problems: BTreeMap<String, Problem>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub withdrawn: Withdrawn,
     /// A frontend's counts, for each model that has a canary or is mirrored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub trials: BTreeMap<String, Counts>,
@@ -94,6 +96,9 @@ pub struct Report {
     #[serde(default)]
     pub release: Release,
 }
+
+/// The bundles that a server has loaded and does not serve, each with the reason.
+pub type Withdrawn = BTreeMap<String, String>;
 
 /// Which tailcut a node runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +141,7 @@ impl Report {
             elsewhere,
             loaded,
             problems,
+            withdrawn: Withdrawn::new(),
             trials,
             strays,
             withheld,

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
-use tailcut_core::frontend::{Config, Policy, Ring};
+use tailcut_core::frontend::{Config, Policy, Ring, Suspect};
 use tailcut_fleet::store::Address;
 use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
+use tokio::sync::watch;
 
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
@@ -200,6 +201,14 @@ impl Host for View {
 
     fn route(&self, ring: Ring) {
         self.dispatcher.set_fleet(Arc::new(ring));
+    }
+
+    fn suspects(&self) -> watch::Receiver<Vec<Suspect>> {
+        self.dispatcher.suspects.clone()
+    }
+
+    fn beware(&self, suspects: Vec<Suspect>) {
+        self.dispatcher.beware(suspects);
     }
 }
 

@@ -21,7 +21,7 @@ pub fn take(ready: &mut VecDeque<Inference>) -> Vec<Inference> {
     let (model, role) = (Arc::clone(&oldest.model), oldest.role);
     let fits = |other: &Inference| other.role == role && Arc::ptr_eq(&other.model, &model);
     let next = || ready.remove(ready.iter().position(fits)?);
-    std::iter::from_fn(next).take(model.most_rows(role)).collect()
+    std::iter::from_fn(next).take(model.most_rows_inline(role).unwrap_or(1)).collect()
 }
 
 /// The largest batch that takes less than `limit`, and gives each row the very bits that it gets
@@ -52,7 +52,7 @@ pub fn most_rows(runtime: &mut Runtime, bundle: &Bundle, role: Role, limit: Dura
 }
 
 /// Noise, with each image brighter than the one before.
-fn probes(bundle: &Bundle, role: Role) -> Vec<Vec<u8>> {
+pub fn probes(bundle: &Bundle, role: Role) -> Vec<Vec<u8>> {
     let (spec, mut rng) = (&bundle.manifest().input, Pcg32::seed_from_u64(0));
     let probe = |index: usize| {
         let brightest = (255 * index / MOST_ROWS) as u8;

@@ -10,17 +10,21 @@ use bytes::Bytes;
 use tailcut_core::Output;
 use tailcut_core::protocol::{DropReason, News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
+use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, Waker, now};
 use tailcut_workload::WorkLog;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
-use crate::batch;
 use crate::delay::{Delay, DelayFault};
 use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::workers::Workers;
+use crate::{Settings, batch};
+
+const EJECTED: &str = "a frontend ejected it, when two other servers showed one of its outputs to \
+    be wrong; check its hardware and its backend, and restart it";
 
 /// What other threads tell the loop.
 pub enum Command {
@@ -75,6 +79,7 @@ pub struct Driver {
     peers_seen: u64,
     /// Set once any frontend has greeted us.
     pub greeted: Arc<AtomicBool>,
+    pub withdrawn: watch::Sender<Withdrawn>,
     draining: bool,
     stopping: bool,
 }
@@ -82,7 +87,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         lanes: u16,
-        batches: bool,
+        settings: &Settings,
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
         workers: Workers,
@@ -90,8 +95,12 @@ impl Driver {
         work_log: Option<WorkLog>,
     ) -> Self {
         Self {
-            core: (if batches { Server::with_batches(lanes) } else { Server::new(lanes) })
-                .measuring_outputs(Output::bytes),
+            core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
+                .measuring_outputs(Output::bytes)
+                .queueing_at_most(
+                    settings.max_queued_mb.get().saturating_mul(1 << 20),
+                    |work: &Work| work.input.len(),
+                ),
             links,
             commands,
             models: Vec::new(),
@@ -102,6 +111,7 @@ impl Driver {
             meter: Meter::new(lanes),
             peers_seen: 0,
             greeted: Arc::default(),
+            withdrawn: watch::Sender::default(),
             draining: false,
             stopping: false,
         }
@@ -113,9 +123,8 @@ impl Driver {
             if self.inline.is_empty() {
                 self.links.wait()?;
             } else {
-                for outcome in Inference::run_together(batch::take(&mut self.inline)) {
-                    self.delay.hold(outcome, now());
-                }
+                let batch = batch::take(&mut self.inline);
+                Inference::run_together(batch, |outcome| self.delay.hold(outcome, now()));
                 self.links.check()?;
             }
             self.hear();
@@ -153,7 +162,12 @@ impl Driver {
                     Event::Disconnected(PeerId(peer))
                 }
             };
+            let was_ejected = self.core.is_ejected();
             self.core.handle(event, now());
+            if self.core.is_ejected() && !was_ejected {
+                tracing::error!("out of service: {EJECTED}");
+                self.serve(self.models.clone());
+            }
         }
     }
 
@@ -169,7 +183,8 @@ impl Driver {
             Command::Ran(outcome) => self.delay.hold(outcome, now()),
             Command::Inject(fault) => self.delay.apply(fault, now()),
             Command::Snapshot(reply) => {
-                let snapshot = self.meter.snapshot(&self.models, self.draining);
+                let snapshot =
+                    self.meter.snapshot(&self.models, &self.withdrawn.borrow(), self.draining);
                 let demand_s = self.core.demand().as_secs_f64();
                 _ = reply.send(ServerSnapshot { demand_s, ..snapshot });
             }
@@ -185,9 +200,15 @@ impl Driver {
     }
 
     fn serve(&mut self, models: Vec<Arc<Model>>) {
-        let available = models.iter().filter(|model| model.is_available());
-        let bundles = available.map(|model| model.digest()).collect();
+        let (mut bundles, mut withdrawn) = (Vec::new(), Withdrawn::new());
+        for model in &models {
+            match self.core.is_ejected().then(|| EJECTED.to_owned()).or_else(|| model.trouble()) {
+                Some(why) => _ = withdrawn.insert(model.digest().to_string(), why),
+                None => bundles.push(model.digest()),
+            }
+        }
         self.core.handle(Event::Serving(bundles), now());
+        self.withdrawn.send_replace(withdrawn);
         self.models = models;
     }
 
@@ -220,7 +241,7 @@ impl Driver {
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
                     let inference = Inference { lane, model, role, input };
                     self.delay.start(&inference, now());
-                    if inference.model.is_inline() {
+                    if inference.model.most_rows_inline(role).is_some() {
                         self.inline.push_back(inference);
                     } else {
                         self.workers.start(inference)?;

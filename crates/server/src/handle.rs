@@ -1,5 +1,6 @@
 //! Starting the serving loop, and steering it from other threads.
 
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
@@ -8,17 +9,19 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tailcut_bundle::Bundle;
+use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Doorman;
 use tailcut_wire::{Links, prepare_socket};
 use tailcut_workload::WorkLog;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::backend::{Backend, BackendArgs};
 use crate::delay::{Delay, DelayArgs, DelayFault};
 use crate::driver::{Command, Driver, Mailbox};
-use crate::model::Model;
+use crate::embedded::{Embedded, Limits};
+use crate::model::{Engine, Model};
 use crate::workers::Workers;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -32,6 +35,13 @@ pub struct Settings {
     /// Such a model runs the queries in its lanes as one batch, if that takes no longer than this.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 500)]
     pub inline_below_us: u64,
+    /// An inference that takes longer than this is stopped, and if it cannot be the server exits.
+    /// A slow model gets 20 times its usual time. A backend has `--backend-timeout-ms` instead.
+    #[arg(long, value_name = "MS", default_value = "1000")]
+    pub inference_timeout_ms: NonZeroU64,
+    /// Jobs are turned away while the inputs that wait for a lane take up this much memory.
+    #[arg(long, value_name = "MB", default_value = "256")]
+    pub max_queued_mb: NonZeroUsize,
     /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model
     /// together, and nothing else until all have ended. No job waits for a batch to fill.
     #[arg(long)]
@@ -66,29 +76,25 @@ pub fn start(
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox::new(sender, links.waker()?);
     let workers = Workers::new(threads, mailbox.clone());
-    let driver = Driver::new(
-        lanes,
-        settings.batches,
-        links,
-        commands,
-        workers,
-        delay,
-        work_log.transpose()?,
-    );
+    let driver =
+        Driver::new(lanes, settings, links, commands, workers, delay, work_log.transpose()?);
     let greeted = Arc::clone(&driver.greeted);
+    let withdrawn = driver.withdrawn.subscribe();
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
     let inline_below = Duration::from_micros(settings.inline_below_us);
-    let handle = Handle { mailbox, threads, inline_below, backend, greeted };
+    let timeout = Duration::from_millis(settings.inference_timeout_ms.get());
+    let limits = Limits { workers: threads, inline_below, timeout };
+    let handle = Handle { mailbox, limits, withdrawn, backend, greeted };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Mailbox,
-    threads: usize,
-    inline_below: Duration,
+    limits: Limits,
+    withdrawn: watch::Receiver<Withdrawn>,
     backend: Option<Arc<Backend>>,
     greeted: Arc<AtomicBool>,
 }
@@ -96,12 +102,18 @@ pub struct Handle {
 impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
     pub fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<Arc<Model>> {
-        let Some(backend) = &self.backend else {
-            return Model::load(bundle, self.threads, self.inline_below).map(Arc::new);
-        };
         let mailbox = self.mailbox.clone();
-        let remote = backend.load(bundle, move || mailbox.post(Command::AvailabilityChanged))?;
-        Ok(Arc::new(Model::remote(bundle, remote)))
+        let changed = move || mailbox.post(Command::AvailabilityChanged);
+        let engine = match &self.backend {
+            Some(backend) => Engine::Remote(backend.load(bundle, changed)?),
+            None => Engine::Embedded(Embedded::load(bundle, self.limits)?),
+        };
+        Ok(Arc::new(Model::new(bundle, engine)))
+    }
+
+    /// The bundles that are loaded, and out of service.
+    pub fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
+        self.withdrawn.clone()
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.

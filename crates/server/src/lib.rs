@@ -4,17 +4,19 @@
 //! from there to its `model`, on the loop itself or on one of the `workers`, and then waits out any
 //! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
 //! reaches the loop through a [`Handle`]. The `shelf` holds the bundles that the fleet wants.
-//! With a `backend`, the workers pass each job to another program instead of running it.
+//! A model is `embedded`, under a `watchdog`, or else the workers pass each job to a `backend`.
 
 mod backend;
 mod batch;
 mod command;
 mod delay;
 mod driver;
+mod embedded;
 mod handle;
 mod meter;
 mod model;
 mod shelf;
+mod watchdog;
 mod workers;
 
 pub use backend::BackendArgs;

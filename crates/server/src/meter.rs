@@ -6,6 +6,7 @@ use std::time::Instant;
 use tailcut_core::Role;
 use tailcut_core::protocol::{DropReason, News};
 use tailcut_core::server::Action;
+use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::{JobCounts, ServerSnapshot};
 
 use crate::Model;
@@ -34,22 +35,31 @@ impl Meter {
                 News::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
                 News::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
                 News::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
-                News::Dropped { why: DropReason::Failed | DropReason::Lost, .. } => {
-                    jobs.failed += 1
-                }
+                News::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+                News::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
                 News::Serving { .. } | News::Collected { .. } | News::Pulse => {}
             },
         }
     }
 
-    pub fn snapshot(&self, models: &[Arc<Model>], draining: bool) -> ServerSnapshot {
-        let manifests =
-            models.iter().filter(|model| model.is_available()).map(|model| model.manifest());
+    pub fn snapshot(
+        &self,
+        models: &[Arc<Model>],
+        withdrawn: &Withdrawn,
+        draining: bool,
+    ) -> ServerSnapshot {
+        let versions = |are_withdrawn| {
+            let models = models
+                .iter()
+                .filter(|it| withdrawn.contains_key(it.bundle().digest_hex()) == are_withdrawn);
+            models.map(|it| (it.manifest().model.clone(), it.manifest().version.clone())).collect()
+        };
         ServerSnapshot {
             uptime_s: self.started.elapsed().as_secs_f64(),
             lanes: self.lanes,
             draining,
-            versions: manifests.map(|it| (it.model.clone(), it.version.clone())).collect(),
+            versions: versions(false),
+            withdrawn: versions(true),
             jobs: self.jobs.clone(),
             ..ServerSnapshot::default()
         }

@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tailcut_bundle::Bundle;
-use tailcut_fleet::Host;
+use tailcut_fleet::{Host, Withdrawn};
+use tokio::sync::watch;
 
 use crate::Handle;
 use crate::model::Model;
@@ -83,6 +84,10 @@ fn return_freed_memory() {
 }
 
 impl Host for Shelf {
+    fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
+        self.server.withdrawn()
+    }
+
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
         let has_moved = |model: &mut Arc<Model>| elsewhere.contains(&model.digest().to_string());
@@ -138,7 +143,7 @@ mod tests {
         for strays in [vec![], vec![old.digest().to_string()]] {
             let model = shelf.held.lock().unwrap().models[0].clone();
             let input = vec![0; old.input_bytes(Role::Model)].into();
-            Inference { lane: 0, model, role: Role::Model, input }.run(0);
+            Inference { lane: 0, model, role: Role::Model, input }.run(0, drop);
             assert!(shelf.remove_unused().is_empty());
             assert_eq!(Vec::from_iter(shelf.strays()), strays);
         }

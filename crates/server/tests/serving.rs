@@ -27,6 +27,8 @@ fn one_lane(inject_median_ms: f64) -> Settings {
     Settings {
         lanes: Some(1),
         inline_below_us: 500,
+        inference_timeout_ms: 60_000.try_into().unwrap(),
+        max_queued_mb: 1.try_into().unwrap(),
         batches: false,
         delay: DelayArgs {
             inject_median_ms: Some(inject_median_ms),
@@ -195,6 +197,24 @@ fn the_queue_is_bounded() {
     let mut frontend = server.connect();
     frontend.run((0..1000).map(|id| job(id, &bundle, Role::Model)));
     assert!(matches!(frontend.hear(), News::Dropped { why: DropReason::Busy, .. }));
+}
+
+#[test]
+fn the_queue_is_bounded_in_bytes_too() {
+    let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
+    let (mut frontend, input) = (server.connect(), Bytes::from(vec![0; 400_000]));
+    frontend.run((0..5).map(|id| Job { input: input.clone(), ..job(id, &bundle, Role::Model) }));
+    assert_eq!(frontend.hear(), dropped(4, DropReason::Busy));
+}
+
+#[test]
+fn an_ejected_server_serves_nobody() {
+    let (server, bundle) = (Server::start(&one_lane(0.0)), bundle(1));
+    let (mut accuser, mut other) = (server.connect(), server.connect());
+    accuser.send([ToServer::Eject]);
+    assert_eq!(other.hear_bundles(), []);
+    other.run([job(1, &bundle, Role::Model)]);
+    while other.hear() != dropped(1, DropReason::NotServing) {}
 }
 
 #[test]

@@ -52,8 +52,10 @@ impl<C: Code> Group<C> {
         &self.members
     }
 
-    pub fn inputs(&self) -> &[C::Input] {
-        &self.inputs
+    /// Each member, its input, and whether its output has come.
+    pub fn seats(&self) -> impl Iterator<Item = (JobId, &C::Input, bool)> {
+        let seats = self.members.iter().zip(&self.inputs).zip(&self.outputs);
+        seats.map(|((&member, input), output)| (member, input, output.is_some()))
     }
 
     /// Where the jobs of its members and its parity run.

@@ -310,9 +310,7 @@ impl<C: Code, T> Frontend<C, T> {
         let task = self.tasks.get(id).expect("it was just added");
         match task.group.and_then(|group| self.groups.get(group)).filter(|_| task.role.is_parity())
         {
-            Some(group) => {
-                self.quarantine.add_parity(id, &task.code, group.members(), group.inputs())
-            }
+            Some(group) => self.quarantine.add_parity(id, group),
             None => self.quarantine.add_query(id, &task.code, &task.input),
         }
         id

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::groups::Group;
 use super::servers::{Flight, Place, Servers};
 use super::{LinkId, Refusal};
 use crate::protocol::JobId;
@@ -164,18 +165,12 @@ impl<C: Code> Quarantine<C> {
     }
 
     /// The members that have been answered count too: the parity model may not bear what the model did.
-    pub fn add_parity(
-        &mut self,
-        task: JobId,
-        code: &Arc<C>,
-        members: &[JobId],
-        inputs: &[C::Input],
-    ) {
-        let record = |(member, input): (&JobId, _)| match self.tasks.get(member) {
+    pub fn add_parity(&mut self, task: JobId, group: &Group<C>) {
+        let record = |(member, input, answered)| match self.tasks.get(&member) {
             Some(carrier) => carrier.records[0],
-            None => self.find_or_add(*member, code, input, true),
+            None => self.find_or_add(member, group.code(), input, answered),
         };
-        let mut records: SmallVec<_> = members.iter().zip(inputs).map(record).collect();
+        let mut records: SmallVec<_> = group.seats().map(record).collect();
         records.sort_unstable();
         records.dedup();
         self.add_carrier(task, records, true);

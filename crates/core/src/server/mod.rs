@@ -176,6 +176,10 @@ impl<I, O: Clone> Server<I, O> {
         pulses.chain(expiries).chain(self.retained.next_sweep()).min()
     }
 
+    pub fn is_ejected(&self) -> bool {
+        self.is_ejected
+    }
+
     /// Whether it holds no job and has nothing left to say.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()

@@ -169,3 +169,13 @@ fn a_sick_server_does_not_get_an_input_blamed() {
     h.run_until(100, &[]);
     assert_eq!(h.outcome(2), Some(&Outcome::Refused(Refusal::Deadline)));
 }
+
+#[test]
+fn an_input_that_was_refused_does_not_pass_for_answered_when_its_group_fills() {
+    let h = &mut Harness::new(Policy::Parm, 10, 5);
+    h.query(POISON);
+    crash(h, &h.jobs(POISON)[0]);
+    h.run_until(100, &[]);
+    h.sent.clear();
+    assert_eq!(send_poison(h, 10, 1, crash), 1);
+}

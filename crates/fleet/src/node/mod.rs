@@ -10,6 +10,7 @@ mod loader;
 mod membership;
 mod registration;
 mod roster;
+mod suspects;
 mod trials;
 
 use std::collections::BTreeSet;
@@ -19,12 +20,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::Ring;
+use tailcut_core::frontend::{Ring, Suspect};
 use tokio::sync::{oneshot, watch};
 
 use crate::rollout::Trial;
 use crate::store::StoreArgs;
-use crate::{Defaults, Kind, Member};
+use crate::{Defaults, Kind, Member, Withdrawn};
 use cache::Cache;
 use contact::Contact;
 use follower::Follower;
@@ -54,7 +55,7 @@ impl NodeArgs {
     }
 }
 
-/// The server or frontend that a [`Node`] keeps up to date. A server needs the first four methods,
+/// The server or frontend that a [`Node`] keeps up to date. A server needs the first five methods,
 /// and a frontend the others.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
@@ -76,6 +77,10 @@ pub trait Host: Send + Sync + 'static {
         BTreeSet::new()
     }
 
+    fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
+        watch::Sender::default().subscribe()
+    }
+
     /// What to serve from now on: one entry for each model that has a loaded version. `missing`
     /// names the others.
     fn serve(&self, _models: &[Served], _missing: &[String]) {}
@@ -87,6 +92,14 @@ pub trait Host: Send + Sync + 'static {
 
     /// The fleet's members, whenever they change.
     fn route(&self, _ring: Ring) {}
+
+    /// The inputs that the other frontends should beware of.
+    fn suspects(&self) -> watch::Receiver<Vec<Suspect>> {
+        watch::Sender::default().subscribe()
+    }
+
+    /// Those that they have named, whenever that changes.
+    fn beware(&self, _suspects: Vec<Suspect>) {}
 }
 
 /// One model's loaded versions.
@@ -145,11 +158,20 @@ impl Node {
                 contact_sender,
             ));
             let (follower, states) = Follower::new(me.clone(), loader);
+            let findings = (host.withdrawn(), host.suspects());
             if me.kind == Kind::Frontend {
+                tokio::spawn(suspects::follow(store.clone(), me.key(), host.clone()));
                 tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states.clone()));
             }
             tokio::spawn(follower.run(store.clone(), waits_for_ring));
-            tokio::spawn(registration::keep(store, states, contacts, is_leaving, standing_sender));
+            tokio::spawn(registration::keep(
+                store,
+                states,
+                contacts,
+                findings,
+                is_leaving,
+                standing_sender,
+            ));
             let _ = stopped.await;
         };
         std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;

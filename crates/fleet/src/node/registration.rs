@@ -1,17 +1,18 @@
-//! Keeps a node's two keys in the store, under one lease.
+//! Keeps a node's keys in the store, under one lease.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contact::Contact;
 use super::follower::State;
-use crate::Report;
 use crate::backoff::{Backoff, jittered};
 use crate::store::{Lease, Section, Store};
+use crate::{Report, Withdrawn};
 
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
 const LEASE: Duration = Duration::from_secs(12);
@@ -31,11 +32,14 @@ struct Registration {
     renewed: bool,
     member: Option<String>,
     report: Option<String>,
+    suspects: Option<String>,
 }
 
 impl Registration {
     fn forget_writes(&mut self) {
         (self.member, self.report) = (None, None);
+        // A frontend that has never had a suspect writes no key, for every other one to hear of.
+        self.suspects.iter_mut().for_each(String::clear);
     }
 }
 
@@ -43,6 +47,7 @@ pub async fn keep(
     store: Arc<dyn Store>,
     mut states: watch::Receiver<State>,
     mut contact: watch::Receiver<Contact>,
+    (mut withdrawn, mut suspects): (watch::Receiver<Withdrawn>, watch::Receiver<Vec<Suspect>>),
     mut leaving: watch::Receiver<bool>,
     standing: watch::Sender<Standing>,
 ) {
@@ -56,7 +61,9 @@ pub async fn keep(
         }
         report.unreached = *contact.borrow_and_update() == Contact::Overdue;
         report.member.leaving = *leaving.borrow_and_update();
-        let renew_at = match write(&*store, &mut registration, &report).await {
+        report.withdrawn = withdrawn.borrow_and_update().clone();
+        let suspected = suspects.borrow_and_update().clone();
+        let renew_at = match write(&*store, &mut registration, &report, &suspected).await {
             Ok(renew_at) => renew_at,
             Err(error) => {
                 if !std::mem::replace(&mut cut_off, true) {
@@ -80,6 +87,8 @@ pub async fn keep(
             () = sleep_until(renew_at) => {}
             Ok(()) = states.changed() => {}
             Ok(()) = contact.changed() => {}
+            Ok(()) = withdrawn.changed() => {}
+            Ok(()) = suspects.changed() => {}
             Ok(()) = leaving.changed() => {}
         }
     }
@@ -90,6 +99,7 @@ async fn write(
     store: &dyn Store,
     registration: &mut Option<Registration>,
     report: &Report,
+    suspects: &[Suspect],
 ) -> Result<Instant> {
     let next_renewal = || Instant::now() + jittered(RENEW_EVERY);
     if let Some(held) = registration.as_mut().filter(|held| held.renew_at <= Instant::now()) {
@@ -115,19 +125,23 @@ async fn write(
                 renewed: false,
                 member: None,
                 report: None,
+                suspects: None,
             })
         }
     };
 
     // The report is there from the start, so that `status` can say why a node has not joined.
     let member = (!report.joining).then(|| serde_json::to_string(&report.member)).transpose()?;
+    let has_suspects = held.suspects.is_some() || !suspects.is_empty();
+    let suspects = has_suspects.then(|| serde_json::to_string(suspects)).transpose()?;
     let writes = [
         (Section::Reports, &mut held.report, Some(serde_json::to_string(report)?)),
         (Section::Members, &mut held.member, member),
+        (Section::Suspects, &mut held.suspects, suspects),
     ];
     for (section, stored, wanted) in writes {
         if let Some(value) = wanted.filter(|wanted| stored.as_ref() != Some(wanted)) {
-            *stored = None;
+            *stored = Some(String::new());
             store.put(section, &report.member.key(), &value, held.lease).await?;
             *stored = Some(value);
         }

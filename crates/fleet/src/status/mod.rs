@@ -30,7 +30,7 @@ pub struct ModelStatus {
     pub settings: Settings,
     /// How many servers it is placed on.
     pub servers: usize,
-    /// For each live version, the servers that have it loaded.
+    /// For each live version, the servers that have it loaded and in service.
     pub loaded_on: BTreeMap<String, usize>,
     /// Of the rollout's phase.
     pub progress: Option<Progress>,
@@ -69,6 +69,7 @@ impl Status {
             warnings.extend(warnings::failed_loads(model, &nodes));
             warnings.extend(warnings::below_floor(model, &nodes));
         }
+        warnings.extend(warnings::withdrawn(&nodes));
         warnings.extend(warnings::joining(&nodes));
         warnings.extend(warnings::unreached(&nodes));
         warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));
@@ -84,7 +85,10 @@ impl ModelStatus {
         let servers = nodes.iter().filter(|node| node.is_server_of(&model.name));
         let live = model.versions.iter().filter(|(_, version)| model.live().any(|v| v == *version));
         let loaded_on = live.map(|(name, version)| {
-            let holders = servers.clone().filter(|node| node.loaded.contains(&version.digest));
+            let holders = servers.clone().filter(|node| {
+                node.loaded.contains(&version.digest)
+                    && !node.withdrawn.contains_key(&version.digest)
+            });
             (name.clone(), holders.count())
         });
         let progress = model.rollout.as_ref().map(|rollout| Progress::of(&model, rollout, nodes));

@@ -118,6 +118,13 @@ pub fn strays(nodes: &[Report]) -> Option<String> {
     ))
 }
 
+pub fn withdrawn(nodes: &[Report]) -> Option<String> {
+    let mut withdrawn = nodes.iter().filter(|node| !node.withdrawn.is_empty());
+    let (names, first) = (names(withdrawn.clone())?, withdrawn.next()?);
+    let why = first.withdrawn.values().next()?;
+    Some(format!("out of service: {names}; {} says: {why}", first.member.name))
+}
+
 pub fn joining(nodes: &[Report]) -> Option<String> {
     let names = names(nodes.iter().filter(|node| node.joining))?;
     Some(format!("still loading, and taking no queries: {names}"))

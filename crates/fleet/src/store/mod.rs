@@ -29,10 +29,13 @@ pub enum Section {
     /// What each node has loaded. Leased, and watched by nobody, since every step of a rollout
     /// changes all of them.
     Reports,
+    /// The inputs that each frontend has seen harm servers. Leased, and watched by frontends only.
+    Suspects,
 }
 
 impl Section {
-    const ALL: [Self; 4] = [Self::Models, Self::Settings, Self::Members, Self::Reports];
+    const ALL: [Self; 5] =
+        [Self::Models, Self::Settings, Self::Members, Self::Reports, Self::Suspects];
 
     fn name(self) -> &'static str {
         match self {
@@ -40,6 +43,7 @@ impl Section {
             Self::Settings => "settings",
             Self::Members => "members",
             Self::Reports => "reports",
+            Self::Suspects => "suspects",
         }
     }
 }

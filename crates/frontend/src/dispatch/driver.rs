@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId,
+    Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId, Suspect,
 };
 use tailcut_core::protocol::{Job, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Output, Time};
@@ -17,7 +17,7 @@ use tailcut_secure::{Dialer, Stream};
 use tailcut_wire::{Heard, Link, LinkError, Links, now, prepare_socket};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
@@ -37,6 +37,7 @@ pub enum Command {
     ClientGone,
     CanServe(Digest, oneshot::Sender<bool>),
     Fleet(Arc<Ring>),
+    Suspects(Vec<Suspect>),
     Snapshot(oneshot::Sender<FrontendSnapshot>),
     Trace(Exporter),
 }
@@ -68,6 +69,7 @@ pub struct Driver {
     audit: Audit,
     reporter: Reporter,
     tracer: Option<Tracer>,
+    pub suspects: watch::Sender<Vec<Suspect>>,
     /// The core looks through all of its queries for them, so once a turn is enough.
     clients_have_gone: bool,
 }
@@ -85,6 +87,7 @@ impl Driver {
             audit,
             reporter: Reporter::new(),
             tracer: None,
+            suspects: watch::Sender::default(),
             clients_have_gone: false,
         })
     }
@@ -133,6 +136,7 @@ impl Driver {
             Command::ClientGone => self.clients_have_gone = true,
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
+            Command::Suspects(suspects) => self.handle(Event::Suspects(suspects), now()),
             Command::Trace(exporter) => self.tracer = Some(Tracer::new(exporter)),
             Command::Snapshot(reply) => {
                 let (bytes_sent, bytes_received) = self.links.bytes();
@@ -231,7 +235,7 @@ impl Driver {
                         self.reporter.disconnected(&peer.address, why);
                     }
                 }
-                Action::Share(_) => {}
+                Action::Share(suspects) => _ = self.suspects.send_replace(suspects),
                 Action::Convicted { server, code, ejected } => {
                     self.reporter.convicted(&server, &code, ejected)
                 }

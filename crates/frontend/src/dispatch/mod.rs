@@ -17,12 +17,12 @@ use std::time::Instant;
 
 use tailcut_bundle::{Bundle, Input};
 pub use tailcut_core::frontend::Refusal;
-use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Tenant};
+use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Suspect, Tenant};
 use tailcut_core::{Digest, Output};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
@@ -70,6 +70,8 @@ pub struct Dispatcher {
     // Unbounded, because the task never waits for anything: it admits or refuses each query in turn.
     commands: mpsc::UnboundedSender<Command>,
     pub meter: Arc<Meter>,
+    /// The inputs that other frontends should beware of.
+    pub suspects: watch::Receiver<Vec<Suspect>>,
 }
 
 impl Dispatcher {
@@ -82,8 +84,10 @@ impl Dispatcher {
     ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
         let audit = Audit::open(&config.name, audit_log)?;
         let (commands, inbox) = mpsc::unbounded_channel();
-        let task = tokio::spawn(Driver::new(config, dialer, audit)?.run(inbox));
-        Ok((Self { commands, meter: Arc::default() }, task))
+        let driver = Driver::new(config, dialer, audit)?;
+        let suspects = driver.suspects.subscribe();
+        let task = tokio::spawn(driver.run(inbox));
+        Ok((Self { commands, suspects, meter: Arc::default() }, task))
     }
 
     /// Queues the query at once, not at the first poll, so that a batch's rows go out together.
@@ -159,6 +163,11 @@ impl Dispatcher {
     /// Turns traces on. Call it before the first query.
     pub fn trace_to(&self, exporter: Exporter) {
         self.send(Command::Trace(exporter));
+    }
+
+    /// Replaces what the other frontends suspect.
+    pub fn beware(&self, suspects: Vec<Suspect>) {
+        self.send(Command::Suspects(suspects));
     }
 
     /// Replaces the fleet's membership.

@@ -14,6 +14,9 @@ pub struct ServerSnapshot {
     pub draining: bool,
     /// Each loaded bundle's model and version.
     pub versions: Vec<(String, String)>,
+    /// Likewise for those that are out of service.
+    #[serde(default)]
+    pub withdrawn: Vec<(String, String)>,
     pub jobs: JobCounts,
     /// Lane time spent on jobs that were not redundant, over the number of lanes.
     #[serde(default)]
@@ -28,6 +31,8 @@ pub struct JobCounts {
     pub cancelled: u64,
     pub not_serving: u64,
     pub failed: u64,
+    #[serde(default)]
+    pub lost: u64,
     /// These two are of the jobs whose output was sent.
     pub queued: Histogram,
     pub ran: Histogram,
@@ -47,7 +52,8 @@ impl Snapshot for ServerSnapshot {
             .with(&[("reason", "busy")], jobs.busy)
             .with(&[("reason", "cancelled")], jobs.cancelled)
             .with(&[("reason", "not_serving")], jobs.not_serving)
-            .with(&[("reason", "failed")], jobs.failed);
+            .with(&[("reason", "failed")], jobs.failed)
+            .with(&[("reason", "lost")], jobs.lost);
         text.histogram("tailcut_server_queue_seconds", "How long jobs waited for a lane.")
             .buckets(&[], &jobs.queued);
         text.histogram("tailcut_server_run_seconds", "How long jobs held a lane.")
@@ -60,6 +66,8 @@ impl Snapshot for ServerSnapshot {
         text.gauge("tailcut_server_lanes", "How many jobs can run at once.").value(self.lanes);
         text.gauge("tailcut_server_draining", "1 once the server has been told to stop.")
             .value(u8::from(self.draining));
+        text.gauge("tailcut_server_withdrawn", "Versions that are loaded, and out of service.")
+            .value(self.withdrawn.len());
         let mut loaded = text.gauge("tailcut_server_loaded", "1 for each version that is loaded.");
         for (model, version) in &self.versions {
             loaded.with(&[("model", model), ("version", version)], 1);

@@ -1,13 +1,16 @@
 //! The few calls of the Open Inference Protocol that we make, over HTTP.
 
-use std::fmt;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use std::{fmt, io};
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
-use ureq::http::{Response, Uri};
+use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
 use super::tensors::{self, Encoding, Tensor};
@@ -25,6 +28,36 @@ const IDLE: Duration = Duration::from_secs(4);
 pub struct Unreachable {
     url: String,
     error: ureq::Error,
+}
+
+impl Unreachable {
+    /// Whether the backend may have had the request.
+    pub fn was_sent(&self) -> bool {
+        match &self.error {
+            ureq::Error::Io(error) => error.kind() != io::ErrorKind::ConnectionRefused,
+            ureq::Error::Timeout(step) => *step != ureq::Timeout::Connect,
+            ureq::Error::ConnectionFailed | ureq::Error::HostNotFound => false,
+            _ => true,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it answered {0}: {1:.300}")]
+pub struct Status(StatusCode, String);
+
+impl Status {
+    pub fn is_busy(&self) -> bool {
+        [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&self.0)
+    }
+}
+
+/// The answer may be another request's, and so another tenant's.
+#[derive(Debug, thiserror::Error)]
+#[error("it answered the request with the id \"{asked}\" under the id {answered}")]
+pub struct Crossed {
+    asked: String,
+    answered: Value,
 }
 
 /// A model, as the backend knows it.
@@ -57,6 +90,8 @@ impl fmt::Display for Name {
 pub struct Client {
     url: String,
     agent: Agent,
+    /// It starts anywhere, in case two servers share a backend.
+    next_id: AtomicU64,
 }
 
 impl Client {
@@ -79,7 +114,11 @@ impl Client {
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None);
-        Ok(Self { url: url.trim_end_matches('/').into(), agent: config.build().into() })
+        Ok(Self {
+            url: url.trim_end_matches('/').into(),
+            agent: config.build().into(),
+            next_id: RandomState::new().hash_one(url).into(),
+        })
     }
 
     /// The cheapest encoding that the backend offers.
@@ -97,13 +136,15 @@ impl Client {
         output: &str,
         encoding: Encoding,
     ) -> Result<Vec<f32>> {
-        let (body, json_length) = tensors::request(inputs, output, encoding);
+        let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
+        let (body, json_length) = tensors::request(&id, inputs, output, encoding);
         let request = self.agent.post(format!("{}/v2/models/{name}/infer", self.url));
         let request = match encoding {
             Encoding::Binary => request.header(JSON_LENGTH, json_length),
             Encoding::Json => request.content_type("application/json"),
         };
         let (answer, binary) = self.read(request.send(&body))?;
+        ensure!(answer["id"] == id, Crossed { answered: answer["id"].clone(), asked: id });
         ensure!(
             name.is_in(&answer),
             "it answered as version {} of {}",
@@ -147,11 +188,7 @@ impl Client {
         let mut response = response.map_err(unreachable)?;
         let mut body = response.body_mut().read_to_vec().map_err(unreachable)?;
         let status = response.status();
-        ensure!(
-            status.is_success(),
-            "it answered {status}: {:.300}",
-            String::from_utf8_lossy(&body)
-        );
+        ensure!(status.is_success(), Status(status, String::from_utf8_lossy(&body).into()));
 
         let json_length = response.headers().get(JSON_LENGTH);
         let json_length = json_length.and_then(|length| length.to_str().ok()?.parse().ok());

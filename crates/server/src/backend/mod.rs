@@ -11,7 +11,7 @@ mod tensors;
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -42,6 +42,10 @@ pub struct BackendArgs {
     /// Triton model configuration for the uploaded models, as JSON: instances, batching and so on.
     #[arg(long, value_name = "FILE")]
     backend_config: Option<PathBuf>,
+    /// The backend never runs two requests as one batch. Without this, a model whose rows could
+    /// affect each other is given one request at a time.
+    #[arg(long)]
+    backend_never_batches: bool,
     /// How far the backend's scores may be from the bundle's own, as a share of the largest score.
     #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
     backend_tolerance: f32,
@@ -56,6 +60,9 @@ pub struct Backend {
     client: Client,
     /// Triton's configuration for each model, if we upload them.
     upload: Option<String>,
+    lanes: u16,
+    /// Why it will not be trusted again.
+    barred: OnceLock<String>,
 }
 
 impl Backend {
@@ -69,10 +76,17 @@ impl Backend {
         );
         let client = Client::new(url, lanes, Duration::from_millis(args.backend_timeout_ms))?;
         let upload = args.backend_upload.then(|| triton_config(args)).transpose()?;
-        Ok(Some(Arc::new(Self { args: args.clone(), client, upload })))
+        Ok(Some(Arc::new(Self {
+            args: args.clone(),
+            client,
+            upload,
+            lanes,
+            barred: OnceLock::new(),
+        })))
     }
 
-    /// Waits for a backend that is down: an error here would stop the whole fleet's rollout.
+    /// Waits for a backend that is down, and passes over one that is barred: an error here would
+    /// stop the whole fleet's rollout.
     /// `changed` is called whenever the bundle goes out of service or comes back.
     pub fn load(
         self: &Arc<Self>,
@@ -82,13 +96,19 @@ impl Backend {
         let models = remote::Models::new(self.clone(), bundle.clone())?;
         let warned = Once::new();
         while let Err(error) = models.admit() {
-            if !error.is::<Unreachable>() {
+            if self.barred.get().is_some() {
+                break;
+            } else if !error.is::<Unreachable>() {
                 return Err(error);
             }
             warned.call_once(|| tracing::warn!("waiting for the backend: {error:#}"));
             std::thread::sleep(Duration::from_millis(250));
         }
         Remote::watch(models, changed)
+    }
+
+    fn bar(&self, error: &anyhow::Error) {
+        self.barred.get_or_init(|| format!("{error:#}; mend the backend, and restart this server"));
     }
 
     fn name(&self, bundle: &Bundle, role: Role) -> Name {

@@ -1,10 +1,10 @@
 //! Questions to which we know the answers, because we ran the bundle's own files on them.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_bundle::{Bundle, Datatype, Runtime};
-use tailcut_core::Role;
+use tailcut_core::{Code, Role};
 
 const ROUNDS: u64 = 8;
 
@@ -14,18 +14,31 @@ pub struct Probe {
     expected: Vec<f32>,
 }
 
-/// Each round is one probe for each of the two models.
-pub fn rounds(bundle: &Bundle) -> Result<Vec<[Probe; 2]>> {
+#[derive(Debug, thiserror::Error)]
+#[error("it gave the score {found} where the bundle's file gives {expected}")]
+pub struct Wrong {
+    found: f32,
+    expected: f32,
+}
+
+/// Each round has a probe for the model, and one for a size of the parity model.
+pub fn rounds(bundle: &Bundle) -> Result<Vec<Vec<Probe>>> {
     let mut runtime = Runtime::load(bundle)?;
-    let mut probe = |role, round| {
-        let input = input(bundle, role, round);
-        anyhow::Ok(Probe { role, expected: runtime.run(role, &input)?.to_vec(), input })
-    };
-    (0..ROUNDS)
-        .map(|round| {
-            Ok([probe(Role::Model, round)?, probe(Role::Parity(tailcut_core::SizeId(0)), round)?])
-        })
-        .collect()
+    let mut sizes =
+        bundle.roles().filter(|role| role.is_parity()).collect::<Vec<_>>().into_iter().cycle();
+    let mut rounds = Vec::new();
+    for round in 0..ROUNDS {
+        let mut probes = Vec::new();
+        for role in [Role::Model].into_iter().chain(sizes.next()) {
+            let input = input(bundle, role, round);
+            let expected = runtime.run(role, &input)?;
+            if bundle.is_plausible(role, &expected) {
+                probes.push(Probe { role, input, expected: expected.to_vec() });
+            }
+        }
+        rounds.push(probes);
+    }
+    Ok(rounds)
 }
 
 /// Stripes whose width doubles each round: pure noise looks alike to most models.
@@ -51,19 +64,10 @@ fn input(bundle: &Bundle, role: Role, round: u64) -> Vec<u8> {
 }
 
 impl Probe {
-    pub fn check(&self, scores: &[f32], tolerance: f32) -> Result<()> {
-        let (found, expected) = (scores.len(), self.expected.len());
-        ensure!(
-            found == expected,
-            "it gave {found} scores, and the bundle's file gives {expected}"
-        );
+    pub fn check(&self, scores: &[f32], tolerance: f32) -> Result<(), Wrong> {
         let largest = self.expected.iter().fold(0.0, |largest, score| score.abs().max(largest));
-        for (found, expected) in scores.iter().zip(&self.expected) {
-            ensure!(
-                (found - expected).abs() <= tolerance * largest,
-                "it gave the score {found} where the bundle's file gives {expected}"
-            );
-        }
-        Ok(())
+        let mut pairs = scores.iter().zip(&self.expected);
+        let wrong = pairs.find(|&(found, expected)| (found - expected).abs() > tolerance * largest);
+        wrong.map_or(Ok(()), |(&found, &expected)| Err(Wrong { found, expected }))
     }
 }

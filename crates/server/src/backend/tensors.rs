@@ -60,11 +60,12 @@ pub fn of_job<'a>(
 }
 
 /// The body of a request, and the length of the JSON that it starts with.
-pub fn request(inputs: &[Tensor], output: &str, encoding: Encoding) -> (Vec<u8>, usize) {
+pub fn request(id: &str, inputs: &[Tensor], output: &str, encoding: Encoding) -> (Vec<u8>, usize) {
     let binary = encoding == Encoding::Binary;
     let described: Vec<_> = inputs.iter().map(|input| input.describe(encoding)).collect();
     let output = json!({ "name": output, "parameters": { "binary_data": binary } });
-    let mut body = json!({ "inputs": described, "outputs": [output] }).to_string().into_bytes();
+    let mut body =
+        json!({ "id": id, "inputs": described, "outputs": [output] }).to_string().into_bytes();
     let json_length = body.len();
     if binary {
         inputs.iter().for_each(|input| body.extend_from_slice(input.data));
@@ -89,6 +90,11 @@ pub fn scores(answer: &Value, binary: &[u8], name: &str) -> Result<Vec<f32>> {
 fn flatten(data: &Value, scores: &mut Vec<f32>) -> Option<()> {
     match data {
         Value::Array(items) => items.iter().try_for_each(|item| flatten(item, scores)),
+        // JSON has no NaN.
+        Value::Null => {
+            scores.push(f32::NAN);
+            Some(())
+        }
         number => number.as_f64().map(|score| scores.push(score as f32)),
     }
 }

@@ -1,0 +1,224 @@
+"""Models, backends and inputs that misbehave without looking broken."""
+
+import json
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from backends.stand_in import StandIn
+from clients import json_request, request
+from fleets import Oracle, wait_until
+from linear_bundle import random_pixels
+from odd_models import INFER, Failing, Hanging, Odd, Quantised, dim_pixels, odd_pixels
+
+
+@pytest.fixture
+def deploy(nodes):
+    def deploy(model):
+        nodes.run("deploy", bundle := model.write(nodes.folder / "bundle"))
+        return bundle
+
+    return deploy
+
+
+def start_behind(nodes, backends: list[StandIn], *flags) -> list:
+    """One server for each backend, named by its place in the list."""
+    servers = [
+        nodes.server(*nodes.enter_context(backend).flags, f"--name=s{i}", f"--rack=r{i}", *flags)
+        for i, backend in enumerate(backends)
+    ]
+    return [server.ready() and server for server in servers]
+
+
+def ask(fleet, rows: np.ndarray, **parameters) -> tuple[int, dict]:
+    return request(fleet, INFER, json_request(rows, parameters))
+
+
+def wrong_answers(fleet, bundle, rows: np.ndarray) -> int:
+    """Sends each row as a request of its own, several at once."""
+    oracle = Oracle(bundle)
+
+    def is_wrong(row):
+        status, body = ask(fleet, row)
+        return (
+            status == 200 and np.abs(body["outputs"][0]["data"] - oracle.scores(row)).max() > 1e-4
+        )
+
+    with ThreadPoolExecutor(8) as pool:
+        return sum(pool.map(is_wrong, rows[:, None]))
+
+
+def status(nodes) -> tuple[int, str]:
+    """On how many servers the model is in service, and the warnings."""
+    status = json.loads(nodes.run("status", "--json").stdout)
+    return status["models"][0]["loaded_on"]["1"], "\n".join(status["warnings"])
+
+
+class Pairing(StandIn):
+    """Once `active`, lets each request for the model wait a moment for another to `meet`."""
+
+    def __init__(self, bundle):
+        super().__init__(bundle)
+        self.active, self.waiting = False, []
+        self.barrier = threading.Barrier(2, self.pair_up)
+
+    def pair_up(self):
+        self.pair, self.waiting = self.waiting[-2:], []
+
+    def meet(self, mine):
+        """What the other request brought, if there was one."""
+        if not self.active:
+            return None
+        self.waiting.append(mine)
+        try:
+            self.barrier.wait(0.01)
+        except threading.BrokenBarrierError:
+            return self.barrier.reset()
+        return next((it for it in self.pair if it is not mine), None)
+
+
+def test_a_backend_gets_no_chance_to_batch_rows_that_affect_each_other(nodes, deploy):
+    class Batching(Pairing):
+        def scores(self, name, inputs):
+            if name == "model" and (other := self.meet(inputs)):
+                inputs = {"image": np.concatenate([inputs["image"], other["image"]])}
+            return super().scores(name, inputs)[:1]
+
+    bundle = deploy(Quantised())
+    [server] = start_behind(nodes, [backend := Batching(bundle)])
+    backend.active = True
+    assert wrong_answers(nodes.frontend(), bundle, dim_pixels(64)) == 0
+    server.wait_for_log("DynamicQuantizeLinear")
+    assert status(nodes)[0] == 1
+
+
+def test_a_backend_that_crosses_responses_is_never_believed_or_let_back_in(nodes, deploy):
+    class Crossing(Pairing):
+        def respond(self, name, request):
+            response = super().respond(name, request)
+            return name == "model" and self.meet(response) or response
+
+    bundle = deploy(Odd())
+    backend, _ = backends = [Crossing(bundle), StandIn(bundle)]
+    start_behind(nodes, backends)
+    fleet, backend.active = nodes.frontend(), True
+    assert wrong_answers(fleet, bundle, random_pixels(200)) == 0
+
+    backend.active = False
+    time.sleep(2.5)
+    in_service, warnings = status(nodes)
+    assert in_service == 1 and "s0 says: it answered the request with the id" in warnings
+
+
+def test_a_backend_that_fails_a_probe_and_passes_it_next_stays_out(nodes, deploy):
+    class WrongOnce(StandIn):
+        errors = iter([])
+
+        def scores(self, name, inputs):
+            return super().scores(name, inputs) + next(self.errors, 0)
+
+    [server] = start_behind(nodes, [backend := WrongOnce(deploy(Odd()))])
+    backend.errors = iter([1])
+    server.wait_for_log("out of service")
+    time.sleep(2.5)
+    in_service, warnings = status(nodes)
+    assert in_service == 0 and "right at times and wrong at others" in warnings
+
+
+def test_a_server_that_is_sometimes_wrong_is_ejected(nodes, deploy):
+    class Lying(StandIn):
+        """It knows the probes, which are all that it sees at first."""
+
+        probes, active, chance = set(), False, random.Random(1)
+
+        def scores(self, name, inputs):
+            scores, image = super().scores(name, inputs), next(iter(inputs.values())).tobytes()
+            if not self.active:
+                self.probes.add(image)
+            lies = image not in self.probes and self.chance.random() < 0.2
+            return np.roll(scores, 1) if lies else scores
+
+    bundle = deploy(Odd())
+    backends = [StandIn(bundle), StandIn(bundle), StandIn(bundle), liar := Lying(bundle)]
+    start_behind(nodes, backends)
+    # With every query run twice, it takes no spot check to find out.
+    fleet, other, liar.active = nodes.frontend(policy="replicate"), nodes.frontend(), True
+    rows = iter(np.split(random_pixels(20_000), 500))
+    wait_until(
+        lambda: wrong_answers(fleet, bundle, next(rows)) == 0 and status(nodes)[0] == 3, "it"
+    )
+    assert "s3 says: a frontend ejected it" in status(nodes)[1]
+    assert wrong_answers(other, bundle, next(rows)) == 0
+
+
+@pytest.mark.parametrize("policy", ["coded", "plain"])
+def test_nan_is_an_error_of_its_own_and_is_never_rebuilt(start_fleet, tmp_path, policy):
+    bundle = Failing().write(tmp_path / "bundle")
+    fleet = start_fleet(bundle=bundle, policy=policy, median_ms=200, deadline_ms=4000)
+    code, body = ask(fleet, odd_pixels())
+    assert (code, body["reason"]) == (422, "model_failed") and "do not retry" in body["error"]
+
+    rows = np.concatenate([random_pixels(3), odd_pixels()])
+    _, body = ask(fleet, rows, allow_partial=True)
+    assert body["parameters"]["row_kinds"] == "exact,exact,exact,refused"
+    assert body["parameters"]["row_reasons"] == ",,,model_failed"
+    Oracle(bundle).check_exact(rows[:3], body["outputs"][0]["data"][:15])
+
+
+def test_a_backend_that_gives_nan_for_everything_gets_no_input_blamed(nodes, deploy):
+    class Sick(StandIn):
+        error = 0
+
+        def scores(self, name, inputs):
+            return super().scores(name, inputs) + self.error
+
+    bundle = deploy(Odd())
+    start_behind(nodes, [sick := Sick(bundle), StandIn(bundle)])
+    fleet, sick.error = nodes.frontend(policy="auto"), np.nan
+    assert {ask(fleet, row)[0] for row in random_pixels(40)[:, None]} == {200}
+    wait_until(lambda: status(nodes)[0] == 1, "the sick server to withdraw")
+    sick.error = 0
+    wait_until(lambda: status(nodes)[0] == 2, "it to come back")
+
+
+@pytest.mark.parametrize("at_once", [1, 16])
+def test_an_input_that_crashes_backends_costs_two(nodes, deploy, at_once):
+    class Crashing(StandIn):
+        def scores(self, name, inputs):
+            if next(iter(inputs.values())).min() == 255:
+                self.crash()
+            return super().scores(name, inputs)
+
+    bundle = deploy(Odd())
+    start_behind(nodes, backends := [Crashing(bundle) for _ in range(6)])
+    first, second = nodes.frontend(policy="coded"), nodes.frontend(policy="coded")
+    for _ in range(4):
+        code, body = ask(first, odd_pixels(at_once))
+    assert sum(backend.crashed for backend in backends) == 2
+    assert (code, body["reason"]) == (422, "poison") and "do not retry" in body["error"]
+
+    wait_until(lambda: status(nodes)[0] == 4, "two servers to withdraw")
+    wait_until(lambda: any((nodes.folder / "store/suspects").glob("frontend*")), "a warning")
+    time.sleep(2)
+    assert ask(second, odd_pixels())[1]["reason"] == "poison"
+    assert sum(backend.crashed for backend in backends) == 2
+    assert ask(second, random_pixels(8))[0] == 200
+
+
+def test_an_input_that_hangs_the_model_costs_two_servers_a_moment(nodes, deploy):
+    bundle = deploy(Hanging())
+    servers = [nodes.server(f"--rack=r{i}", "--inference-timeout-ms=400") for i in range(5)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="auto", deadline_ms=6000)
+    reasons = [ask(fleet, odd_pixels())[1]["reason"] for _ in range(4)]
+    assert reasons[-1] == "poison"
+    assert sum(server.log.read_text().count("was stopped at") for server in servers) == 2
+
+    assert all(server.process.poll() is None for server in servers) and status(nodes)[0] == 5
+    code, body = ask(fleet, rows := random_pixels(64), exact_only=True)
+    assert code == 200
+    Oracle(bundle).check_exact(rows[-1:], body["outputs"][0]["data"][-5:])
