@@ -19,7 +19,7 @@ from etcd import ETCD_PROGRAMS
 from fleets import ROOT, TAILCUT
 from monitoring import get
 
-PORTS = ["HTTP_1", "GRPC_1", "HTTP_2", "GRPC_2", "PROMETHEUS_PORT"]
+PORTS = ["HTTP_1", "GRPC_1", "HTTP_2", "GRPC_2", "PROXY_HTTP", "PROXY_GRPC", "PROMETHEUS_PORT"]
 
 
 def run(*command, **options) -> str:
@@ -68,6 +68,7 @@ class Project:
             "TAILCUT_IMAGE": self.image,
             "ETCD_IMAGE": self.stand_in(ETCD_PROGRAMS / "etcd", "[]"),
             "PROMETHEUS_IMAGE": self.stand_in(prometheus_program("prometheus"), '["prometheus"]'),
+            "CALLER_IMAGE": self.stand_in(shutil.which("curl"), '["curl"]'),
             **dict(zip(PORTS, free_ports(len(PORTS)), strict=True)),
         }
         self.frontends = [f"127.0.0.1:{self.variables[port]}" for port in ("HTTP_1", "HTTP_2")]

@@ -1,5 +1,6 @@
 """Containers are killed and disconnected under load, and every query is still answered."""
 
+import json
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -34,6 +35,10 @@ def is_ready(frontend: str) -> bool:
     except OSError:
         return False
     return True
+
+
+def call_through_the_sidecar(project) -> dict:
+    return json.loads(project.compose("run", "--rm", "-T", "caller"))
 
 
 @contextmanager
@@ -97,6 +102,11 @@ def test_containers_are_killed_and_disconnected_under_load(project, images):
         for step in [project.disconnect, project.connect, works_again]:
             for service in movers:
                 step(service)
+
+        # The sidecar has followed frontend-1 to its new address.
+        project.docker("pause", "frontend-2")
+        wait_until(lambda: "labels" in call_through_the_sidecar(project), "the sidecar")
+        project.docker("unpause", "frontend-2")
 
         project.compose("run", "--rm", "-T", "admin", "deploy", "/bundles/2")
         project.compose("run", "--rm", "-T", "admin", "rollout", "start", "2", "--hold-s=1")

@@ -235,3 +235,24 @@ def test_the_rack_comes_from_the_nodes_label(tmp_path):
     assert tomllib.loads((tmp_path / "rack.toml").read_text()) == {"rack": "eu-west-1a"}
     path = r"jsonpath={.metadata.labels.topology\.kubernetes\.io/zone}"
     assert (tmp_path / "asked").read_text().split() == ["get", "node", "node-7", "--output", path]
+
+
+def test_a_caller_gets_a_proxy_as_its_sidecar(nodes):
+    app = {"name": "app", "image": "example.com/photos"}
+    secured = EVERYTHING | {"caller": {"containers": [app], "proxy": {"caSecret": "edge"}}}
+    for values, scheme in [
+        (INSECURE | {"caller": {"containers": [app]}}, ""),
+        (secured, "https://"),
+    ]:
+        for resource in render(values):
+            kubernetes_validate.validate(resource, "1.29", strict=True)
+        spec = pod(values, "caller")
+        [proxy] = spec["initContainers"]
+        assert (spec["containers"], proxy["restartPolicy"]) == ([app], "Always")
+        assert f"--frontends={scheme}photos-tailcut-each.serving.svc:8000" in proxy["args"]
+        assert [it["name"] for it in proxy["volumeMounts"]] == [
+            it["name"] for it in spec["volumes"]
+        ]
+        nodes.run(*proxy["args"], "--help")
+    with pytest.raises(Exception, match="caSecret"):
+        render(EVERYTHING | {"caller": {"containers": [app]}})

@@ -1,4 +1,5 @@
-# A fleet on one machine: etcd, five servers, two frontends and Prometheus. See docs/deployment.md.
+# A fleet on one machine: etcd, five servers, two frontends, a proxy and Prometheus.
+# See docs/deployment.md.
 #
 #   make image && docker compose -f deploy/compose/compose.yaml up --detach
 #
@@ -66,6 +67,26 @@ services:
     <<: *frontend
     hostname: frontend-2
     ports: ["127.0.0.1:${HTTP_2:-8010}:8000", "127.0.0.1:${GRPC_2:-8011}:8001"]
+
+  # A caller's sidecar, which hides a frontend's freeze or death. It is published too, to try it.
+  proxy:
+    image: ${TAILCUT_IMAGE:-tailcut}
+    restart: unless-stopped
+    command: >
+      proxy --frontends frontend-1:8000,frontend-2:8000
+      --http 0.0.0.0:8000 --grpc 0.0.0.0:8001 --insecure
+    read_only: true
+    cap_drop: [ALL]
+    security_opt: ["no-new-privileges:true"]
+    ports: ["127.0.0.1:${PROXY_HTTP:-8020}:8000", "127.0.0.1:${PROXY_GRPC:-8021}:8001"]
+
+  # Stands for your app, which shares the proxy's loopback: `docker compose run --rm caller`.
+  caller:
+    image: ${CALLER_IMAGE:-curlimages/curl}
+    profiles: [caller]
+    network_mode: service:proxy
+    command: --silent --data-binary @/photo.jpg 127.0.0.1:8000/classify
+    volumes: ["../../demo/photo.jpg:/photo.jpg:ro"]
 
   prometheus:
     image: ${PROMETHEUS_IMAGE:-prom/prometheus:v3.5.0}

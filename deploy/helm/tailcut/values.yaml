@@ -95,6 +95,23 @@ frontend:
   serviceType: ClusterIP
   serviceAnnotations: {}
 
+# Your app, with `tailcut proxy` as its sidecar, so that a frontend's fault costs it nothing. For a
+# Deployment of your own, copy the sidecar from `helm template`. See docs/client.md.
+caller:
+  # None, and there is no such Deployment. They find tailcut at 127.0.0.1, on the ports below.
+  containers: []
+  replicas: 1
+  proxy:
+    httpPort: 8000
+    grpcPort: 8001
+    # A secret whose ca.crt signed `security.edgeSecret`.
+    caSecret: ""
+    # Any other flags of `tailcut proxy`.
+    flags: {}
+    resources:
+      requests: { cpu: 200m, memory: 32Mi }
+      limits: { memory: 384Mi }
+
 # A bundle to deploy and roll out. A Job does that whenever these values change.
 bundle:
   # Where it is, as a pod's volume: { persistentVolumeClaim: { claimName: models } }, for one.

@@ -177,3 +177,42 @@ env:
 {{- define "tailcut.text" -}}
 {{ ternary . (toJson .) (kindIs "string" .) | quote }}
 {{- end }}
+
+{{/* A sidecar for a caller's `initContainers`, so it starts before the app and stops after it. It
+listens on the pod's loopback, where no probe reaches. */}}
+{{- define "tailcut.proxy" -}}
+{{- $proxy := .Values.caller.proxy -}}
+name: tailcut-proxy
+{{ include "tailcut.image" . }}
+restartPolicy: Always
+args:
+  - proxy
+  - --frontends={{ if .Values.security.edgeSecret }}https://{{ end }}{{ include "tailcut.name" . }}-each.{{ .Release.Namespace }}.svc:8000
+  - --http=127.0.0.1:{{ $proxy.httpPort }}
+  - --grpc=127.0.0.1:{{ $proxy.grpcPort }}
+  {{- if $proxy.caSecret }}
+  - --frontends-ca=/etc/tailcut/frontends-ca/ca.crt
+  {{- else if .Values.security.edgeSecret }}
+  {{- fail "set caller.proxy.caSecret to a secret whose ca.crt signed security.edgeSecret" }}
+  {{- end }}
+  {{- include "tailcut.flags" $proxy.flags | indent 2 }}
+env:
+  - { name: TAILCUT_LOG_FORMAT, value: json }
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  seccompProfile: { type: RuntimeDefault }
+  {{- include "tailcut.unprivileged" . | nindent 2 }}
+{{- include "tailcut.noCpuLimit" $proxy }}
+resources: {{ toJson $proxy.resources }}
+volumeMounts: [{{ if $proxy.caSecret }}{ name: tailcut-ca, mountPath: /etc/tailcut/frontends-ca, readOnly: true }{{ end }}]
+{{- end }}
+
+{{/* Only the one file, in case the secret also holds a key. */}}
+{{- define "tailcut.proxyVolumes" -}}
+{{- with .Values.caller.proxy.caSecret -}}
+- { name: tailcut-ca, secret: { secretName: {{ . }}, items: [{ key: ca.crt, path: ca.crt }] } }
+{{- else -}}
+[]
+{{- end }}
+{{- end }}
