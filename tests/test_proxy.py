@@ -33,6 +33,7 @@ from fleets import (
 )
 from proxies import Relay, addresses, counter, running_proxy
 from secured import Secured
+from test_triton_api import stream
 
 ANN, BO = "a" * 16, "b" * 16
 # A frozen frontend is left within two seconds.
@@ -97,6 +98,27 @@ def test_a_frontends_fault_costs_no_query_and_its_outputs_are_collected(
                 os.kill(victim, signal.SIGCONT)
         moved = counter(proxy.http, 'tailcut_proxy_moves_total{receipt="yes"}')
         assert 0 < counter(survivor, "tailcut_collected_total") <= 2 * moved
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_a_stream_keeps_its_order_and_outlives_its_frontends(
+    start_fleet, images, oracle, compression
+):
+    fleet = start_fleet(policy="plain", frontends=2, median_ms=300)
+    first, second = fleet.pids("frontends")
+    with (
+        running_proxy(addresses(fleet)) as proxy,
+        stream(proxy, compression_algorithm=compression) as (send, receive),
+    ):
+        for image in images[:20]:
+            send(image[None])
+        os.kill(first, signal.SIGKILL)
+        for image in images[:20]:
+            oracle.check_exact(image[None], receive()[0].as_numpy("scores"))
+        os.kill(second, signal.SIGKILL)
+        for _ in range(2):
+            send(images[:1])
+            assert receive()[1].message().startswith("unavailable: no frontend is in reach")
 
 
 def test_it_follows_a_frontend_that_comes_later_and_one_that_drains(nodes, images, oracle):

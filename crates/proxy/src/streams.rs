@@ -2,14 +2,16 @@
 //! the caller's stream outlives every frontend.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::channel::oneshot;
 use futures::{Stream, StreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::HeaderMap;
 use hyper::body::{Frame, Incoming};
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use prost::Message;
 use tailcut_frontend::edge::Protocol;
@@ -20,6 +22,7 @@ use crate::requests::{Proxy, Response, boxed};
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
 const MESSAGES_AT_ONCE: usize = 1024;
+static GRPC_STATUS: HeaderName = HeaderName::from_static("grpc-status");
 
 /// Of `ModelInferRequest` and of `ModelInferResponse`.
 #[derive(Message)]
@@ -51,14 +54,32 @@ pub fn handle(proxy: Arc<Proxy>, mut head: Parts, body: Incoming) -> Response {
     }
     // It is for the whole stream, and the caller's library keeps it.
     head.headers.remove("grpc-timeout");
-    let head = Arc::new(head);
-    let exchanges = messages(proxy.clone(), body)
-        .map(move |message| exchange(proxy.clone(), head.clone(), message));
-    let mut success = HeaderMap::new();
-    success.insert("grpc-status", HeaderValue::from_static("0"));
-    // Nothing is read from a body after its trailers, so the first failure ends the stream.
-    let frames =
-        exchanges.buffered(MESSAGES_AT_ONCE).chain(stream::iter([Frame::trailers(success)]));
+    let (head, (ended, mut ending)) = (Arc::new(head), oneshot::channel());
+    let mut ended = Some(ended);
+    let read = messages(proxy.clone(), body).filter_map(move |message| {
+        ready(message.map_err(|error| ended.take().map(|it| it.send(failure(&error)))).ok())
+    });
+    // As at a frontend, a response with an `id` leaves at once, and the others keep their order.
+    let (_, mut last_in_line) = oneshot::channel::<()>();
+    let exchanges = read.map(move |message| {
+        let id = Identified::decode(&message[PREFIX_BYTES..]).unwrap_or_default();
+        let turn = id.id.is_empty().then(|| {
+            let (done, next) = oneshot::channel();
+            (std::mem::replace(&mut last_in_line, next), done)
+        });
+        let exchange = exchange(proxy.clone(), head.clone(), message, id);
+        async move {
+            let frame = exchange.await;
+            if let Some((before, _done)) = turn {
+                _ = before.await;
+            }
+            frame
+        }
+    });
+    let success = || HeaderMap::from_iter([(GRPC_STATUS.clone(), HeaderValue::from(0))]);
+    let ending =
+        async move { Frame::trailers(ending.try_recv().ok().flatten().unwrap_or_else(success)) };
+    let frames = exchanges.buffer_unordered(MESSAGES_AT_ONCE).chain(stream::once(ending));
     let mut response =
         Response::new(StreamBody::new(frames.map(Ok::<_, Infallible>)).boxed_unsync());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
@@ -69,29 +90,27 @@ pub fn handle(proxy: Arc<Proxy>, mut head: Parts, body: Incoming) -> Response {
 async fn exchange(
     proxy: Arc<Proxy>,
     head: Arc<Parts>,
-    message: Result<Bytes, Error>,
+    message: Bytes,
+    id: Identified,
 ) -> Frame<Bytes> {
-    let ending =
-        |error| Frame::trailers(error_response(Protocol::Grpc, &error).into_parts().0.headers);
-    let message = match message {
-        Ok(message) => message,
-        Err(error) => return ending(error),
-    };
-    match proxy.call(Protocol::Grpc, &head, message.clone(), tailcut_wire::now()).await {
+    match proxy.call(Protocol::Grpc, &head, message, tailcut_wire::now()).await {
         Ok(reply) if reply.response.body.is_empty() => {
             Frame::trailers(reply.response.trailers.unwrap_or(reply.response.headers))
         }
         Ok(reply) => Frame::data(reply.response.body),
         Err(error) if head.uri.path().ends_with("/ModelStreamInfer") => {
-            let infer_response = Identified::decode(&message[PREFIX_BYTES..]).ok();
-            let failure = Failure { error_message: error.to_string(), infer_response };
+            let failure = Failure { error_message: error.to_string(), infer_response: Some(id) };
             let mut framed = vec![0];
             framed.put_u32(failure.encoded_len() as u32);
             framed.extend(failure.encode_to_vec());
             Frame::data(framed.into())
         }
-        Err(error) => ending(error),
+        Err(error) => Frame::trailers(failure(&error)),
     }
+}
+
+fn failure(error: &Error) -> HeaderMap {
+    error_response(Protocol::Grpc, error).into_parts().0.headers
 }
 
 /// Each message with its prefix. One that is too large is not waited for.
