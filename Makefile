@@ -53,6 +53,7 @@ lint: .venv/test.installed ## Run only the formatting checks and lints
 	cargo fmt --all --check
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
+	$(BIN)/mypy
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 deny: $(BIN)/cargo-deny ## Check the Rust dependencies' licences and sources

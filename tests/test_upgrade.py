@@ -44,6 +44,8 @@ def test_status_and_deploy_name_the_nodes_that_are_too_old_for_a_bundle(nodes, p
     newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=2)
     for said in [status, nodes.run("deploy", newer).stderr]:
         assert "format 2 do not load on the older tailcut of stale" in said
+    stopped = nodes.run("rollout", "start", "3", check=False)
+    assert stopped.returncode and "stale could not load it" in stopped.stdout + stopped.stderr
 
 
 def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):

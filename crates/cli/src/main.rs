@@ -22,7 +22,7 @@ enum Command {
     SimRandom(tailcut_sim::random::Args),
     /// Finds the fewest servers on which each policy meets a workload's deadline.
     Plan(tailcut_sim::plan::Args),
-    /// Runs a small fleet under stalls, with and without parity, and compares the two.
+    /// Runs a small fleet under stalls, and compares no redundancy, re-sending and parity.
     Demo(demo::Args),
     /// Starts a fleet on this machine, and keeps it running until interrupted.
     Up(up::Args),
