@@ -132,3 +132,29 @@ def test_status_names_the_nodes_that_differ_from_the_store(nodes, tmp_path):
         shutil.copy(elsewhere / "models/fashion", tmp_path / "store/models")
         assert "not caught up with the store: sleeper" in warnings()
     wait_until(lambda: "sleeper" not in warnings(), "the server to catch up")
+
+
+def test_a_wipe_is_not_taken_for_an_undeploy_or_for_a_change_of_placement(nodes, etcd, images):
+    """The two sections' watches find the empty store at different moments."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run("configure", "fashion", "--before-deploy", "--place-on=here")
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = [nodes.server("--label=here" if index % 2 else "--label=there") for index in range(6)]
+    for server in servers:
+        server.ready()
+    fleet = nodes.frontend()
+    etcd.lose_data()
+
+    def reports() -> list:
+        return json.loads(nodes.run("status", "--json").stdout)["nodes"]
+
+    wait_until(lambda: len(reports()) == 7, "the nodes to register again")
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
+    wait_until(lambda: all("shoes" in it["epochs"] for it in reports()), "them to catch up")
+    assert all("fashion" in report["epochs"] for report in reports())
+    assert ["of fashion" in server.log.read_text() for server in servers] == [False, True] * 3
+    wait_for_answers_of(DEMO_BUNDLE, fleet, images)
+
+    nodes.run("undeploy", "fashion", "--force")
+    wait_until(lambda: not any("fashion" in it["epochs"] for it in reports()), "them to let go")

@@ -1,29 +1,26 @@
-//! Keeps a node's loaded versions, and their use, in step with the models in the store.
+//! Keeps a node's loaded versions, and their use, in step with its records of the models.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tailcut_bundle::Bundle;
 use tokio::sync::watch;
-use tokio::task::{AbortHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Served;
-use super::loader::{Attempt, Loader};
+use super::loader::Loader;
+use super::records::Records;
+use super::slots::Slots;
 use super::trials::Trials;
-use crate::store::{Change, Entries, Section, Store};
-use crate::{Kind, Member, Model, Placement, Report, Settings, Version};
+use crate::{Kind, Member, Model, Placement, Report, Version};
 
 /// How long a starting node that can serve one model waits for the others. A rolling restart should
 /// not outrun a model that is merely large, and one that hangs must not keep the node out.
 const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 /// Time for the loads that a change began to pin their bundles, and for those it ended to let go.
 const SWEEP_AFTER: Duration = Duration::from_secs(1);
-/// How often the report is brought up to date with what the host has counted.
+/// How often it looks at what the host has counted.
 const COUNT_TRIALS_EVERY: Duration = Duration::from_secs(1);
 const COUNT_STRAYS_EVERY: Duration = Duration::from_secs(10);
 
@@ -31,7 +28,7 @@ const COUNT_STRAYS_EVERY: Duration = Duration::from_secs(10);
 #[derive(Clone, PartialEq)]
 pub struct State {
     pub report: Report,
-    /// How often the models were read afresh, as they are on every reconnection.
+    /// As in [`Records`].
     pub snapshots: u64,
     pub rolling_out: bool,
     /// Of all the models.
@@ -41,39 +38,21 @@ pub struct State {
 pub struct Follower {
     me: Member,
     loader: Arc<Loader>,
-    models: BTreeMap<String, Model>,
-    /// By model.
-    settings: BTreeMap<String, Settings>,
-    /// By digest.
-    slots: BTreeMap<String, Slot>,
+    records: Records,
+    slots: Slots,
     /// By model.
     served: BTreeMap<String, Served>,
     trials: Trials,
-    snapshots: u64,
-    joined: bool,
-    /// Set once a node that has not joined has something to serve.
-    join_by: Option<Instant>,
+    joining: Joining,
     state: watch::Sender<State>,
 }
 
-/// A version that is loaded, or on its way.
-struct Slot {
-    version: Version,
-    attempts: watch::Receiver<Attempt>,
-    task: AbortHandle,
-}
-
-impl Slot {
-    /// Whether it has failed, or is still trying a place from which the version has moved.
-    fn is_in_vain(&self, version: &Version) -> bool {
-        self.attempts.borrow().as_ref().map_or(self.version != *version, Result::is_err)
-    }
-}
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum Joining {
+    NothingToServe,
+    AtTheLatest(Instant),
+    /// This is final: a serving node does not leave because a new version is slow.
+    Done,
 }
 
 impl Follower {
@@ -81,60 +60,28 @@ impl Follower {
         let (report, placements) = (Report::new(me.clone()), BTreeSet::new());
         let (state, states) =
             watch::channel(State { report, snapshots: 0, rolling_out: false, placements });
-        let (models, settings, slots, served, trials, snapshots, joined, join_by) =
-            Default::default();
-        let loader = Arc::new(loader);
-        (
-            Self {
-                me,
-                loader,
-                models,
-                settings,
-                slots,
-                served,
-                trials,
-                snapshots,
-                joined,
-                join_by,
-                state,
-            },
-            states,
-        )
+        let (records, slots, served, trials) = Default::default();
+        let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
+        (Self { me, loader, records, slots, served, trials, joining, state }, states)
     }
 
-    pub async fn run(mut self, store: Arc<dyn Store>, mut has_ring: watch::Receiver<bool>) {
-        let mut changes = store.watch(Section::Models);
-        let mut settings_changes = store.watch(Section::Settings);
-        let (mut entries, mut settings) = (Entries::new(), Entries::new());
+    pub async fn run(
+        mut self,
+        mut records: watch::Receiver<Records>,
+        mut has_ring: watch::Receiver<bool>,
+    ) {
         let _ = has_ring.wait_for(|has| *has).await;
-        // No model is loaded or served before its settings are known.
-        let (Some(first), Some(first_settings)) =
-            tokio::join!(changes.recv(), settings_changes.recv())
-        else {
-            return;
-        };
-        first.apply_to(&mut entries);
-        first_settings.apply_to(&mut settings);
-        self.adopt(&entries, &settings);
-        self.publish();
+        let Ok(()) = records.changed().await else { return };
+        records.mark_changed();
         loop {
-            let join_by = self.join_by;
             let every =
                 if self.trials.is_empty() { COUNT_STRAYS_EVERY } else { COUNT_TRIALS_EVERY };
             tokio::select! {
-                Some(change) = changes.recv() => {
-                    self.snapshots += u64::from(matches!(change, Change::Snapshot(_)));
-                    change.apply_to(&mut entries);
-                    self.adopt(&entries, &settings);
-                }
-                Some(change) = settings_changes.recv() => {
-                    change.apply_to(&mut settings);
-                    self.adopt(&entries, &settings);
-                }
-                () = any_attempt(&mut self.slots) => {}
-                () = async { sleep_until(join_by.unwrap()).await }, if join_by.is_some() => {}
+                Ok(()) = records.changed() => self.adopt(records.borrow_and_update().clone()),
+                () = self.slots.changed() => {}
+                Some(()) = self.joining.is_overdue() => {}
                 () = sleep(every) => {
-                    if !self.trials.stop_bad_canaries() {
+                    if !self.trials.review() {
                         self.report();
                         continue;
                     }
@@ -144,76 +91,46 @@ impl Follower {
         }
     }
 
-    /// A record that has become unreadable, or has vanished without `undeploy`, stays in force as
-    /// it was: the store is at fault.
-    fn adopt(&mut self, entries: &Entries, settings: &Entries) {
-        // Once the store has the model again, it is also right about there being no settings.
-        self.settings.retain(|name, _| {
-            settings.contains_key(name)
-                || self.models.contains_key(name) && !entries.contains_key(name)
-        });
-        for (name, json) in settings {
-            if let Ok(new) = Settings::parse(name, json).inspect_err(|e| tracing::warn!("{e}")) {
-                self.settings.insert(name.clone(), new);
-            }
-        }
-        let undeployed = |name: &String| {
-            settings.contains_key(name) && self.settings.get(name).is_some_and(|it| it.undeployed)
-        };
-        self.models.retain(|name, _| entries.contains_key(name) || !undeployed(name));
-        for (name, json) in entries {
-            let Ok(model) = Model::parse(name, json).inspect_err(|e| tracing::warn!("{e}")) else {
-                continue;
-            };
-            if self.models.get(name) != Some(&model) {
-                // This may be a new try after a repair, which an old failure must not stop.
-                for version in model.live() {
-                    if self.slots.get(&version.digest).is_some_and(|slot| slot.is_in_vain(version))
-                    {
-                        self.slots.remove(&version.digest);
-                    }
-                }
-                self.models.insert(name.clone(), model);
-            }
-        }
-        self.trials.follow(self.models.values());
-        self.load_live_versions();
-        self.sweep_cache();
+    fn models(&self) -> impl Iterator<Item = &Model> {
+        self.records.models.values()
     }
 
     /// Whether this node holds the model. A frontend needs every model's manifest.
     fn holds(&self, model: &Model) -> bool {
-        let is_placed_here = |it: &Settings| it.placements().any(|it| it.includes(&self.me));
-        self.me.kind == Kind::Frontend || self.settings.get(&model.name).is_none_or(is_placed_here)
+        let mut placements = self.records.settings_of(model).placements();
+        self.me.kind == Kind::Frontend || placements.any(|it| it.includes(&self.me))
     }
 
-    /// Starts and stops loading to match the models.
+    fn adopt(&mut self, records: Records) {
+        let before = std::mem::replace(&mut self.records, records).models;
+        // A change may be a new try after a repair, which an old failure must not stop.
+        let changed = self.records.models.values().filter(|it| before.get(&it.name) != Some(it));
+        changed.flat_map(Model::live).for_each(|version| self.slots.drop_if_in_vain(version));
+        self.trials.follow(self.records.models.values());
+        self.load_live_versions();
+        self.sweep_cache();
+    }
+
     fn load_live_versions(&mut self) {
         let (here, elsewhere): (Vec<_>, Vec<_>) =
-            self.models.values().partition(|it| self.holds(it));
-        let live = || here.iter().flat_map(|model| model.live());
+            self.records.models.values().partition(|model| self.holds(model));
         let digest = |version: &Version| version.digest.clone();
+        let live = here.iter().flat_map(|model| model.live());
         let elsewhere = elsewhere.iter().flat_map(|model| model.versions.values());
-        self.loader.host.keep(live().map(digest).collect(), elsewhere.map(digest).collect());
+        self.loader.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
+
         // A served model's default version is missing only after the store has jumped. Frontends
         // switch to it at once, so it cannot wait its turn.
-        let is_urgent = |version: &Version| {
-            let served = self.models.values().filter(|model| self.served.contains_key(&model.name));
-            self.served.is_empty() || served.map(Model::default_version).any(|it| it == version)
+        let is_urgent = |model: &Model, version| {
+            self.served.is_empty()
+                || self.served.contains_key(&model.name) && model.default_version() == version
         };
-        let mut old = std::mem::take(&mut self.slots);
-        for version in live() {
-            let slot = old.remove(&version.digest).unwrap_or_else(|| {
-                let (sender, attempts) = watch::channel(None);
-                let load = self.loader.clone().load(version.clone(), is_urgent(version), sender);
-                Slot { version: version.clone(), attempts, task: tokio::spawn(load).abort_handle() }
-            });
-            self.slots.insert(version.digest.clone(), slot);
-        }
+        let live = here.iter().flat_map(|model| model.live().map(|it| (it, is_urgent(model, it))));
+        self.slots.hold(&self.loader, live);
     }
 
     fn sweep_cache(&self) {
-        let retired = self.settings.values().flat_map(|settings| settings.retired.values());
+        let retired = self.records.settings.values().flat_map(|it| it.retired.values());
         let (cache, retired) = (self.loader.cache.clone(), retired.cloned().collect());
         tokio::spawn(async move {
             sleep(SWEEP_AFTER).await;
@@ -221,20 +138,12 @@ impl Follower {
         });
     }
 
-    fn attempt(&self, digest: &str) -> Attempt {
-        self.slots.get(digest)?.attempts.borrow().clone()
-    }
-
-    fn bundle(&self, version: &Version) -> Option<Arc<Bundle>> {
-        self.attempt(&version.digest)?.ok()
-    }
-
     /// The nearest to the model's state that the loaded versions allow.
     fn choose(&self, model: &Model) -> Option<Served> {
-        let defaults = self.settings.get(&model.name).map(|it| it.defaults).unwrap_or_default();
-        let wanted = model.default_version();
-        let other = model.live().find(|version| *version != wanted).and_then(|v| self.bundle(v));
-        let Some(default) = self.bundle(wanted) else {
+        let (wanted, defaults) =
+            (model.default_version(), self.records.settings_of(model).defaults);
+        let other = model.live().find(|it| *it != wanted).and_then(|it| self.slots.bundle(it));
+        let Some(default) = self.slots.bundle(wanted) else {
             // Until the right version has loaded, stay on the one that was in use, unless the store
             // has since given its name to other weights.
             let default = self.served.get(&model.name)?.default.clone();
@@ -245,10 +154,9 @@ impl Follower {
             let other = other.filter(|other| other.digest() != default.digest());
             return Some(Served { other, defaults, ..Served::only(default) });
         };
+        let running = self.trials.running(&model.name).filter(|_| other.is_some());
         let mut served = Served { other, defaults, ..Served::only(default) };
-        if let Some((plan, trial)) =
-            self.trials.running(&model.name).filter(|_| served.other.is_some())
-        {
+        if let Some((plan, trial)) = running {
             (served.canary_share, served.mirror_share) = (plan.canary_share, plan.mirror_share);
             served.trial = Some(trial);
         }
@@ -258,64 +166,67 @@ impl Follower {
     /// Tells the host what to serve, and then the rest of the node.
     fn publish(&mut self) {
         let chosen = |model: &Model| Some((model.name.clone(), self.choose(model)?));
-        self.served = self.models.values().filter(|it| self.holds(it)).filter_map(chosen).collect();
-        // A serving node never leaves because a new version is slow.
-        self.joined = self.joined || self.may_join();
-        if self.joined {
-            self.join_by = None;
-            let missing = self.models.keys().filter(|name| !self.served.contains_key(*name));
+        self.served = self.models().filter(|model| self.holds(model)).filter_map(chosen).collect();
+        self.joining = self.next_joining();
+        if self.joining == Joining::Done {
+            let missing = self.records.models.keys().filter(|it| !self.served.contains_key(*it));
             let served = Vec::from_iter(self.served.values().cloned());
             self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
         }
         self.report();
     }
 
+    /// One model's trouble does not keep the node from serving the others, but a node with nothing
+    /// to serve never claims to be ready: a rolling restart would then empty the fleet.
+    fn next_joining(&self) -> Joining {
+        let has_tried_all = self.slots.attempts().all(|(_, attempt)| attempt.is_some());
+        match self.joining {
+            Joining::Done => Joining::Done,
+            _ if self.served.is_empty() && self.slots.attempts().count() > 0 => {
+                Joining::NothingToServe
+            }
+            _ if has_tried_all => Joining::Done,
+            Joining::NothingToServe => Joining::AtTheLatest(Instant::now() + WAIT_FOR_OTHER_MODELS),
+            Joining::AtTheLatest(time) if time <= Instant::now() => Joining::Done,
+            waiting => waiting,
+        }
+    }
+
     fn report(&self) {
-        let mut state = self.state.borrow().clone();
-        (state.snapshots, state.report.joining) = (self.snapshots, !self.joined);
-        (state.report.trials, state.report.strays) =
-            (self.trials.counts(), self.loader.host.strays());
-        state.report.withheld = self.loader.host.withheld();
-        let Report { epochs, settings, elsewhere, loaded, problems, .. } = &mut state.report;
-        *epochs = self.models.values().map(|model| (model.name.clone(), model.epoch)).collect();
-        *settings = Some(self.settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect());
-        *elsewhere =
-            self.models.values().filter(|it| !self.holds(it)).map(|it| it.name.clone()).collect();
-        (*loaded, *problems) = Default::default();
-        for digest in self.slots.keys() {
-            match self.attempt(digest) {
-                Some(Ok(_)) => drop(loaded.insert(digest.clone())),
-                Some(Err(problem)) => drop(problems.insert(digest.clone(), problem)),
+        let Records { models, settings, snapshots } = &self.records;
+        let elsewhere = self.models().filter(|model| !self.holds(model));
+        let mut report = Report {
+            epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
+            settings: Some(settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect()),
+            elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
+            trials: self.trials.counts(),
+            strays: self.loader.host.strays(),
+            withheld: self.loader.host.withheld(),
+            joining: self.joining != Joining::Done,
+            ..Report::new(self.me.clone())
+        };
+        for (digest, attempt) in self.slots.attempts() {
+            match attempt {
+                Some(Ok(_)) => drop(report.loaded.insert(digest.clone())),
+                Some(Err(problem)) => drop(report.problems.insert(digest.clone(), problem)),
                 None => {}
             }
         }
-        state.rolling_out = self.models.values().any(|model| model.rollout.is_some());
-        let none = Settings::default();
-        let settings = self.models.keys().map(|name| self.settings.get(name).unwrap_or(&none));
-        state.placements = settings.flat_map(Settings::placements).cloned().collect();
+        let placements = self.models().flat_map(|it| self.records.settings_of(it).placements());
+        let state = State {
+            report,
+            snapshots: *snapshots,
+            rolling_out: self.models().any(|model| model.rollout.is_some()),
+            placements: placements.cloned().collect(),
+        };
         self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);
-    }
-
-    /// One model's trouble does not keep the node from serving the others, but a node with nothing
-    /// to serve never claims to be ready: a rolling restart would then empty the fleet.
-    fn may_join(&mut self) -> bool {
-        if self.served.is_empty() {
-            self.join_by = None;
-            return self.slots.is_empty();
-        }
-        let join_by = *self.join_by.get_or_insert(Instant::now() + WAIT_FOR_OTHER_MODELS);
-        join_by <= Instant::now() || self.slots.keys().all(|digest| self.attempt(digest).is_some())
     }
 }
 
-/// Waits until some version's try at loading ends.
-async fn any_attempt(slots: &mut BTreeMap<String, Slot>) {
-    let mut changes: FuturesUnordered<_> =
-        slots.values_mut().map(|slot| slot.attempts.changed()).collect();
-    while let Some(changed) = changes.next().await {
-        if changed.is_ok() {
-            return;
-        }
+impl Joining {
+    async fn is_overdue(self) -> Option<()> {
+        let Self::AtTheLatest(time) = self else { return None };
+        sleep_until(time).await;
+        Some(())
     }
-    pending().await
 }

@@ -56,9 +56,13 @@ impl Loader {
                 Err(error) => error,
             };
             let problem = Problem { reason: format!("{error:#}"), fatal: error.is::<BadBundle>() };
-            tracing::warn!("cannot load bundle {}: {}", version.digest, problem.reason);
             let wait = if problem.fatal { jittered(RETRY_BAD_BUNDLE) } else { backoff.next() };
-            attempts.send_replace(Some(Err(problem)));
+            // Reasons hold timings, and each new one would be a write to the store by every node.
+            let gist = |problem: &Problem| problem.reason.replace(char::is_numeric, "");
+            if !matches!(&*attempts.borrow(), Some(Err(last)) if gist(last) == gist(&problem)) {
+                tracing::warn!("cannot load bundle {}: {}", version.digest, problem.reason);
+                attempts.send_replace(Some(Err(problem)));
+            }
             sleep(wait).await;
         }
     }

@@ -8,8 +8,10 @@ mod contact;
 mod follower;
 mod loader;
 mod membership;
+mod records;
 mod registration;
 mod roster;
+mod slots;
 mod suspects;
 mod trials;
 
@@ -163,7 +165,9 @@ impl Node {
                 tokio::spawn(suspects::follow(store.clone(), me.key(), host.clone()));
                 tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states.clone()));
             }
-            tokio::spawn(follower.run(store.clone(), waits_for_ring));
+            let (records_sender, records) = watch::channel(Default::default());
+            tokio::spawn(records::follow(store.clone(), records_sender));
+            tokio::spawn(follower.run(records, waits_for_ring));
             tokio::spawn(registration::keep(
                 store,
                 states,

@@ -6,6 +6,10 @@ use std::sync::Arc;
 use crate::Model;
 use crate::rollout::{Counts, Phase, Plan, Rollout, Trial};
 
+/// A trial's counts are reported at each of this many reviews, and then at one in this many. A
+/// canary can be held for days, and each report is a revision that etcd has to keep.
+const YOUNG: u32 = 30;
+
 /// By model.
 #[derive(Default)]
 pub struct Trials(BTreeMap<String, Running>);
@@ -13,6 +17,9 @@ pub struct Trials(BTreeMap<String, Running>);
 struct Running {
     rollout: Rollout,
     trial: Arc<Trial>,
+    reviews: u32,
+    /// As last reported.
+    counts: Counts,
     /// Our own counts have condemned the canary.
     stopped: bool,
 }
@@ -30,23 +37,29 @@ impl Trials {
                 continue;
             };
             let same = before.remove(name).filter(|old| terms(&old.rollout) == terms(rollout));
-            let (trial, stopped) = same.map(|old| (old.trial, old.stopped)).unwrap_or_default();
+            let kept = same.map(|old| (old.trial, old.reviews, old.counts, old.stopped));
+            let (trial, reviews, counts, stopped) = kept.unwrap_or_default();
             if plan.canary_share > 0.0 || plan.mirror_share > 0.0 {
-                self.0.insert(name.clone(), Running { rollout: rollout.clone(), trial, stopped });
+                let rollout = rollout.clone();
+                self.0.insert(name.clone(), Running { rollout, trial, reviews, counts, stopped });
             }
         }
     }
 
     /// Stops each canary that is worse by this frontend's counts alone, and says whether there was
     /// one. A rollback needs the store, and a right to write there that frontends may not have.
-    pub fn stop_bad_canaries(&mut self) -> bool {
+    pub fn review(&mut self) -> bool {
         let mut any = false;
-        for (model, Running { rollout, trial, stopped }) in &mut self.0 {
+        for (model, Running { rollout, trial, reviews, counts: reported, stopped }) in &mut self.0 {
             let counts = trial.counts();
             if !*stopped && !rollout.plan.keep_if_worse && counts.is_worse() {
                 let why = counts.summary().unwrap_or_default();
                 tracing::warn!(model, version = rollout.to, "stopped the canary: {why}");
                 (*stopped, any) = (true, true);
+            }
+            *reviews += 1;
+            if *stopped || *reviews <= YOUNG || reviews.is_multiple_of(YOUNG) {
+                *reported = counts;
             }
         }
         any
@@ -59,7 +72,7 @@ impl Trials {
 
     /// Leaves out those with nothing counted, as all are on a server.
     pub fn counts(&self) -> BTreeMap<String, Counts> {
-        let all = self.0.iter().map(|(model, running)| (model.clone(), running.trial.counts()));
+        let all = self.0.iter().map(|(model, running)| (model.clone(), running.counts));
         all.filter(|(_, counts)| *counts != Counts::default()).collect()
     }
 

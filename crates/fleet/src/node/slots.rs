@@ -1,0 +1,80 @@
+//! The versions that a node has loaded, or is loading.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tailcut_bundle::Bundle;
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+
+use super::loader::{Attempt, Loader};
+use crate::Version;
+
+/// By digest.
+#[derive(Default)]
+pub struct Slots(BTreeMap<String, Slot>);
+
+struct Slot {
+    version: Version,
+    attempts: watch::Receiver<Attempt>,
+    task: AbortHandle,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Slots {
+    /// Loads these versions, each with whether it is urgent, and lets go of all others.
+    pub fn hold<'a>(
+        &mut self,
+        loader: &Arc<Loader>,
+        versions: impl Iterator<Item = (&'a Version, bool)>,
+    ) {
+        let mut old = std::mem::take(&mut self.0);
+        for (version, urgent) in versions {
+            let slot = old.remove(&version.digest).unwrap_or_else(|| {
+                let (sender, attempts) = watch::channel(None);
+                let task = tokio::spawn(loader.clone().load(version.clone(), urgent, sender));
+                Slot { version: version.clone(), attempts, task: task.abort_handle() }
+            });
+            self.0.insert(version.digest.clone(), slot);
+        }
+    }
+
+    /// Gives up a load that has failed, or is still trying a place from which the version has moved.
+    pub fn drop_if_in_vain(&mut self, version: &Version) {
+        let in_vain = |slot: &Slot| {
+            slot.attempts.borrow().as_ref().map_or(slot.version != *version, Result::is_err)
+        };
+        if self.0.get(&version.digest).is_some_and(in_vain) {
+            self.0.remove(&version.digest);
+        }
+    }
+
+    pub fn bundle(&self, version: &Version) -> Option<Arc<Bundle>> {
+        self.0.get(&version.digest)?.attempts.borrow().clone()?.ok()
+    }
+
+    /// Each digest, and how its latest try ended.
+    pub fn attempts(&self) -> impl Iterator<Item = (&String, Attempt)> {
+        self.0.iter().map(|(digest, slot)| (digest, slot.attempts.borrow().clone()))
+    }
+
+    /// Waits until some try ends.
+    pub async fn changed(&mut self) {
+        let mut changes: FuturesUnordered<_> =
+            self.0.values_mut().map(|slot| slot.attempts.changed()).collect();
+        while let Some(changed) = changes.next().await {
+            if changed.is_ok() {
+                return;
+            }
+        }
+        pending().await
+    }
+}
