@@ -57,8 +57,8 @@ def first_disturbed(fleet, transport, batch, oracle, **parameters):
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_a_frozen_server_gives_a_marked_reconstruction(start_fleet, images, oracle, transport):
-    # Four copies of a clear case, so that any fair code gets the label right.
-    batch = images[[oracle.scores(images[:200]).max(axis=1).argmax()] * 4]
+    # Four clear cases, so that any fair code gets the label right.
+    batch = images[oracle.scores(images[:200]).max(axis=1).argsort()[-4:]]
     answer, kinds = first_disturbed(start_fleet(**SLOW_MODEL), transport, batch, oracle)
 
     marks = answer.parameters

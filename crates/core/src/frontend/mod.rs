@@ -146,7 +146,7 @@ impl<C: Code, T> Frontend<C, T> {
             }
             Event::LinkDown(link) if self.collection.owns(link) => self.collection.link_down(link),
             Event::Message { link, message } => self.hear(link, message, now),
-            Event::LinkDown(link) => self.link_down(link, now),
+            Event::LinkDown(link) => self.link_down(link, Ending::Vanished, now),
             Event::Fleet(ring) => {
                 self.collection.follow(&ring);
                 self.servers.set_ring(ring);
@@ -250,9 +250,9 @@ impl<C: Code, T> Frontend<C, T> {
             waiting,
             tried,
         });
-        if !self.quarantine.lets_through(id, &self.servers) {
+        let Some(route) = self.confine(id, route, now) else {
             return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
-        }
+        };
 
         // Members never wait for their group: only the parity query does.
         self.send(id, route, now);
@@ -623,7 +623,7 @@ impl<C: Code, T> Frontend<C, T> {
                 self.job_in_trouble(id, now)
             }
         }
-        self.resume(held, now);
+        self.resume(held, Refusal::Unavailable, now);
     }
 
     /// The server would not take the job. Sending it on is no extra work, as it never started.
@@ -679,28 +679,47 @@ impl<C: Code, T> Frontend<C, T> {
     /// Closes a link that is stuck or talks nonsense.
     fn cut_off(&mut self, link: LinkId, why: Disconnect, now: Time) {
         self.actions.push_back(Action::Disconnect(link, why));
-        self.link_down(link, now);
+        self.link_down(
+            link,
+            if why == Disconnect::Stuck { Ending::Lost } else { Ending::Other },
+            now,
+        );
     }
 
-    fn link_down(&mut self, link: LinkId, now: Time) {
-        let ending = if self.servers.was_alive(link, now) { Ending::Lost } else { Ending::Other };
-        if ending == Ending::Lost {
+    fn link_down(&mut self, link: LinkId, ending: Ending, now: Time) {
+        let ending = if self.servers.was_alive(link, now) { ending } else { Ending::Other };
+        if ending != Ending::Other {
             self.quarantine.server_lost(link, now);
         }
         self.crosscheck.link_down(link);
         // All at once, so that each is known to be a suspect before the first is sent again.
-        let lost = self.servers.link_down(link, now);
+        let jobs = self.servers.jobs_on(link).into_iter();
         let held: Vec<JobId> =
-            lost.iter().flat_map(|it| self.job_gave_nothing(link, it.job, ending, now)).collect();
+            jobs.flat_map(|job| self.job_gave_nothing(link, job, ending, now)).collect();
+        let lost = self.servers.link_down(link, now);
         for flight in lost {
             self.job_in_trouble(flight.job, now);
         }
-        self.resume(held, now);
+        self.resume(held, Refusal::Unavailable, now);
     }
 }
 
 /// Inputs that harm servers, and servers whose outputs are wrong.
 impl<C: Code, T> Frontend<C, T> {
+    /// Where a query goes in place of `route`, if its input is already known to a server.
+    fn confine(&mut self, id: JobId, route: Route, now: Time) -> Option<Route> {
+        let (task, reached) = (self.tasks.get(id)?, self.quarantine.reached(id, &self.servers));
+        if !reached.is_empty() {
+            let tried = &self.servers.all_but(&reached);
+            let needs = Needs { tried, ..self.needs(task.code.digest(), &task.schedule) };
+            let known = self.servers.route(&needs, &mut self.rng, now);
+            if let Some(known) = known.filter(|it| it.wait <= task.schedule.safe_wait()) {
+                return Some(known);
+            }
+        }
+        self.quarantine.lets_through(id, &self.servers).then_some(route)
+    }
+
     /// Learns from an output, before its task ends.
     fn vet(&mut self, link: LinkId, job: JobId, output: &C::Output, now: Time) {
         let has_copy = self.flights_of(job).next().is_some();
@@ -717,36 +736,31 @@ impl<C: Code, T> Frontend<C, T> {
             None => self.probe_a_slow_server(link, job, output, now),
         }
 
-        let Some(is_parity) = self.quarantine.is_parity(job) else { return };
         // Now we know that those failures were not the input's fault.
         for failed in self.quarantine.take_failures(job) {
             if self.config.policy.resends() {
                 self.servers.failed_job(failed, now);
             }
         }
-        let held = self.quarantine.landed(job, link, Ending::Answered, now);
-        if is_parity {
-            return self.resume(held, now);
-        }
-        // They have the very same input, so this is their output too.
-        for twin in held.into_iter().filter(|&twin| twin != job) {
-            self.take_output(twin, output.clone(), now);
-        }
+        let Some(server) = self.servers.info(link) else { return };
+        let held = self.quarantine.landed(job, (link, server), Ending::Answered, now);
+        self.resume(held.into_iter().filter(|&task| task != job), Refusal::Deadline, now);
     }
 
     /// Returns the tasks to [`resume`](Self::resume), once the job's own has been seen to.
     fn job_gave_nothing(&mut self, link: LinkId, job: JobId, ending: Ending, now: Time) -> Held {
         self.crosscheck.job_dropped(job);
-        self.quarantine.landed(job, link, ending, now)
+        let Some(server) = self.servers.info(link) else { return Held::new() };
+        self.quarantine.landed(job, (link, server), ending, now)
     }
 
     /// Tries again for tasks that the quarantine held back.
-    fn resume(&mut self, held: impl IntoIterator<Item = JobId>, now: Time) {
+    fn resume(&mut self, held: impl IntoIterator<Item = JobId>, or_else: Refusal, now: Time) {
         for id in held {
             if self.counted_on(id) == 0 && self.is_still_needed(id) {
                 match self.route_again(id, now) {
                     Some(route) => self.send(id, route, now),
-                    None => self.give_up_if_hopeless(id, Refusal::Unavailable, now),
+                    None => self.give_up_if_hopeless(id, or_else, now),
                 }
             }
         }

@@ -3,6 +3,10 @@
 //! There is one rule: until the model has answered an input, that input may reach two servers. That
 //! counts those that run it now, alone or in a parity query, and those that died, hung or failed
 //! with it. A server that is silent does not count, since a model that hangs stops no heartbeat.
+//!
+//! Servers also die together for other reasons, and take innocent inputs with them. So an input is
+//! called poison only on the word of servers that outlived it, or once it has had another try on a
+//! server that it was thought to have killed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +18,7 @@ use smallvec::SmallVec;
 
 use super::groups::Group;
 use super::servers::{Flight, Place, Servers};
-use super::{LinkId, Refusal};
+use super::{LinkId, Refusal, ServerInfo};
 use crate::protocol::JobId;
 use crate::{Code, Digest, Time};
 
@@ -25,6 +29,10 @@ const MOST_IN_THE_FLEET: usize = 3;
 const OUTAGE: Duration = Duration::from_millis(100);
 /// A job that one server holds this long past its deadline is worth a warning to other frontends.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
+/// How long a server's death counts against an input that is not proven to be poison: here, and at
+/// the other frontends, which cannot give it another try.
+const SUSPECTED_FOR: Duration = Duration::from_secs(600);
+const SHARED_FOR: Duration = Duration::from_secs(60);
 /// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
 const MOST_REMEMBERED: usize = 4096;
 /// Every frontend reads every other's list.
@@ -35,10 +43,10 @@ const MOST_SHARED: usize = 16;
 pub struct Suspect {
     sample: u64,
     hash: [u8; 32],
-    /// Servers that died or hung with it.
+    /// Servers whose model crashed or hung with it.
     lost: usize,
-    /// Servers that are alive, and have not ended it long after its deadline.
-    stuck: usize,
+    /// Servers that died with it, or have not ended it long after its deadline.
+    doubtful: usize,
 }
 
 /// How a job ended.
@@ -47,8 +55,10 @@ pub enum Ending {
     Answered,
     /// The model raised an error or gave NaN, and its server goes on.
     Failed,
-    /// Its server died or hung.
+    /// The model crashed or hung, and its server lived to show it.
     Lost,
+    /// Its whole server died.
+    Vanished,
     /// It says nothing about the input.
     Other,
 }
@@ -90,7 +100,7 @@ struct Record<C: Code> {
     is_suspected: bool,
     is_repeated: bool,
     running: SmallVec<[Exposure; 2]>,
-    lost: Vec<(Exposure, Time)>,
+    lost: Vec<Loss>,
     failed: Vec<LinkId>,
     /// Tasks that the rule has kept from a server.
     held: Held,
@@ -107,13 +117,21 @@ pub struct Exposure {
     job: JobId,
     place: Place,
     is_parity: bool,
+    sent_at: Time,
     expires: Time,
 }
 
 impl Exposure {
-    pub fn of(&Flight { job, role, expires, .. }: &Flight, place: Place) -> Self {
-        Self { job, place, is_parity: role.is_parity(), expires }
+    pub fn of(&Flight { job, role, sent_at, expires, .. }: &Flight, place: Place) -> Self {
+        Self { job, place, is_parity: role.is_parity(), sent_at, expires }
     }
+}
+
+struct Loss {
+    job: Exposure,
+    server: Arc<str>,
+    at: Time,
+    vanished: bool,
 }
 
 impl<C: Code> Record<C> {
@@ -130,16 +148,35 @@ impl<C: Code> Record<C> {
         self.running.iter().filter(|job| !servers.is_silent(job.place.link))
     }
 
+    /// How many servers it has reached, for all we know.
+    fn reach(&self, servers: &Servers) -> usize {
+        let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
+        for job in self.live(servers).filter(|_| !self.answered) {
+            if !links.contains(&job.place.link) {
+                links.push(job.place.link);
+            }
+        }
+        self.lost.len() + self.failed.len() + links.len()
+    }
+
+    /// The losses that cannot be put down to chance.
+    fn proven_losses(&self) -> usize {
+        let is_repeated = self.lost.len() > MOST_SERVERS;
+        self.lost.iter().filter(|loss| is_repeated || !loss.vanished).count()
+    }
+
     fn suspect(&mut self, servers: &Servers, now: Time) -> Option<Suspect> {
         let late = |by| self.live(servers).filter(|job| now > job.expires + by).count();
         // One server that is late is an everyday matter, and two with the same input are not.
         let stuck = late(if late(Duration::ZERO) > 1 { Duration::ZERO } else { HUNG_AFTER });
-        let (sample, lost) = (self.sample, self.lost.len());
-        (!self.answered && lost + stuck > 0).then(|| Suspect {
+        let vanished =
+            self.lost.iter().filter(|it| it.vanished && now < it.at + SHARED_FOR).count();
+        let (sample, lost, doubtful) = (self.sample, self.proven_losses(), stuck + vanished);
+        (!self.answered && lost + doubtful > 0).then(|| Suspect {
             sample,
             hash: self.hash().0,
             lost,
-            stuck,
+            doubtful,
         })
     }
 }
@@ -233,9 +270,14 @@ impl<C: Code> Quarantine<C> {
         }
     }
 
-    /// Returns the tasks that were held back, and may now be able to go on. A query's first output
-    /// also names those that stood in for each other's redundancy, by running the same input.
-    pub fn landed(&mut self, job: JobId, link: LinkId, ending: Ending, now: Time) -> Held {
+    /// Returns the tasks that were held back, and may now be able to go on.
+    pub fn landed(
+        &mut self,
+        job: JobId,
+        (link, server): (LinkId, &ServerInfo),
+        ending: Ending,
+        now: Time,
+    ) -> Held {
         if ending == Ending::Lost {
             self.server_lost(link, now);
         }
@@ -249,17 +291,20 @@ impl<C: Code> Quarantine<C> {
             let Some(exposure) = index.map(|index| record.running.remove(index)) else { continue };
             match ending {
                 Ending::Answered => {
-                    if !is_parity {
-                        record.answered = true;
-                        held.extend(
-                            record.running.iter().filter(|it| !it.is_parity).map(|it| it.job),
-                        );
-                    }
-                    record.lost.retain(|(lost, _)| lost.is_parity != is_parity);
+                    record.answered |= !is_parity;
+                    record.lost.retain(|loss| loss.job.is_parity != is_parity);
                 }
-                Ending::Failed if !is_parity => record.failed.push(link),
-                Ending::Lost if is_parity || !record.answered => {
-                    record.lost.push((exposure, now));
+                Ending::Failed if !is_parity && !record.failed.contains(&link) => {
+                    record.failed.push(link)
+                }
+                // The same server may have had it several times over.
+                _ if record
+                    .lost
+                    .iter()
+                    .any(|it| it.job.place.link == link && it.at >= exposure.sent_at) => {}
+                Ending::Lost | Ending::Vanished if is_parity || !record.answered => {
+                    let (server, vanished) = (server.name.clone(), ending == Ending::Vanished);
+                    record.lost.push(Loss { job: exposure, server, at: now, vanished });
                     record.hash();
                     if !std::mem::replace(&mut record.is_suspected, true) {
                         record.users += 1;
@@ -291,7 +336,7 @@ impl<C: Code> Quarantine<C> {
             self.release(id);
         }
         if self.suspected.len() > MOST_REMEMBERED {
-            let is_unproven = |id: &RecordId| self.records[id].lost.len() < MOST_SERVERS;
+            let is_unproven = |id: &RecordId| self.records[id].proven_losses() < MOST_SERVERS;
             let index = self.suspected.iter().position(is_unproven).unwrap_or(0);
             let id = self.suspected.remove(index).expect("it is not empty");
             self.record(id).is_suspected = false;
@@ -350,45 +395,62 @@ impl<C: Code> Quarantine<C> {
         self.records_of(task).all(|record| self.has_room(record, servers))
     }
 
-    fn has_room(&self, record: &Record<C>, servers: &Servers) -> bool {
-        let (mut reached, mut is_barred) = (record.lost.len(), false);
-        if !record.answered {
-            reached += record.live(servers).count() + record.failed.len();
-            is_barred = self.is_barred(record, |it| it.lost + it.stuck);
+    /// The servers that a query can go to without its input reaching another: those that are running
+    /// it now, or else those that died with it and are back.
+    pub fn reached(&self, task: JobId, servers: &Servers) -> SmallVec<[LinkId; 2]> {
+        let Some(record) = self.query(task).filter(|it| !it.answered) else {
+            return SmallVec::new();
+        };
+        if record.lost.is_empty() {
+            record.live(servers).map(|job| job.place.link).collect()
+        } else if record.lost.len() == MOST_SERVERS
+            && record.running.is_empty()
+            && !self.is_poison(record)
+        {
+            record.lost.iter().filter_map(|loss| servers.named(&loss.server)).collect()
+        } else {
+            SmallVec::new()
         }
-        reached < MOST_SERVERS && !is_barred
     }
 
-    fn is_barred(&self, record: &Record<C>, count: impl Fn(&Suspect) -> usize) -> bool {
-        let is_same =
-            |it: &&Suspect| matches!(record.identity, Identity::Hashed(hash) if hash.0 == it.hash);
-        let elsewhere = self.elsewhere.get(&record.sample).into_iter().flatten().filter(is_same);
-        let counts = elsewhere.map(count).chain([record.lost.len()]);
+    fn query(&self, task: JobId) -> Option<&Record<C>> {
+        let carrier = self.tasks.get(&task).filter(|carrier| !carrier.is_parity)?;
+        self.records.get(&carrier.records[0])
+    }
+
+    fn has_room(&self, record: &Record<C>, servers: &Servers) -> bool {
+        record.reach(servers) < MOST_SERVERS
+            && (record.answered
+                || !self.is_barred(record, record.lost.len(), |it| it.lost + it.doubtful))
+    }
+
+    fn is_poison(&self, record: &Record<C>) -> bool {
+        !record.answered && self.is_barred(record, record.proven_losses(), |it| it.lost)
+    }
+
+    fn is_barred(&self, record: &Record<C>, here: usize, count: fn(&Suspect) -> usize) -> bool {
+        let Identity::Hashed(hash) = record.identity else { return false };
+        let elsewhere = self.elsewhere.get(&record.sample).into_iter().flatten();
+        let counts = elsewhere.filter(|it| it.hash == hash.0).map(count).chain([here]);
         let (most, all) = counts.fold((0, 0), |(most, all), count| (count.max(most), all + count));
         most >= MOST_SERVERS || all >= MOST_IN_THE_FLEET
     }
 
     /// Why the query has no answer and should get no reconstruction, if its input is to blame.
     pub fn blame(&self, task: JobId, servers: &Servers) -> Option<Refusal> {
-        let carrier = self.tasks.get(&task).filter(|carrier| !carrier.is_parity)?;
-        let record = Some(&self.records[&carrier.records[0]]).filter(|record| !record.answered)?;
+        let record = self.query(task).filter(|record| !record.answered)?;
         // A server whose model fails on everything finds that out, and withdraws.
         if record.failed.iter().any(|&link| servers.is_in_service(link)) {
             return Some(Refusal::ModelFailed);
         }
-        let is_excused = self.is_outage() && record.lost.iter().any(|it| self.is_in_outage(it.1));
-        (!is_excused && self.is_barred(record, |it| it.lost)).then_some(Refusal::Poison)
+        let is_excused = self.is_outage() && record.lost.iter().any(|it| self.is_in_outage(it.at));
+        (!is_excused && self.is_poison(record)).then_some(Refusal::Poison)
     }
 
     /// Whether the task is held back for a job that has not ended.
     pub fn is_holding(&self, task: JobId) -> bool {
         self.records_of(task)
             .any(|record| record.held.contains(&task) && !record.running.is_empty())
-    }
-
-    /// `None` for a job that is no task's.
-    pub fn is_parity(&self, job: JobId) -> Option<bool> {
-        self.tasks.get(&job).map(|carrier| carrier.is_parity)
     }
 
     /// The servers that failed on the query's input.
@@ -403,10 +465,10 @@ impl<C: Code> Quarantine<C> {
     /// was to blame will have them all blamed.
     pub fn keep_from(&self, task: JobId) -> Vec<Place> {
         let lost = self.records_of(task).flat_map(|record| &record.lost);
-        let mut places: Vec<Place> = lost.map(|(job, _)| job.place).collect();
+        let mut places: Vec<Place> = lost.map(|loss| loss.job.place).collect();
         let lately = self.suspected.iter().rev().take(if places.is_empty() { 0 } else { 64 });
         let shared_one = |other: &&Record<C>| {
-            other.lost.iter().any(|(job, _)| places.iter().any(|it| it.link == job.place.link))
+            other.lost.iter().any(|loss| places.iter().any(|it| it.link == loss.job.place.link))
         };
         let others = lately.map(|id| &self.records[id]).filter(shared_one);
         let others = others.flat_map(|other| &other.running);
@@ -444,12 +506,27 @@ impl<C: Code> Quarantine<C> {
         if self.is_outage() {
             for id in self.suspected.clone() {
                 let lost = &mut self.record(id).lost;
-                if let Some(first) = lost.iter().position(|&(_, at)| at >= began) {
+                if let Some(first) = lost.iter().position(|loss| loss.at >= began) {
                     lost.remove(first);
                 }
             }
         }
         self.recent_losses.clear();
+    }
+
+    fn drop_the_cleared(&mut self, now: Time) {
+        for id in std::mem::take(&mut self.suspected) {
+            let record = self.record(id);
+            if record.proven_losses() < MOST_SERVERS {
+                record.lost.retain(|loss| !loss.vanished || now < loss.at + SUSPECTED_FOR);
+            }
+            record.is_suspected = !record.lost.is_empty();
+            if record.is_suspected {
+                self.suspected.push_back(id);
+            } else {
+                self.release(id);
+            }
+        }
     }
 
     /// What the other frontends should know, if that has changed.
@@ -458,6 +535,7 @@ impl<C: Code> Quarantine<C> {
         if self.is_outage() {
             return None;
         }
+        self.drop_the_cleared(now);
         let late = servers.late_jobs(now).filter_map(|job| self.tasks.get(&job));
         let late = late.flat_map(|carrier| &carrier.records).chain(&self.suspected);
         let mut ids: Vec<RecordId> = late.copied().collect();
@@ -465,7 +543,7 @@ impl<C: Code> Quarantine<C> {
         ids.dedup();
         let mut suspects: Vec<_> =
             ids.into_iter().filter_map(|id| self.record(id).suspect(servers, now)).collect();
-        suspects.sort_by_key(|it| it.lost + it.stuck < MOST_SERVERS);
+        suspects.sort_by_key(|it| it.lost + it.doubtful < MOST_SERVERS);
         suspects.truncate(MOST_SHARED);
         (suspects != self.shared).then(|| {
             self.shared.clone_from(&suspects);
@@ -491,7 +569,7 @@ impl<C: Code> Quarantine<C> {
 
     /// How many inputs this frontend has found to be poison.
     pub fn poisons(&self) -> usize {
-        let is_poison = |it: &&Record<C>| !it.answered && it.lost.len() >= MOST_SERVERS;
+        let is_poison = |it: &&Record<C>| !it.answered && it.proven_losses() >= MOST_SERVERS;
         self.suspected.iter().map(|id| &self.records[id]).filter(is_poison).count()
     }
 }

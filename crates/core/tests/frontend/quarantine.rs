@@ -12,7 +12,7 @@ const POISON: i64 = 1 << 40;
 const SERVICE_MS: u64 = 32;
 
 /// Sends the poison `count` times at once, for `rounds` rounds, among other queries. Returns the
-/// links that it reached, on each of which `harm` has been done.
+/// servers that it reached, on each of which `harm` has been done.
 fn send_poison(h: &mut Harness, rounds: i64, count: i64, harm: fn(&mut Harness, &Sent)) -> usize {
     let mut reached = BTreeSet::new();
     for round in 0..rounds {
@@ -23,10 +23,11 @@ fn send_poison(h: &mut Harness, rounds: i64, count: i64, harm: fn(&mut Harness, 
             h.run_until(h.now_ms() + 1, &[]);
             let now = h.now_ms();
             let is_due = |it: &mut Sent| now >= it.job.sent_at.as_nanos() / 1_000_000 + 5;
-            for sent in h.sent.extract_if(.., is_due).collect::<Vec<_>>() {
+            while let Some(sent) = h.sent.iter_mut().position(is_due).map(|at| h.sent.remove(at)) {
                 if sent.job.input < POISON {
                     h.complete(&sent);
-                } else if reached.insert(sent.link) {
+                } else {
+                    reached.insert(sent.server);
                     harm(h, &sent);
                 }
             }
@@ -35,7 +36,18 @@ fn send_poison(h: &mut Harness, rounds: i64, count: i64, harm: fn(&mut Harness, 
     reached.len()
 }
 
+/// Its backend dies.
 fn crash(h: &mut Harness, sent: &Sent) {
+    let held: Vec<_> =
+        h.sent.extract_if(.., |it| it.link == sent.link && it.job.id != sent.job.id).collect();
+    h.tell(sent.link, News::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
+    for Sent { link, job, .. } in held.iter().chain([sent]) {
+        h.tell(*link, News::Dropped { job: job.id, why: DropReason::Lost });
+    }
+}
+
+/// Its whole process dies, and is soon back.
+fn kill(h: &mut Harness, sent: &Sent) {
     h.handle(Event::LinkDown(sent.link));
 }
 
@@ -46,11 +58,17 @@ fn fail(h: &mut Harness, sent: &Sent) {
 #[test]
 fn however_often_an_input_is_sent_it_crashes_two_servers() {
     for (policy, count) in Policy::ALL.into_iter().flat_map(|it| [(it, 1), (it, 8)]) {
-        let h = &mut Harness::new(policy, 10, 5);
-        h.warm_up(SERVICE_MS);
-        assert_eq!(send_poison(h, 10, count, crash), 2, "{policy}, {count} at once");
-        assert_eq!(h.outcome(-10 * count), Some(&Outcome::Refused(Refusal::Poison)), "{policy}");
-        assert_eq!(h.outcome(30), Some(&Outcome::Exact(30)), "{policy}");
+        for harm in [crash, kill] {
+            let h = &mut Harness::new(policy, 10, 5);
+            h.warm_up(SERVICE_MS);
+            assert_eq!(send_poison(h, 10, count, harm), 2, "{policy}, {count} at once");
+            assert_eq!(
+                h.outcome(-10 * count),
+                Some(&Outcome::Refused(Refusal::Poison)),
+                "{policy}"
+            );
+            assert_eq!(h.outcome(30), Some(&Outcome::Exact(30)), "{policy}");
+        }
     }
 }
 
@@ -99,8 +117,9 @@ fn the_inputs_that_shared_a_server_with_it_are_not_blamed() {
     let h = &mut Harness::new(Policy::Resend, 8, 1);
     (1..24).for_each(|input| h.query(input));
     h.query(POISON);
-    for turn in 0..2 {
-        crash(h, &h.jobs(POISON)[turn]);
+    for _ in 0..2 {
+        let sent = h.sent.remove(h.sent.iter().position(|it| it.job.input == POISON).unwrap());
+        crash(h, &sent);
     }
     h.sent.clone().iter().for_each(|sent| h.complete(sent));
     assert!((1..24).all(|input| h.outcome(input) == Some(&Outcome::Exact(input))));
@@ -110,9 +129,11 @@ fn the_inputs_that_shared_a_server_with_it_are_not_blamed() {
 fn an_outage_puts_no_input_in_quarantine() {
     let h = &mut Harness::new(Policy::Auto, 10, 5);
     (1..30).for_each(|input| h.query(input));
+    let links = BTreeSet::from_iter(h.sent.iter().map(|sent| sent.link));
     while let Some(sent) = h.sent.pop() {
         crash(h, &sent);
     }
+    links.into_iter().for_each(|link| h.handle(Event::LinkDown(link)));
     h.run_until(2000, &[]);
     for input in 1..30 {
         h.query_with(-input, |it| it.input = input);
@@ -122,12 +143,30 @@ fn an_outage_puts_no_input_in_quarantine() {
 }
 
 #[test]
-fn a_burst_of_one_input_shares_the_first_output_and_is_then_run_in_full() {
+fn an_input_that_was_on_two_servers_that_were_killed_runs_again_when_one_is_back() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    h.query(1);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| kill(h, sent));
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Unavailable)));
+    h.run_until(300, &[]);
+    h.query_with(2, |it| it.input = 1);
+    h.answer(1);
+    assert_eq!(h.outcome(2), Some(&Outcome::Exact(1)));
+}
+
+#[test]
+fn a_burst_of_one_input_keeps_to_two_servers_until_it_is_first_answered() {
     let h = &mut Harness::new(Policy::Plain, 10, 5);
-    for (burst, jobs) in [(0..64, 2), (64..128, 64)] {
+    h.warm_up(10);
+    for (burst, servers) in [(0..90, 2), (100..190, 10)] {
         burst.clone().for_each(|client| h.query_with(client, |it| it.input = 7));
-        assert_eq!(h.sent.len(), jobs);
-        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(BTreeSet::from_iter(h.sent.iter().map(|it| it.server)).len(), servers);
+        let mut jobs = 0;
+        while let Some(sent) = h.sent.pop() {
+            jobs += 1;
+            h.complete(&sent);
+        }
+        assert_eq!(jobs, 90);
         assert!(burst.into_iter().all(|client| h.outcome(client) == Some(&Outcome::Exact(7))));
     }
 }
@@ -174,8 +213,8 @@ fn a_sick_server_does_not_get_an_input_blamed() {
 fn an_input_that_was_refused_does_not_pass_for_answered_when_its_group_fills() {
     let h = &mut Harness::new(Policy::Parm, 10, 5);
     h.query(POISON);
-    crash(h, &h.jobs(POISON)[0]);
+    let sent = h.sent.remove(0);
+    crash(h, &sent);
     h.run_until(100, &[]);
-    h.sent.clear();
     assert_eq!(send_poison(h, 10, 1, crash), 1);
 }

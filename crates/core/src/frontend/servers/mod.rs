@@ -298,7 +298,7 @@ impl Servers {
     pub fn was_alive(&self, id: LinkId, now: Time) -> bool {
         self.link(id).is_some_and(|link| {
             let asked = link.flights.first().map_or(now, |oldest| oldest.sent_at);
-            let is_heard = now - asked.max(link.last_heard) < STUCK_AFTER;
+            let is_heard = now - asked.max(link.last_heard) < STUCK_AFTER / 2;
             link.state == State::Up && !link.condition.is_silent() && is_heard
         })
     }
@@ -313,6 +313,18 @@ impl Servers {
         let healthy =
             self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy);
         healthy.map(|link| link.id).filter(|id| !except.contains(id)).choose(rng)
+    }
+
+    pub fn jobs_on(&self, id: LinkId) -> Vec<JobId> {
+        self.link(id).into_iter().flat_map(|link| &link.flights).map(|flight| flight.job).collect()
+    }
+
+    pub fn named(&self, name: &str) -> Option<LinkId> {
+        self.links.iter().find(|link| *link.server.name == *name).map(|link| link.id)
+    }
+
+    pub fn all_but(&self, some: &[LinkId]) -> Vec<LinkId> {
+        self.links.iter().map(|link| link.id).filter(|id| !some.contains(id)).collect()
     }
 
     /// The jobs that servers still hold past their deadlines.
