@@ -1,5 +1,8 @@
 """Stands in for Triton's ONNX Runtime backend, which the Triton on PyPI does not include."""
 
+import json
+import random
+import time
 from pathlib import Path
 
 import onnxruntime
@@ -29,10 +32,14 @@ class TritonPythonModel:
             config.add_output(describe(port))
         return config
 
-    def initialize(self, _):
+    def initialize(self, arguments):
         self.session = load()
+        # For benchmarks: the median of a lognormal delay, which stands in for a bigger model.
+        delay = json.loads(arguments["model_config"]).get("parameters", {}).get("delay_ms", {})
+        self.delay_s = float(delay.get("string_value", 0)) / 1e3
 
     def execute(self, requests):
+        time.sleep(self.delay_s * random.lognormvariate(0, 0.1))
         return [self.answer(request) for request in requests]
 
     def answer(self, request):

@@ -22,6 +22,8 @@ enum Command {
     SimRandom(tailcut_sim::random::Args),
     /// Finds the fewest servers on which each policy meets a workload's deadline.
     Plan(tailcut_sim::plan::Args),
+    /// Watches your present servers, or reads a log of them, and forecasts what each policy would miss.
+    Survey(tailcut_survey::Args),
     /// Runs a small fleet under stalls, and compares no redundancy, re-sending and parity.
     Demo(demo::Args),
     /// Starts a fleet on this machine, and keeps it running until interrupted.
@@ -63,6 +65,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Sim(args) => tailcut_sim::command::run(args),
         Command::SimRandom(args) => tailcut_sim::random::run(args),
         Command::Plan(args) => tailcut_sim::plan::run(args),
+        Command::Survey(args) => tailcut_survey::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
         Command::Bench(args) => bench::run(args),

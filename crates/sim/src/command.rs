@@ -7,9 +7,12 @@ use anyhow::{Context, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::{Client, Job, Workload, WorkloadArgs, table};
+use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, table};
 
 use crate::{Settings, simulate};
+
+/// A bundle measures no spread, and a real model's time is never the same twice.
+const ASSUMED_SIGMA: f64 = 0.1;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,27 +62,54 @@ fn milliseconds(text: &str) -> anyhow::Result<Duration> {
 
 impl Scenario {
     pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
-        let (workload, _) = self.workload.load()?;
-        ensure!(
-            workload.service.median_ms > 0.0,
-            "`service.median_ms` is 0, which leaves the time to the real model, and a simulation runs none\n\
-             hint: give the model's time, as in `--set service.median_ms=11 --set service.sigma=0.1`, \
-             and `--set service.fixed_share=0.1` if it runs on a CPU"
-        );
-        Ok((workload, self.assumptions.settings(policy)?))
+        let (mut workload, _) = self.workload.load()?;
+        let bundle = self.assumptions.bundle()?;
+        let mut settings = self.assumptions.settings_for(&bundle, policy);
+        if workload.service.median_ms == 0.0 {
+            take_measured_times(&bundle, &mut workload.service, &mut settings)?;
+        }
+        Ok((workload, settings))
     }
+}
+
+/// For a workload that injects no delay, and so leaves all times to the real models.
+fn take_measured_times(
+    bundle: &Bundle,
+    service: &mut Service,
+    settings: &mut Settings,
+) -> anyhow::Result<()> {
+    let median_ms = bundle.manifest().measured.model_ms.context(
+        "`service.median_ms` is 0, which leaves the time to the real model, and the bundle does not say what that is\n\
+         hint: pass a `--bundle` from this release's `tailcut train`, or `--set service.median_ms=MS`",
+    )?;
+    let sigma = if service.sigma > 0.0 { service.sigma } else { ASSUMED_SIGMA };
+    eprintln!(
+        "taking the bundle's measured {median_ms:.2} ms for an inference, with a sigma of {sigma}"
+    );
+    *service = Service { median_ms, sigma, parity_cost: None, fixed_share: 0.0, ..*service };
+    for (size, job) in &mut settings.sizes {
+        *job = Job::Parity { size: 1.0, measured_cost: size.time.into() };
+    }
+    Ok(())
 }
 
 impl Assumptions {
     pub fn settings(&self, policy: Policy) -> anyhow::Result<Settings> {
-        let bundle = match &self.bundle {
+        Ok(self.settings_for(&self.bundle()?, policy))
+    }
+
+    fn bundle(&self) -> anyhow::Result<Bundle> {
+        Ok(match &self.bundle {
             Some(dir) => Bundle::open(dir)?,
             None => Bundle::open(demo_dir()?.join("bundles/1"))?,
-        };
+        })
+    }
+
+    fn settings_for(&self, bundle: &Bundle, policy: Policy) -> Settings {
         let measured_cost = bundle.parity_cost().into();
         let parity = bundle.roles().filter(|role| role.is_parity());
         let jobs = parity.map(|role| Job::Parity { size: bundle.work(role).into(), measured_cost });
-        Ok(Settings {
+        Settings {
             policy,
             client: self.client,
             group_size: bundle.group_size(),
@@ -89,7 +119,7 @@ impl Assumptions {
             round_trip: self.round_trip_ms,
             jitter: self.jitter_ms,
             abortable: self.abortable,
-        })
+        }
     }
 }
 

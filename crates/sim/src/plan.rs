@@ -4,13 +4,13 @@ use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::Workload;
+use tailcut_workload::{Summary, Workload};
 
 use crate::command::Scenario;
 use crate::{Settings, simulate};
 
 /// A fleet must meet the target on this many seeds in a row.
-pub const SEEDS: u64 = 3;
+const SEEDS: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +42,7 @@ pub struct Need {
 
 /// The same traffic and faults on a fleet of `servers` in all. Those beyond the workload's own are
 /// spares. `replicate` has half as many and their twins.
-pub fn resized(workload: &Workload, policy: Policy, servers: usize) -> Workload {
+fn resized(workload: &Workload, policy: Policy, servers: usize) -> Workload {
     let mut workload = workload.clone();
     let fleet = &mut workload.fleet;
     fleet.servers = match policy {
@@ -54,15 +54,20 @@ pub fn resized(workload: &Workload, policy: Policy, servers: usize) -> Workload 
     workload
 }
 
+/// A run on a fleet of `servers` in all, for each of the seeds.
+pub fn on_servers(workload: &Workload, settings: &Settings, servers: usize) -> Vec<Summary> {
+    let run = |seed| {
+        let mut workload = resized(workload, settings.policy, servers);
+        workload.seed = workload.seed.wrapping_add(seed);
+        simulate(&workload, settings).summary
+    };
+    (0..SEEDS).into_par_iter().map(run).collect()
+}
+
 /// Bisects on the number of servers, taking it that more never hurt.
 pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> Need {
     let try_with = |servers: usize| {
-        let run = |seed| {
-            let mut workload = resized(workload, settings.policy, servers);
-            workload.seed = workload.seed.wrapping_add(seed);
-            simulate(&workload, settings).summary
-        };
-        let runs: Vec<_> = (0..SEEDS).into_par_iter().map(run).collect();
+        let runs = on_servers(workload, settings, servers);
         let missed = runs.iter().map(|run| run.missed).fold(0.0, f64::max);
         Need {
             policy: settings.policy.name(),

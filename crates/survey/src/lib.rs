@@ -1,0 +1,14 @@
+//! `tailcut survey`: what a fleet that does not run tailcut misses today, and what each policy would.
+//!
+//! A `tap` relays the fleet's own traffic and writes a `log`, unless there is one already. `fit`
+//! turns the log into a workload, `forecast` simulates that, and `report` says what it means.
+
+mod command;
+mod fit;
+mod forecast;
+mod log;
+mod picture;
+mod report;
+mod tap;
+
+pub use command::{Args, run};

@@ -1,0 +1,101 @@
+"""`tailcut survey`, watching real clients and servers, and reading logs."""
+
+import json
+import random
+import signal
+import socket
+import tomllib
+from types import SimpleNamespace
+from xml.etree import ElementTree
+
+import pytest
+import tritonclient.grpc
+import tritonclient.http
+from tritonclient.utils import InferenceServerException
+
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, frozen, running_fleet, wait_until
+
+QUICK = ["--queries=2000", "--set=duration_s=5", "--set=warmup_s=1"]
+
+
+def test_a_watch_passes_http_and_grpc_through_and_logs_each_inference(nodes, tmp_path, images):
+    out, oracle = tmp_path / "survey", Oracle(DEMO_BUNDLE)
+    with running_fleet(tmp_path) as fleet, socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        servers = [fleet.http, fleet.grpc, f"127.0.0.1:{nobody.getsockname()[1]}"]
+        taps = [f"--watch=127.0.0.1:0={server}" for server in servers]
+        watch = nodes.start(
+            "survey", *taps, "--deadline-ms=60", "--lanes=1", f"--out={out}", *QUICK
+        )
+        http, grpc, dead = watch.ready()["listening"]
+
+        for protocol, address in [(tritonclient.http, http), (tritonclient.grpc, grpc)]:
+            client = protocol.InferenceServerClient(address)
+            assert client.is_model_ready("fashion")
+            tensor = protocol.InferInput("image", [1, 1, 28, 28], "UINT8")
+            for image in images[:250]:
+                tensor.set_data_from_numpy(image[None])
+                oracle.check_exact(
+                    image[None], client.infer("fashion", [tensor]).as_numpy("scores")
+                )
+            with pytest.raises(InferenceServerException, match="no model"):
+                client.infer("another", [tensor])
+        with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException):
+            client.infer("fashion", [tensor], client_timeout=1)
+        assert request(SimpleNamespace(http=dead), INFER, json_request(images[:1]))[0] == 502
+
+        def statuses():
+            lines = (out / "requests.jsonl").read_text().split("\n")[:-1]
+            return sorted(json.loads(line)["status"] for line in lines)
+
+        wait_until(lambda: len(statuses()) == 504, "the log to be written")
+        assert statuses() == [200] * 500 + [400, 404, 499, 502]
+        watch.process.send_signal(signal.SIGINT)
+        assert watch.process.wait(PATIENCE_S) == 0, watch.log.read_text()
+    assert tomllib.loads((out / "workload.toml").read_text())["fleet"]["servers"] == 3
+
+    again = nodes.run("survey", *taps, "--deadline-ms=60", "--lanes=1", f"--out={out}", check=False)
+    assert "from an earlier watch" in again.stderr
+
+
+def nginx_log(path, requests=20_000):
+    """Eight servers of 10 ms take 400 requests a second. Each freezes for 0.2 s in every 8."""
+    draw, now = random.Random(1), 1.7e9
+    with path.open("w") as log:
+        for number in range(requests):
+            now += draw.expovariate(400)
+            frozen_for = max(0, 0.2 - (now + number % 8) % 8)
+            took = frozen_for + 0.01 * draw.lognormvariate(0, 0.1)
+            entry = {"end_s": f"{now + took:.3f}", "duration_s": f"{took:.3f}", "status": "200"}
+            print(json.dumps(entry | {"server": f"10.0.0.{number % 8}:8000"}), file=log)
+    return path
+
+
+def test_a_log_gives_a_workload_and_a_page_that_says_when_hedging_is_enough(nodes, tmp_path):
+    flags = [f"--log={nginx_log(tmp_path / 'access.log')}", "--lanes=4", f"--out={tmp_path}"]
+    flags += ["--deadline-ms=60", "--queries=20000", "--json"]
+    report = json.loads(nodes.run("survey", *flags).stdout)
+    assert report["missed_today"] == pytest.approx(0.15 / 8, rel=0.2)
+    assert report["verdict"].startswith("Plain hedging is enough")
+
+    stalls = tomllib.loads((tmp_path / "workload.toml").read_text())["faults"][0]
+    assert (stalls["share"], stalls["median_ms"]) == pytest.approx((0.025, 200), rel=0.1)
+    nodes.run("sim", tmp_path / "workload.toml")
+    page = (tmp_path / "report.html").read_text()
+    assert report["verdict"] in page
+    picture = ElementTree.fromstring(page[page.index("<svg") : page.index("</svg>") + 6])
+    assert "today" in "".join(picture.itertext())
+
+
+@pytest.mark.parametrize(
+    ("requests", "more", "advice"),
+    [(100, "", "watch for longer"), (1000, "GET / 200\n", "line 1001")],
+)
+def test_a_log_that_will_not_do_is_refused(nodes, tmp_path, requests, more, advice):
+    log = nginx_log(tmp_path / "access.log", requests)
+    log.write_text(log.read_text() + more)
+    flags = [f"--log={log}", "--deadline-ms=60", "--lanes=4", f"--out={tmp_path}"]
+    result = nodes.run("survey", *flags, check=False)
+    assert result.returncode == 1
+    assert advice in result.stderr
