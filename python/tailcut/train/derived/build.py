@@ -94,6 +94,7 @@ class Derived:
             raise
         except Exception as error:
             self.notes.append(f"{failure}: {Cannot(error)}")
+            say(self.notes[-1])
 
     def _precisions(self, quantise: bool) -> list[Precision]:
         if quantising.is_quantised(self.network):

@@ -69,19 +69,26 @@ def _fourth_channel(graph: Graph) -> None:
     weights = graph.value(first.input[1]) if first else None
     if weights is None or weights.shape[1:2] != (3,) or attributes(first).get("group", 1) != 1:
         return
-    first.input[1] = graph.constant(np.pad(weights, [(0, 0), (0, 1), (0, 0), (0, 0)]))
     one_more = [0, 0, 0, 0, 0, 1, 0, 0]
-    if first.input[0] != NORMALISED:
+    if first.input[0] == NORMALISED:
+        weights, zero = _take_in_normalisation(graph, first, weights)
+        padded = graph.add("Pad", "pixels", one_more)
+        first.input[0] = graph.add("DequantizeLinear", padded, np.float32(1), zero)
+    else:
         first.input[0] = graph.add("Pad", first.input[0], one_more)
-        return
-    # Padding bytes, and normalising in one pass, saves another fiftieth.
+    first.input[1] = graph.constant(np.pad(weights, [(0, 0), (0, 1), (0, 0), (0, 0)]))
+
+
+def _take_in_normalisation(
+    graph: Graph, first: onnx.NodeProto, weights: np.ndarray
+) -> tuple[np.ndarray, np.uint8]:
+    """New weights, and one mean for all channels, with which `first` reads pixels as they are."""
     scaling = graph.maker(NORMALISED)
-    mean, scale = (
-        graph.value(node.input[1]).ravel() for node in (graph.maker(scaling.input[0]), scaling)
-    )
-    zero = np.append(mean.round().clip(0, 255), 0).astype(np.uint8)
-    padded = graph.add("Pad", "pixels", one_more)
-    first.input[0] = graph.add("DequantizeLinear", padded, np.append(scale, scale[0]), zero)
+    mean, scale = (graph.value(node.input[1]) for node in (graph.maker(scaling.input[0]), scaling))
+    weights, zero = weights * scale, np.uint8(mean.mean().round().clip(0, 255))
+    bias = (weights * (zero - mean)).sum((1, 2, 3)) + sum(map(graph.value, first.input[2:]))
+    first.input[2:] = [graph.constant(bias)]
+    return weights, zero
 
 
 def _unrounded(graph: Graph, logits: str) -> str:

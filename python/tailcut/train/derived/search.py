@@ -9,12 +9,12 @@ import onnx
 
 from ..cost import Stopwatch
 from ..held_out import Sample
-from ..job import Job
+from ..job import MOST_TIME, Job
 from ..model import open_session
 from .network import Cannot
 from .views import Sides, View, Views
 
-MARGIN = 0.97
+MARGIN = 0.98
 """Of a time limit, leaving the rest for noise in measuring it."""
 
 MOST_BYTES = 2.75
@@ -64,11 +64,13 @@ class Search:
             raise Cannot("it does not run")
         alone = stopwatch.ratios([query(1, tile) for tile in tiles], seconds=1.5)
         self.times = {tile: (time, time) for tile, time in zip(tiles, alone, strict=True)}
-        # Members are a little cheaper together. That matters only where a group might fit.
-        near = [tile for tile in tiles if k * self.times[tile][0] < 1.8] or tiles[-1:]
-        together = stopwatch.ratios([query(k, tile) for tile in near], seconds=4)
-        for tile, time in zip(near, together, strict=True):
-            self.times[tile] = self.times[tile][0], time / k
+        # Members are a little cheaper together. Whether a full group fits matters most of all, so
+        # the close calls are then timed again, with more turns each.
+        for low, high in ((0, 1.5 * MOST_TIME), (0.9 * MOST_TIME, 1.1 * MOST_TIME)):
+            near = [tile for tile in tiles if low < self.time(k, tile) < high]
+            together = stopwatch.ratios([query(k, tile) for tile in near], seconds=2.5 * bool(near))
+            for tile, time in zip(near, together, strict=True):
+                self.times[tile] = self.times[tile][0], time / k
 
     def time(self, members: int, tile: Sides) -> float:
         alone, together = self.times[tile]
