@@ -7,12 +7,14 @@ use tailcut_core::frontend::{Answer, Refusal};
 use tailcut_workload::{Arrivals, Ending, Tally, Workload};
 
 use crate::frontends::Accepted;
-use crate::symbols::{Symbol, SymbolCode, digest_of};
+use crate::symbols::{Symbol, SymbolCode, digest_of, image_of, query_of};
 use crate::world::{Event, START, World};
 
 /// From a client to its frontend, or back. Load generators run beside their frontends.
 const HOP: Duration = Duration::from_micros(100);
 const EXAMPLES: usize = 5;
+/// As many as the demo has.
+const IMAGES: usize = 10_000;
 
 pub struct Clients {
     arrivals: Vec<Arrivals>,
@@ -26,7 +28,7 @@ pub struct Request {
     /// The frontend that the client belongs to, which may not be the one that it reached.
     pub home: usize,
     pub due: Duration,
-    /// Random, so it also names the query.
+    /// Mostly random, so it also names the query.
     pub input: u64,
 }
 
@@ -34,7 +36,7 @@ impl Clients {
     pub fn new(workload: &Workload) -> Self {
         Self {
             arrivals: (0..workload.fleet.frontends)
-                .map(|home| workload.arrivals(home, 1))
+                .map(|home| workload.arrivals(home, IMAGES))
                 .collect(),
             tally: Tally::new(workload),
             violations: 0,
@@ -46,13 +48,14 @@ impl Clients {
 impl World<'_> {
     pub fn schedule_next_query(&mut self, home: usize) {
         if let Some(arrival) = self.clients.arrivals[home].next() {
-            self.agenda.add(START + arrival.due, Event::Due(home));
+            self.agenda.add(START + arrival.due, Event::Due { home, image: arrival.image });
         }
     }
 
     /// Like a load balancer, this passes over frontends that are dead, silent or not yet ready.
-    pub fn send_query(&mut self, home: usize) {
-        let request = Request { home, due: self.elapsed(), input: self.rng.random() };
+    pub fn send_query(&mut self, home: usize, image: u32) {
+        let request =
+            Request { home, due: self.elapsed(), input: query_of(image, self.rng.random()) };
         if !self.proxies.is_empty() {
             self.call_proxy(request);
             return self.schedule_next_query(home);
@@ -88,6 +91,10 @@ impl World<'_> {
             self.violation(frontend, "responded after the deadline");
         }
         let refusal = outcome.as_ref().err().copied();
+        let is_poison = self.settings.poison == Some(image_of(input));
+        if refusal == Some(Refusal::ModelFailed) || refusal == Some(Refusal::Poison) && !is_poison {
+            self.violation(frontend, "blamed an input that is harmless");
+        }
         let ending = outcome.map_or(Ending::Refused, |answer| {
             if answer.output != Symbol::One(input).infer(digest_of(version)) {
                 self.violation(frontend, "gave an output that is not its query's and version's");

@@ -119,6 +119,7 @@ impl Assumptions {
             round_trip: self.round_trip_ms,
             jitter: self.jitter_ms,
             abortable: self.abortable,
+            poison: None,
         }
     }
 }

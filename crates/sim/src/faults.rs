@@ -57,10 +57,11 @@ impl World<'_> {
                 let (is_inbound, condition) = (message.is_for_frontend(), self.condition(node));
                 return (condition.cut || (condition.paused && is_inbound)).then_some(node);
             }
+            Event::Suspects(index) => ([Some(Node::Frontend(index)), None], Node::Frontend(index)),
             Event::Rollout(node) => ([Some(node), None], node),
             Event::Finished { server, .. } => ([None; 2], Node::Server(server)),
             Event::Tick(node) | Event::Boot(node) => ([None; 2], node),
-            Event::Due(_) | Event::ProxyTick(_) | Event::Fault(..) => return None,
+            Event::Due { .. } | Event::ProxyTick(_) | Event::Fault(..) => return None,
         };
         let cut = crosses.into_iter().flatten().find(|&node| self.condition(node).cut);
         cut.or_else(|| self.condition(reaches).paused.then_some(reaches))

@@ -1,9 +1,11 @@
 //! The simulator's driver for frontends.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use tailcut_core::Time;
-use tailcut_core::frontend::{Action, Config, Event, Frontend, LinkId, Query};
+use tailcut_core::frontend::{Action, Config, Event, Frontend, LinkId, Query, Suspect};
 use tailcut_core::protocol::{Job, ToServer};
 use tailcut_workload::{Ending, Node};
 
@@ -12,7 +14,9 @@ use crate::faults::Condition;
 use crate::network::{Connection, Packet};
 use crate::proxies::Escort;
 use crate::symbols::{Symbol, SymbolCode};
-use crate::world::World;
+use crate::world::{self, World};
+
+const THROUGH_THE_STORE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct FrontendNode {
@@ -24,6 +28,7 @@ pub struct FrontendNode {
     pub version: usize,
     /// The queries that it has taken and not responded to.
     pub accepted: FxHashMap<u64, Accepted>,
+    suspects: Vec<Suspect>,
 }
 
 pub struct Accepted {
@@ -44,6 +49,7 @@ impl World<'_> {
         };
         self.frontends[index].core = Some(Frontend::new(config));
         self.tell_frontend(index, Event::Fleet(self.ring.clone()));
+        self.read_suspects(index);
     }
 
     pub fn kill_frontend(&mut self, index: usize) {
@@ -89,6 +95,12 @@ impl World<'_> {
         self.tell_frontend(index, Event::Query(query))
     }
 
+    pub fn read_suspects(&mut self, index: usize) -> Option<Node> {
+        let others = self.frontends.iter().enumerate().filter(|&(other, _)| other != index);
+        let suspects = others.flat_map(|(_, node)| node.suspects.clone()).collect();
+        self.tell_frontend(index, Event::Suspects(suspects))
+    }
+
     pub fn tell_frontend(&mut self, index: usize, event: Event<SymbolCode, u64>) -> Option<Node> {
         self.frontends[index].core.as_mut()?.handle(event, self.now);
         Some(Node::Frontend(index))
@@ -106,7 +118,14 @@ impl World<'_> {
                     self.connections.push(Connection::new(index, link, server));
                     self.transmit(self.connections.len() - 1, Packet::Open);
                 }
-                Action::CrossedFloor(_) | Action::Convicted { .. } | Action::Share(_) => {}
+                Action::CrossedFloor(_) | Action::Convicted { .. } => {}
+                Action::Share(suspects) => {
+                    self.frontends[index].suspects = suspects;
+                    for other in (0..self.frontends.len()).filter(|&other| other != index) {
+                        self.agenda
+                            .add(self.now + THROUGH_THE_STORE, world::Event::Suspects(other));
+                    }
+                }
                 Action::Disconnect(link, _) => {
                     if let Some(connection) = connections.remove(&link) {
                         self.hang_up(connection);

@@ -41,6 +41,8 @@ pub struct Settings {
     pub jitter: Duration,
     /// Whether cancelling a job also stops it once it has started.
     pub abortable: bool,
+    /// The image, by its rank in popularity, that crashes the model.
+    pub poison: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -58,6 +60,8 @@ pub struct Report {
     pub resent: f64,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
+    #[serde(skip)]
+    pub poisoned_servers: usize,
     /// The first few broken promises, in words.
     pub violation_examples: Vec<String>,
 }

@@ -12,6 +12,8 @@ use crate::network::Packet;
 use crate::symbols::Symbol;
 use crate::world::{Event, World};
 
+pub type Outcome = Result<(Digest, Symbol), DropReason>;
+
 #[derive(Default)]
 pub struct ServerNode {
     /// `None` while the process is not running.
@@ -35,7 +37,7 @@ struct Running {
 struct Started {
     lane: usize,
     job: Job,
-    result: (Digest, Symbol),
+    result: Outcome,
 }
 
 impl World<'_> {
@@ -76,7 +78,12 @@ impl World<'_> {
                         Role::Model => Job::Query,
                         Role::Parity(size) => self.settings.sizes[size.index()].1,
                     };
-                    batch.push(Started { lane, job, result: (bundle, input.infer(bundle)) });
+                    let mut result = Ok((bundle, input.infer(bundle)));
+                    if role == Role::Model && self.settings.poison == Some(input.image()) {
+                        self.counters.poisoned.insert(index);
+                        result = Err(DropReason::Lost);
+                    }
+                    batch.push(Started { lane, job, result });
                     if !self.workload.service.batches {
                         self.start_together(index, &mut batch);
                     }
@@ -113,7 +120,7 @@ impl World<'_> {
         server: usize,
         lane: usize,
         job: u64,
-        result: (Digest, Symbol),
+        result: Outcome,
     ) -> Option<Node> {
         let node = &mut self.servers[server];
         let running = node.lanes[lane].as_ref().filter(|running| running.number == job)?;
@@ -124,8 +131,7 @@ impl World<'_> {
             }
             Some(_) => {
                 node.lanes[lane] = None;
-                return self
-                    .tell_server(server, server::Event::Finished { lane, result: Ok(result) });
+                return self.tell_server(server, server::Event::Finished { lane, result });
             }
         }
         None

@@ -17,7 +17,22 @@ pub enum Symbol {
     Slots(Rc<[Symbol]>),
 }
 
+/// A query's highest bits say which image it is, since frontends notice repeats.
+const IMAGE_SHIFT: u32 = 48;
+
+pub fn query_of(image: u32, random: u64) -> u64 {
+    u64::from(image) << IMAGE_SHIFT | random >> (64 - IMAGE_SHIFT)
+}
+
+pub fn image_of(query: u64) -> u32 {
+    (query >> IMAGE_SHIFT) as u32
+}
+
 impl Symbol {
+    pub fn image(&self) -> u32 {
+        image_of(sum([self].into_iter()))
+    }
+
     /// What either of a bundle's models gives for this input.
     pub fn infer(&self, bundle: Digest) -> Self {
         match self {
@@ -109,12 +124,12 @@ impl Code for SymbolCode {
     }
 
     fn sample(&self, input: &Symbol) -> u64 {
-        sum([input].into_iter()) ^ version_of(self.digest)
+        u64::from(input.image()) ^ version_of(self.digest) << 32
     }
 
     fn hash(&self, input: &Symbol) -> Digest {
         let mut hash = self.digest;
-        hash.0[8..16].copy_from_slice(&sum([input].into_iter()).to_le_bytes());
+        hash.0[8..12].copy_from_slice(&input.image().to_le_bytes());
         hash
     }
 

@@ -1,13 +1,14 @@
 //! The simulated cluster, and the loop that moves it through time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use tailcut_core::Time;
 use tailcut_core::client::Stats;
 use tailcut_core::frontend::{Ring, ServerInfo};
-use tailcut_core::{Digest, Time};
 use tailcut_workload::{Change, Client, Node, Spent, Workload};
 
 use crate::agenda::Agenda;
@@ -16,13 +17,16 @@ use crate::faults::Condition;
 use crate::frontends::FrontendNode;
 use crate::network::{Connection, Packet};
 use crate::proxies::{Channel, Proxy, Relayed};
-use crate::servers::ServerNode;
-use crate::symbols::{Symbol, SymbolCode};
+use crate::servers::{Outcome, ServerNode};
+use crate::symbols::SymbolCode;
 use crate::{Report, Settings};
 
 pub enum Event {
     /// The next query of the clients that belong to this frontend is due.
-    Due(usize),
+    Due {
+        home: usize,
+        image: u32,
+    },
     Request {
         frontend: usize,
         request: Request,
@@ -41,8 +45,10 @@ pub enum Event {
         server: usize,
         lane: usize,
         job: u64,
-        result: (Digest, Symbol),
+        result: Outcome,
     },
+    /// The store tells this frontend that another has changed its list.
+    Suspects(usize),
     Tick(Node),
     Fault(Node, Change),
     /// A restarted node has its bundles, and opens its port.
@@ -54,6 +60,7 @@ pub enum Event {
 #[derive(Default)]
 pub struct Counters {
     pub spent: Spent,
+    pub poisoned: BTreeSet<usize>,
     pub pulses: u64,
     pub messages: u64,
     pub most_frontend_links: usize,
@@ -138,7 +145,8 @@ impl<'a> World<'a> {
             return None;
         }
         match event {
-            Event::Due(frontend) => self.send_query(frontend),
+            Event::Due { home, image } => self.send_query(home, image),
+            Event::Suspects(frontend) => return self.read_suspects(frontend),
             Event::Request { frontend, request } => return self.take_request(frontend, request),
             Event::Packet { connection, packet } => return self.receive(connection, packet),
             Event::Relayed { channel, message } => return self.receive_relayed(channel, message),
@@ -208,6 +216,7 @@ impl<'a> World<'a> {
                 / all().map(|it| it.calls).sum::<u64>().max(1) as f64
         };
         Report {
+            poisoned_servers: self.counters.poisoned.len(),
             pings: per_call(|stats| stats.pings),
             collected: per_call(|stats| stats.collected),
             resent: per_call(|stats| stats.resent),

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
 use tailcut_sim::{Report, Settings, simulate};
-use tailcut_workload::{Client, Job};
+use tailcut_workload::{Client, Job, Workload};
 
 const SCHEDULES: u64 = 400;
 /// Faults and rollouts are over by 6 s, and by the last second the fleet must have recovered.
@@ -71,6 +71,7 @@ fn scenario(seed: u64) -> (String, Settings) {
         round_trip: Duration::from_micros(pick(rng, &[0, 200, 2300])),
         jitter: Duration::from_micros(pick(rng, &[0, 50, 500])),
         abortable: rng.random_bool(0.2),
+        poison: None,
         client: Client::Stock,
     };
     (text, settings)
@@ -115,6 +116,23 @@ fn check_every_schedule(client: Client) {
     };
     let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_poison_input_reaches_few_servers_and_no_other_is_blamed() {
+    (SCHEDULES..SCHEDULES + 60).into_par_iter().for_each(|seed| {
+        let (text, settings) = scenario(seed);
+        // About one query in 200.
+        let settings = Settings { poison: Some(20), ..settings };
+        let mut workload: Workload = text.parse().unwrap();
+        assert_eq!(complaint(&simulate(&workload, &settings)), None, "seed {seed}");
+
+        // A frontend that is restarted may have forgotten, and a silent server does not count.
+        workload.faults.clear();
+        workload.rollouts.clear();
+        let reached = simulate(&workload, &settings).poisoned_servers;
+        assert!(reached <= (2 * workload.fleet.frontends).min(7), "seed {seed}: {reached}");
+    });
 }
 
 #[test]
