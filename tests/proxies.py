@@ -70,7 +70,7 @@ class Relay:
             pass
         self.calls = 0
         self.send(b"\2" + varint(time.monotonic_ns()))
-        assert self.receive()[0][0] == 0
+        assert self.frame()[0][0] == 0
 
     def __enter__(self):
         return self
@@ -83,6 +83,12 @@ class Relay:
         self.socket.sendall(struct.pack("<II", len(head), len(body)) + head + body)
 
     def receive(self) -> tuple[bytes, bytes]:
+        """The next frame that says more than that the frontend is alive."""
+        while (frame := self.frame())[0][0] == 0:
+            pass
+        return frame
+
+    def frame(self) -> tuple[bytes, bytes]:
         head, body = struct.unpack("<II", self.stream.read(8))
         return self.stream.read(head), self.stream.read(body)
 

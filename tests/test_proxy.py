@@ -233,6 +233,15 @@ def test_a_receipt_serves_once_and_only_its_own_tenant_and_input(tenants, images
         assert not collects(mine, ANN, receipt)
 
 
+def test_a_receipt_leaves_the_time_that_a_large_response_takes_to_write(start_fleet, images):
+    fleet = start_fleet(policy="plain", max_batch=1024, lanes=1024)
+    with Relay(fleet.http) as relay:
+        relay.call(np.resize(images, (1024, 1, 28, 28)))
+        head, _ = relay.receive()
+        # It ends with the timeout, in seconds and nanoseconds.
+        assert (head[0], head[-2:]) == (1, bytes([20, 0]))
+
+
 def test_a_receipt_ends_at_its_deadline(tenants, images):
     with Relay(addresses(tenants)[0]) as first, Relay(addresses(tenants)[1]) as second:
         first.call(images[:1], token=ANN, timeout=2_000_000)

@@ -252,3 +252,52 @@ fn it_follows_the_list_and_spreads_calls_over_those_that_are_ready() {
 fn it_keeps_to_a_subset_of_a_large_fleet() {
     assert_eq!(Scene::new(2000).links.len(), 64);
 }
+
+/// Makes a call every 2 ms for `seconds`, which the frontends in `failing` refuse after 57 ms.
+/// Returns where each went.
+fn play_with_refusals(scene: &mut Scene, failing: &[LinkId], seconds: usize) -> Vec<LinkId> {
+    let first = scene.sent.len();
+    for number in first..first + 500 * seconds {
+        scene.call(None);
+        scene.acknowledge("receipt");
+        scene.wait_ms(2);
+        for (age, fails) in [(15, false), (27, true)] {
+            let due = number.checked_sub(age);
+            if let Some(due) = due.filter(|&due| failing.contains(&scene.sent[due].link) == fails) {
+                scene.respond(due, "response", fails.then_some(Refusal::Deadline));
+            }
+        }
+    }
+    scene.sent[first..].iter().map(|sent| sent.link).collect()
+}
+
+#[test]
+fn a_frontend_that_is_cut_off_from_its_servers_is_avoided_until_it_answers_again() {
+    let mut scene = Scene::new(4);
+    let (cut_off, _) = scene.links[0];
+    let share = |links: Vec<LinkId>| links.iter().filter(|&&it| it == cut_off).count();
+    assert!(share(play_with_refusals(&mut scene, &[cut_off], 20)) < 30);
+    play_with_refusals(&mut scene, &[], 6);
+    assert!(share(play_with_refusals(&mut scene, &[], 2)) > 200);
+}
+
+#[test]
+fn when_every_frontend_refuses_most_of_them_stay_in_use() {
+    let mut scene = Scene::new(8);
+    let all: Vec<_> = scene.links.iter().map(|(link, _)| *link).collect();
+    play_with_refusals(&mut scene, &all, 10);
+    let links = play_with_refusals(&mut scene, &[], 1);
+    let busiest = all.iter().map(|link| links.iter().filter(|it| *it == link).count()).max();
+    assert!(busiest < Some(links.len() / 5), "{busiest:?}");
+}
+
+#[test]
+fn a_call_that_took_long_to_decode_moves_in_time_to_be_decoded_again() {
+    let mut scene = Scene::new(2);
+    let first = scene.call(Some(DEADLINE));
+    scene.wait_ms(15);
+    scene.acknowledge("receipt");
+    scene.frozen.push(first);
+    scene.wait_ms(15);
+    assert_eq!(scene.sent.len(), 2);
+}

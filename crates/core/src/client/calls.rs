@@ -18,6 +18,8 @@ pub struct Call<C: Cargo> {
     pub receipt: Option<C::Receipt>,
     /// Whether the frontend that we count on has sent one.
     pub acknowledged: bool,
+    /// How long the first receipt took. A collector needs as long again, to decode a photo, say.
+    pub preparation: Duration,
     /// Every connection that it has been sent on.
     pub tried: SmallVec<[LinkId; 2]>,
     /// Those that may yet answer. The last is the one that we count on.
@@ -33,9 +35,18 @@ impl<C: Cargo> Call<C> {
         arrived: Time,
         timeout: Option<Duration>,
     ) -> Self {
-        let (tried, open) = (SmallVec::new(), SmallVec::new());
-        let (receipt, acknowledged, refusal) = (None, false, None);
-        Self { caller, request, arrived, timeout, receipt, acknowledged, tried, open, refusal }
+        Self {
+            caller,
+            request,
+            arrived,
+            timeout,
+            receipt: None,
+            acknowledged: false,
+            preparation: Duration::ZERO,
+            tried: SmallVec::new(),
+            open: SmallVec::new(),
+            refusal: None,
+        }
     }
 }
 

@@ -24,6 +24,14 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(800);
 /// A frontend that was silent is avoided for as long again, up to this. It has a backlog to work
 /// off, or a path that will drop the next packet too.
 const LONGEST_REST: Duration = Duration::from_millis(500);
+/// A frontend that refuses may be cut off from its servers. It is avoided for this long, and twice
+/// as long after each further refusal, until it has gone a while without one.
+const FIRST_PENALTY: Duration = Duration::from_millis(25);
+const LONGEST_PENALTY: Duration = Duration::from_secs(4);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(1);
+/// Refusals put no more than one frontend in this many to rest. With more, the trouble is not
+/// theirs, and the others would only be overloaded too.
+const ONE_RESTING_IN: usize = 4;
 
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +67,9 @@ pub struct Frontend {
     wanted: bool,
     failures: u32,
     rests_until: Time,
+    penalty: Duration,
+    /// Its last response was a refusal, so it gets one call at a time.
+    pub on_probation: bool,
 }
 
 impl Frontend {
@@ -66,6 +77,7 @@ impl Frontend {
         match self.state {
             State::Up { ready } if !(ready && self.wanted) => Health::NotReady,
             State::Up { .. } if now < self.rests_until => Health::Resting,
+            State::Up { .. } if self.on_probation && self.open_calls > 0 => Health::Resting,
             State::Up { .. } => Health::Good,
             State::Connecting => Health::Connecting,
             State::Silent => Health::Silent,
@@ -81,7 +93,7 @@ impl Frontend {
     pub fn is_alive(&mut self, ready: bool, now: Time) {
         if let Some(took) = self.pinged_at.take().map(|at| now - at) {
             if self.state == State::Silent {
-                self.rests_until = now + took.min(LONGEST_REST);
+                self.rests_until = self.rests_until.max(now + took.min(LONGEST_REST));
             }
             // One stall must not pass for distance.
             self.round_trip = took.min(self.round_trip * 3 / 2 + Duration::from_micros(100));
@@ -167,6 +179,18 @@ impl Frontends {
         Some(&mut self.connected[index])
     }
 
+    pub fn refused(&mut self, link: LinkId, now: Time) {
+        let others =
+            self.connected.iter().filter(|it| it.link != link && it.health(now) == Health::Resting);
+        let has_room = others.count() < (self.connected.len() / ONE_RESTING_IN).max(1);
+        let Some(frontend) = self.get_mut(link).filter(|_| has_room) else { return };
+        let is_forgiven = now > frontend.rests_until + FORGIVEN_AFTER;
+        let penalty = if is_forgiven { Duration::ZERO } else { frontend.penalty * 2 };
+        frontend.on_probation = true;
+        frontend.penalty = penalty.clamp(FIRST_PENALTY, LONGEST_PENALTY);
+        frontend.rests_until = frontend.rests_until.max(now + frontend.penalty);
+    }
+
     /// A frontend that was well is dialled again at once, since it may only have closed an idle
     /// connection, and may be the only one.
     pub fn link_down<C: Cargo>(&mut self, link: LinkId, now: Time, out: &mut VecDeque<Action<C>>) {
@@ -228,6 +252,8 @@ impl Frontends {
                     wanted: true,
                     failures: 0,
                     rests_until: now,
+                    penalty: Duration::ZERO,
+                    on_probation: false,
                 });
                 self.connected.len() - 1
             });

@@ -144,6 +144,9 @@ impl<C: Cargo> Client<C> {
                 let Some(call) = call else { return };
                 call.receipt = Some(receipt);
                 call.timeout.get_or_insert(timeout);
+                if call.tried.len() == 1 && !call.acknowledged {
+                    call.preparation = now - call.arrived;
+                }
                 call.acknowledged = true;
                 frontend.took(now - call.arrived);
                 self.check(id, now, now);
@@ -154,8 +157,10 @@ impl<C: Cargo> Client<C> {
                 let Some(index) = call.open.iter().position(|&open| open == link) else { return };
                 call.open.remove(index);
                 frontend.open_calls -= 1;
+                frontend.on_probation &= refusal.is_some();
                 let Some(refusal) = refusal else { return self.finish(id, Ok(reply), now) };
                 call.refusal = Some(reply);
+                self.frontends.refused(link, now);
                 self.refused(id, refusal, now);
             }
         }
@@ -214,8 +219,9 @@ impl<C: Cargo> Client<C> {
         let link = *call.open.last().expect("a call with no frontend has ended");
         let frontend = self.frontends.get_mut(link).expect("it has an open call");
         if expires.is_some_and(|expires| now >= expires) {
-            // It should have refused the call by now, if nothing else.
-            if frontend.last_heard <= response_due && frontend.pinged_at.is_none() {
+            // Without pings, this is the only sign: it should have refused the call by now.
+            let is_silent = self.patience.is_none() && frontend.last_heard <= response_due;
+            if is_silent && frontend.pinged_at.is_none() {
                 self.actions.push_back(frontend.ping(now));
                 frontend.fall_silent();
             }
@@ -237,11 +243,8 @@ impl<C: Cargo> Client<C> {
             Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
             Some(_) => {
                 self.stats.silences += u64::from(frontend.fall_silent());
-                return self
-                    .calls
-                    .open_on(link)
-                    .into_iter()
-                    .for_each(|id| self.check(id, now, now));
+                let calls = self.calls.open_on(link);
+                return calls.into_iter().for_each(|id| self.check(id, now, now));
             }
         };
         self.calls.check_at(id, expires.map_or(next, |expires| next.min(expires)));
@@ -302,7 +305,7 @@ impl<C: Cargo> Client<C> {
             return Schedule { patience: 2 * timeout, response_due, expires, last_hope };
         };
         let patience = timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        let latest = timeout.saturating_sub(patience * KEPT_FOR_COLLECTING);
+        let latest = timeout.saturating_sub(patience * KEPT_FOR_COLLECTING + call.preparation);
         let response_due = call.arrived + latest.min(patience * RESPONSE_DUE);
         Schedule { patience, response_due, expires, last_hope }
     }

@@ -36,6 +36,7 @@ impl Edge {
             self.count_late(bundle, batch.rows(), caller);
             return Err(Error::too_late("read"));
         }
+        Escort::current().inspect(|escort| escort.set_deadline(deadline));
         let rows = self.ask(&batch, caller.tenant, due).await;
         self.compare_versions(&batch, &rows, due - caller.arrived);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
@@ -71,7 +72,7 @@ impl Edge {
         // Every row is queued before the first is awaited.
         let escort = Escort::current();
         let submit = |input| {
-            let track = |escort: &Arc<Escort>| escort.track(bundle, tenant, &input, deadline);
+            let track = |escort: &Arc<Escort>| escort.track(bundle, tenant, &input);
             self.dispatcher.submit(Request {
                 bundle: bundle.clone(),
                 tracking: escort.as_ref().map(track),

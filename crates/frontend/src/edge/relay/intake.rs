@@ -16,6 +16,8 @@ pub use crate::edge::error::{Error, Reason};
 use crate::edge::memory::Memory;
 use crate::edge::{Protocol, grpc, http};
 
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub struct Intake {
     memory: Arc<Memory>,
     max_body_bytes: usize,
@@ -28,7 +30,11 @@ impl Intake {
 
     /// The bytes count against the memory for as long as they live.
     pub async fn read(&self, body: impl Body<Data = Bytes>) -> Result<Bytes, Error> {
-        collect(body, self.max_body_bytes, self.memory.lease()).await
+        let reading = collect(body, self.max_body_bytes, self.memory.lease());
+        tokio::time::timeout(READ_TIMEOUT, reading).await.unwrap_or_else(|_| {
+            let advice = "the body stopped arriving; send as many bytes as you declared";
+            Err(Error::new(Reason::Stalled, advice))
+        })
     }
 
     pub fn check_size(&self, bytes: usize) -> Result<(), Error> {

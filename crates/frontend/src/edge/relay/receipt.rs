@@ -91,16 +91,15 @@ impl Escort {
         (!receipt.jobs.is_empty()).then_some(Digest(receipt.bundle))
     }
 
-    /// For one row, which is due by `deadline`.
-    pub fn track(
-        self: &Arc<Self>,
-        bundle: &Bundle,
-        tenant: Tenant,
-        input: &Input,
-        deadline: Instant,
-    ) -> Tracking {
+    /// The proxy may not know it.
+    pub fn set_deadline(&self, deadline: Instant) {
+        self.state.lock().unwrap().timeout = deadline - self.arrived;
+    }
+
+    /// For one row.
+    pub fn track(self: &Arc<Self>, bundle: &Bundle, tenant: Tenant, input: &Input) -> Tracking {
         let (mut state, row) = (self.state.lock().unwrap(), input.row);
-        (state.receipt.bundle, state.timeout) = (bundle.digest().0, deadline - self.arrived);
+        state.receipt.bundle = bundle.digest().0;
         let Receipt { secret, bundle, jobs } = &state.receipt;
         let mut hash = blake3::Hasher::new_keyed(secret);
         hash.update(&tenant.0.to_le_bytes()).update(bundle).update(&row.to_le_bytes());
