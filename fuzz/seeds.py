@@ -67,6 +67,17 @@ def grpc():
     yield b"\x80\0\0\x03\x01\x04\0\0\0\x01\x83\x86\x84\0\0\x05\0\x01\0\0\0\x01" + bytes(5)
 
 
+def relay():
+    def frame(head: bytes, body=b"") -> bytes:
+        return struct.pack("<II", len(head), len(body)) + head + body
+
+    request = b"\0\4POST\x18/v2/models/fashion/infer\4a:b\n"
+    tensor = {"name": "image", "datatype": "UINT8", "shape": [1, 1, 28, 28], "data": [0] * 784}
+    body = json.dumps({"inputs": [tensor]}).encode()
+    for receipt in [b"\0", b"\1\x43" + bytes(64) + b"\1\0\7"]:
+        yield frame(b"\2\1") + frame(b"\0\1\2\3" + receipt + request, body) + frame(b"\1\2")
+
+
 def internal():
     def stream(*messages: bytes) -> bytes:
         return b"".join(bytes([len(message)]) + message for message in messages)
@@ -91,7 +102,7 @@ def bundle():
             yield json.dumps(manifest | changes).encode() + b"\0" + parity
 
 
-for target in [http, grpc, internal, bundle]:
+for target in [http, grpc, relay, internal, bundle]:
     folder = HERE / "corpus" / target.__name__
     folder.mkdir(parents=True, exist_ok=True)
     for number, seed in enumerate(target()):

@@ -45,7 +45,7 @@ fn start() -> (Runtime, [SocketAddr; 2]) {
             ["127.0.0.1:0"; 2].map(|any| edge::listen(any.parse().unwrap()).unwrap());
         let addresses = [&http, &grpc].map(|listener| listener.local_addr().unwrap());
         let catalog = Catalog::default();
-        catalog.replace(&[Served { default: demo_bundle(), other: None, canary_share: 0.0 }]);
+        catalog.replace(&[Served::only(demo_bundle())], &[]);
         let (dispatcher, _) = Dispatcher::start(config(), Default::default(), None).unwrap();
         // Longer than the fuzzer's own limit, so that the edge's time-out cannot hide a hang.
         let Flags { settings } = Flags::parse_from(["fuzz", "--read-timeout-ms=600000"]);
