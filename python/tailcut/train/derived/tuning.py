@@ -26,14 +26,14 @@ from .quantising import PRODUCTS
 from .search import Trial
 from .views import View
 
-BATCH = 8
+BATCH = 16
 """Photos in one worker's turn."""
 
 RATE = 5e-4
 """Of each weight's own scale, for a step of 16 photos that are shrunk."""
 
-Gradient = tuple[float, tuple[Tensor, ...]]
-"""The loss, and its gradient for each tensor that is trained."""
+Gradient = tuple[float, Tensor]
+"""The loss, and its gradient."""
 
 
 def tune(
@@ -48,10 +48,10 @@ def tune(
 
     tuned = onnx.ModelProto()
     tuned.CopyFrom(network)
+    weights = tuner.by_name(tuner.weights.detach())
     for tensor in tuned.graph.initializer:
-        if tensor.name in tuner.weights:
-            value = tuner.weights[tensor.name].detach().numpy()
-            tensor.CopyFrom(numpy_helper.from_array(value, tensor.name))
+        if tensor.name in weights:
+            tensor.CopyFrom(numpy_helper.from_array(weights[tensor.name].numpy(), tensor.name))
     return tuned, tuner.view, steps
 
 
@@ -69,15 +69,18 @@ class _Tuner:
         expected = networks.run(network, tiles)
         if not np.allclose(values["logits"], expected, 0, 0.01 * np.ptp(expected)):
             raise Cannot("PyTorch gives other scores for it than ONNX Runtime does")
-        self.scales = self._scales(network, values)
-        if not self.scales:
+        scales = self._scales(network, values)
+        if not scales:
             raise Cannot("it has no weights to train")
 
+        # All that is trained is one vector, so that a step is a few calls and holds up no worker.
+        self.shapes = {name: values[name].shape for name in scales}
+        self.start = torch.cat([values[name].flatten() for name in scales])
+        self.scales = torch.cat([x.expand_as(values[name]).flatten() for name, x in scales.items()])
         # Adam moves each number by about its rate, so it works on changes in units of `scales`.
-        constants = self.interpreter.constants
-        self.changes = {name: torch.zeros_like(constants[name]) for name in self.scales}
-        self.adam = torch.optim.Adam(self.changes.values(), betas=(0.9, 0.99), fused=True)
-        self.per_step = max(2, self.workers // 3)
+        self.changes = torch.zeros_like(self.start)
+        self.adam = torch.optim.Adam([self.changes], betas=(0.9, 0.99), fused=True)
+        self.per_step = max(1, self.workers // 4)
         # A crop differs little from the photo, and larger steps only add noise.
         self.rate = RATE * (0.4 if view.is_crop else 1) * (self.per_step * BATCH / 16) ** 0.5
         self._publish()
@@ -120,10 +123,12 @@ class _Tuner:
     def _publish(self) -> None:
         """Workers take the newest weights. They are a few steps old when their gradient is used,
         which at these rates does no harm, and nobody waits for anybody."""
-        constants = self.interpreter.constants
-        self.weights = {
-            name: constants[name].addcmul(change, self.scales[name]).requires_grad_()
-            for name, change in self.changes.items()
+        self.weights = self.start.addcmul(self.changes, self.scales).requires_grad_()
+
+    def by_name(self, weights: Tensor) -> dict[str, Tensor]:
+        parts = weights.split([shape.numel() for shape in self.shapes.values()])
+        return {
+            name: x.view(shape) for (name, shape), x in zip(self.shapes.items(), parts, strict=True)
         }
 
     def prepare(self, number: int) -> Gradient:
@@ -139,23 +144,21 @@ class _Tuner:
 
     def _gradient(self, tiles: np.ndarray, exact: np.ndarray) -> Gradient:
         form, weights = self.job.model.form, self.weights
+        changed = self.by_name(weights)
         parts = torch.from_numpy(tiles).split(len(tiles) if self.takes_batches else 1)
         with torch.autocast("cpu", enabled=self.in_bfloat16, cache_enabled=False):
-            logits = torch.cat([self.interpreter(part, weights)["logits"] for part in parts])
+            logits = torch.cat([self.interpreter(part, changed)["logits"] for part in parts])
         logits = logits.float() / self.temperature
         # With few photos to learn from, the scores of the unlikely classes are worth having too.
         error = (logits - torch.from_numpy(form.logits(exact))).var(1, correction=0).mean()
         loss = form.loss(logits, torch.from_numpy(exact), 1.0) + error / self.spread
-        return loss.item(), torch.autograd.grad(loss, list(weights.values()))
+        return loss.item(), torch.autograd.grad(loss, weights)[0]
 
     def learn(self, batches: Iterator[Gradient], progress: float) -> float:
-        losses, gradients = zip(*islice(batches, self.per_step), strict=True)
-        for (name, change), (total, *rest) in zip(
-            self.changes.items(), zip(*gradients, strict=True), strict=True
-        ):
-            for gradient in rest:
-                total += gradient
-            change.grad = total.mul_(self.scales[name]).nan_to_num_(0, 0, 0).contiguous()
+        losses, (total, *rest) = zip(*islice(batches, self.per_step), strict=True)
+        for gradient in rest:
+            total += gradient
+        self.changes.grad = total.mul_(self.scales).nan_to_num_(0, 0, 0)
         self.adam.param_groups[0]["lr"] = self.rate * min(0.1 + 30 * progress, 1 - progress)
         self.adam.step()
         self._publish()
@@ -165,8 +168,7 @@ class _Tuner:
         return {"changes": self.changes, "adam": self.adam.state_dict()}
 
     def load_state_dict(self, state: dict) -> None:
-        for name, change in self.changes.items():
-            change.copy_(state["changes"][name])
+        self.changes.copy_(state["changes"])
         self.adam.load_state_dict(state["adam"])
         self._publish()
 
