@@ -8,10 +8,13 @@ from http.client import HTTPConnection
 import numpy as np
 import pytest
 
+import clients
+import variants
 from backends import MlServer, Triton
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, wait_until
 from linear_bundle import CHANNELS, HEIGHT, WIDTH, Linear
+from variants import EVERY_KIND, WITH_ROWS, assert_same, ending_in
 
 SECOND = DEMO_BUNDLE.with_name("2")
 THEIR_NAMES = [
@@ -57,6 +60,23 @@ def inferences(triton, bundle) -> int:
     digest = hashlib.sha256((bundle / "manifest.json").read_bytes()).hexdigest()
     statistics = triton.call(f"/v2/models/fashion-{digest[:16]}/stats")
     return statistics["model_stats"][0]["inference_count"]
+
+
+@pytest.mark.parametrize("outputs", [[*WITH_ROWS, "found"], ["label"]])
+@pytest.mark.parametrize("kind", ["triton", "mlserver"])
+def test_a_bare_model_keeps_all_its_outputs(nodes, images, kind, outputs, request):
+    model = ending_in(nodes.folder / "fashion.onnx", EVERY_KIND, outputs)
+    nodes.run("deploy", model)
+    backend = request.getfixturevalue(kind)
+    if kind == "mlserver":
+        backend.put("fashion", "1", model)
+    backend.start()
+    flags = THEIR_NAMES if kind == "mlserver" else ["--backend-upload"]
+    nodes.server(f"--backend={backend.url}", *flags).ready()
+    with clients.Triton(nodes.frontend(), "grpc") as client:
+        result = client.result(images[:1])
+    for name, expected in variants.run(model, images[:1]).items():
+        assert_same(result.as_numpy(name), expected)
 
 
 def test_a_server_is_only_as_ready_as_its_backend(nodes, mlserver):

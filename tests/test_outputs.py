@@ -19,7 +19,7 @@ from nodes import Nodes
 from tailcut.client import Client
 from test_bench import checked, workload
 from test_stalls import SLOW_MODEL, while_freezing
-from variants import EVERY_KIND, UNIT_VECTOR, WITH_ROWS, constant, ending_in, node
+from variants import EVERY_KIND, UNIT_VECTOR, WITH_ROWS, assert_same, constant, ending_in, node
 
 TAGS = ["red", "green", "blue"]
 STALLS = '{ kind = "stalls", share = 0.1, median_ms = 200, sigma = 0.8 }'
@@ -184,15 +184,6 @@ def many(tmp_path_factory):
         nodes.run("deploy", model)
         nodes.server().ready()
         yield nodes.frontend(), model
-
-
-def assert_same(found: np.ndarray, expected: np.ndarray):
-    assert found.shape == expected.shape
-    if expected.dtype == object:
-        assert found.astype(str).tolist() == expected.astype(str).tolist()
-    else:
-        assert found.dtype == expected.dtype
-        np.testing.assert_allclose(found, expected, rtol=2e-3, atol=1e-4)
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)

@@ -44,6 +44,15 @@ def run(model: Path, batch: np.ndarray) -> dict[str, np.ndarray]:
     return {port.name: value for port, value in zip(session.get_outputs(), values, strict=True)}
 
 
+def assert_same(found: np.ndarray, expected: np.ndarray):
+    assert found.shape == expected.shape
+    if expected.dtype == object:
+        assert found.astype(str).tolist() == expected.astype(str).tolist()
+    else:
+        assert found.dtype == expected.dtype
+        np.testing.assert_allclose(found, expected, rtol=2e-3, atol=1e-4)
+
+
 SIGMOID = [node("Sigmoid", ["raw"], ["scores"])]
 UNIT_VECTOR = [
     constant("classes", [1]),

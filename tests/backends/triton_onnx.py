@@ -8,7 +8,7 @@ from pathlib import Path
 import onnxruntime
 import triton_python_backend_utils as triton
 
-TYPES = {"tensor(uint8)": "TYPE_UINT8", "tensor(float)": "TYPE_FP32"}
+TYPES = {"float": "FP32", "float16": "FP16"}
 
 
 def load():
@@ -19,7 +19,12 @@ def load():
 
 def describe(port):
     dims = [side if isinstance(side, int) else -1 for side in port.shape]
-    return {"name": port.name, "data_type": TYPES[port.type], "dims": dims}
+    element = port.type.removeprefix("tensor(")[:-1]
+    return {
+        "name": port.name,
+        "data_type": f"TYPE_{TYPES.get(element, element.upper())}",
+        "dims": dims,
+    }
 
 
 class TritonPythonModel:

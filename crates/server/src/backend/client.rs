@@ -10,9 +10,11 @@ use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
+use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
+use super::answer::Wanted;
 use super::tensors::{self, Encoding, Tensor};
 
 /// Says where the JSON ends and the binary tensors begin.
@@ -133,11 +135,11 @@ impl Client {
         &self,
         name: &Name,
         inputs: &[Tensor],
-        output: &str,
+        wanted: &Wanted,
         encoding: Encoding,
-    ) -> Result<Vec<f32>> {
+    ) -> Result<Output> {
         let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
-        let (body, json_length) = tensors::request(&id, inputs, output, encoding);
+        let (body, json_length) = tensors::request(&id, inputs, wanted, encoding);
         let request = self.agent.post(format!("{}/v2/models/{name}/infer", self.url));
         let request = match encoding {
             Encoding::Binary => request.header(JSON_LENGTH, json_length),
@@ -151,7 +153,7 @@ impl Client {
             answer["model_version"],
             answer["model_name"]
         );
-        tensors::scores(&answer, &binary, output)
+        wanted.read(answer, &binary)
     }
 
     pub fn is_ready(&self, name: &Name) -> bool {

@@ -4,6 +4,7 @@
 //! bundle is offered to frontends only while the backend answers its `probes` as the bundle's own
 //! files do. docs/backends.md says what that proves, and what it does not.
 
+mod answer;
 mod client;
 mod probes;
 mod remote;

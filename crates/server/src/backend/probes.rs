@@ -4,22 +4,19 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_bundle::{Bundle, Datatype, Runtime};
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Output, Role};
 
 const ROUNDS: u64 = 8;
 
 pub struct Probe {
     pub role: Role,
     pub input: Vec<u8>,
-    expected: Vec<f32>,
+    expected: Output,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("it gave the score {found} where the bundle's file gives {expected}")]
-pub struct Wrong {
-    found: f32,
-    expected: f32,
-}
+#[error("its output is off by {0} of the largest value that the bundle's file gives")]
+pub struct Wrong(f32);
 
 /// Each round has a probe for the model, and one for a size of the parity model.
 pub fn rounds(bundle: &Bundle) -> Result<Vec<Vec<Probe>>> {
@@ -33,7 +30,7 @@ pub fn rounds(bundle: &Bundle) -> Result<Vec<Vec<Probe>>> {
             let input = input(bundle, role, round);
             let expected = runtime.run(role, &input)?;
             if bundle.is_plausible(role, &expected) {
-                probes.push(Probe { role, input, expected: expected.to_vec() });
+                probes.push(Probe { role, input, expected });
             }
         }
         rounds.push(probes);
@@ -64,10 +61,13 @@ fn input(bundle: &Bundle, role: Role, round: u64) -> Vec<u8> {
 }
 
 impl Probe {
-    pub fn check(&self, scores: &[f32], tolerance: f32) -> Result<(), Wrong> {
-        let largest = self.expected.iter().fold(0.0, |largest, score| score.abs().max(largest));
-        let mut pairs = scores.iter().zip(&self.expected);
-        let wrong = pairs.find(|&(found, expected)| (found - expected).abs() > tolerance * largest);
-        wrong.map_or(Ok(()), |(&found, &expected)| Err(Wrong { found, expected }))
+    pub fn check(&self, bundle: &Bundle, output: &Output, tolerance: f32) -> Result<(), Wrong> {
+        // Without a fraction to compare, other weights would pass unless labels must be equal.
+        let has_floats = bundle.manifest().outputs().any(|spec| spec.datatype.is_float());
+        let off = match has_floats {
+            true => bundle.distance(output, &self.expected),
+            false => f32::from(*output != self.expected),
+        };
+        if off <= tolerance { Ok(()) } else { Err(Wrong(off)) }
     }
 }

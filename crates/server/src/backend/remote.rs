@@ -13,6 +13,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
+use super::answer::Wanted;
 use super::client::{Crossed, Name, Status, Unreachable};
 use super::probes::{self, Probe, Wrong};
 use super::tensors::{self, Encoding};
@@ -223,9 +224,9 @@ impl Models {
         let tolerance = self.backend.args.backend_tolerance;
         round.iter().try_for_each(|probe| {
             let start = Instant::now();
-            let scores = self.run(probe.role, &probe.input, || Ok(()));
+            let output = self.run(probe.role, &probe.input, || Ok(()));
             self.probe_us.store(start.elapsed().as_micros() as u64, SeqCst);
-            scores.and_then(|scores| Ok(probe.check(&scores, tolerance)?)).with_context(|| {
+            output.and_then(|output| Ok(probe.check(&self.bundle, &output, tolerance)?)).with_context(|| {
                 let (name, version) =
                     (&self.model(probe.role).name, &self.bundle.manifest().version);
                 format!(
@@ -244,13 +245,14 @@ impl Models {
         let encoding = if self.binary.load(SeqCst) { Encoding::Binary } else { Encoding::Json };
         let spec = &self.bundle.manifest().input;
         let input = if role.is_parity() { input.into() } else { spec.tensor(input) };
-        let (inputs, output) = tensors::of_job(&self.bundle, role, &input)?;
-        let scores = self.backend.client.infer(name, &inputs, output, encoding);
-        let output = Output::from(scores.inspect_err(|error| {
+        let inputs = tensors::of_job(&self.bundle, role, &input)?;
+        let output =
+            self.backend.client.infer(name, &inputs, &Wanted::by(&self.bundle, role), encoding);
+        let output = output.inspect_err(|error| {
             if error.is::<Crossed>() {
                 self.backend.bar(error);
             }
-        })?);
+        })?;
         ensure!(self.bundle.is_plausible(role, &output), Implausible);
         Ok(output)
     }

@@ -1,9 +1,11 @@
-//! A job as the protocol's tensors, and the scores in the answer.
+//! A job as the protocol's tensors.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tailcut_bundle::{Bundle, Datatype};
 use tailcut_core::Role;
+
+use super::answer::Wanted;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Encoding {
@@ -37,15 +39,10 @@ impl<'a> Tensor<'a> {
     }
 }
 
-/// A job's input tensors, and the name of its output.
-pub fn of_job<'a>(
-    bundle: &'a Bundle,
-    role: Role,
-    input: &'a [u8],
-) -> Result<(Vec<Tensor<'a>>, &'a str)> {
+pub fn of_job<'a>(bundle: &'a Bundle, role: Role, input: &'a [u8]) -> Result<Vec<Tensor<'a>>> {
     ensure!(input.len() == bundle.input_bytes(role), "its input has the wrong length");
     let spec = &bundle.manifest().input;
-    let inputs = match role {
+    Ok(match role {
         Role::Model => vec![Tensor::new(&spec.name, spec.datatype, &spec.shape, input)],
         Role::Parity(size) => {
             let mut rest = input;
@@ -55,48 +52,27 @@ pub fn of_job<'a>(
             });
             tensors.collect()
         }
-    };
-    Ok((inputs, bundle.output_name(role)))
+    })
 }
 
 /// The body of a request, and the length of the JSON that it starts with.
-pub fn request(id: &str, inputs: &[Tensor], output: &str, encoding: Encoding) -> (Vec<u8>, usize) {
+pub fn request(
+    id: &str,
+    inputs: &[Tensor],
+    wanted: &Wanted,
+    encoding: Encoding,
+) -> (Vec<u8>, usize) {
     let binary = encoding == Encoding::Binary;
     let described: Vec<_> = inputs.iter().map(|input| input.describe(encoding)).collect();
-    let output = json!({ "name": output, "parameters": { "binary_data": binary } });
+    let output = |name| json!({ "name": name, "parameters": { "binary_data": binary } });
+    let outputs: Vec<_> = wanted.names().map(output).collect();
     let mut body =
-        json!({ "id": id, "inputs": described, "outputs": [output] }).to_string().into_bytes();
+        json!({ "id": id, "inputs": described, "outputs": outputs }).to_string().into_bytes();
     let json_length = body.len();
     if binary {
         inputs.iter().for_each(|input| body.extend_from_slice(input.data));
     }
     (body, json_length)
-}
-
-pub fn scores(answer: &Value, binary: &[u8], name: &str) -> Result<Vec<f32>> {
-    // With a second output, the binary part would hold more than our scores.
-    let output = match answer["outputs"].as_array().map(Vec::as_slice) {
-        Some([only]) if only["name"] == name && only["datatype"] == "FP32" => only,
-        _ => anyhow::bail!("its answer is not one FP32 tensor named `{name}`"),
-    };
-    if output["data"].is_null() {
-        return Ok(floats(binary));
-    }
-    let mut scores = Vec::new();
-    flatten(&output["data"], &mut scores).context("its scores are not all numbers")?;
-    Ok(scores)
-}
-
-fn flatten(data: &Value, scores: &mut Vec<f32>) -> Option<()> {
-    match data {
-        Value::Array(items) => items.iter().try_for_each(|item| flatten(item, scores)),
-        // JSON has no NaN.
-        Value::Null => {
-            scores.push(f32::NAN);
-            Some(())
-        }
-        number => number.as_f64().map(|score| scores.push(score as f32)),
-    }
 }
 
 fn floats(bytes: &[u8]) -> Vec<f32> {
