@@ -20,9 +20,13 @@ If you read only three, take 01, 22 and 26.
 - [31](31-sizing-and-training-a-parity-model.md) Sizing and training a parity model, for a model we have never seen
 - [32](32-accuracy-and-confidence-measured.md) What the codes achieve, and what confidence means
 - [50](50-catching-a-shift.md) Catching a shift in the inputs
+- [90](90-taggers.md) Taggers: what it means to agree, and why their logits need a level
+- [91](91-outputs-that-cannot-be-rebuilt.md) Outputs that cannot be rebuilt, and models with no parity
+- [92](92-a-floor-under-agreement.md) A floor under agreement
 
 ## A query's path, and what it costs
 - [04](04-the-edge.md) The edge: one thread for queries, and none of it for photos
+- [93](93-tritons-api.md) Triton's API, so that only the address changes
 - [05](05-batches-and-deadlines.md) What a batch and a deadline mean on the wire
 - [03](03-photos-and-encoding.md) Matching Pillow, and the cost of encoding
 - [41](41-small-photos-first.md) Small photos first

@@ -109,6 +109,17 @@ class Form:
             wanted, found = (np.concatenate([x, 1 - x], -1) for x in (wanted, found))
         return float((wanted * np.log((wanted + FLOOR) / (found + FLOOR))).sum(-1).mean())
 
+    def shifts(self, logits: np.ndarray, exact: ArrayLike, temperatures: np.ndarray) -> np.ndarray:
+        """For each temperature, what to add to `logits / temperature` for as many tags as `exact`.
+
+        A classifier's answer goes by the order of its logits, and a tagger's by their level.
+        """
+        if not self.is_tags:
+            return np.zeros_like(temperatures)
+        untagged = 1 - self.answer(exact).mean()
+        ours, theirs = (np.quantile(x, untagged) for x in (logits, self.logits(exact)))
+        return theirs - ours / temperatures
+
     def describe(self, scores: ArrayLike, names: list[str]) -> str:
         """One row's answer in words."""
         return ", ".join(names[index] for index in np.flatnonzero(self.answer(scores))) or "no tags"

@@ -48,7 +48,10 @@ impl<'a> Wanted<'a> {
         };
         let scores = self.scores.map(|name| find(name, Element::Fp32)).transpose()?;
         let scores = scores.map_or(&[][..], |tensor| tensor.data.as_chunks().0);
-        let others = self.others.iter().map(|spec| find(&spec.name, spec.datatype).map(|it| as_declared(spec, it)));
+        let others = self
+            .others
+            .iter()
+            .map(|spec| find(&spec.name, spec.datatype).map(|it| as_declared(spec, it)));
         let others = others::pack(&others.collect::<Result<Vec<_>>>()?);
         let bytes = size_of_val(scores) + others.as_deref().map_or(0, <[u8]>::len);
         ensure!(

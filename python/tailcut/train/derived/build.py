@@ -166,9 +166,9 @@ class Derived:
         self, network: onnx.ModelProto, plan: list[tuple[int, Trial]], tuning: str
     ) -> Candidate:
         model = self.job.model
-        temperatures = {trial.view.tile[0]: trial.temperature for _, trial in plan}
+        corrections = {x.view.tile[0]: (x.temperature, x.shift) for _, x in plan}
         parity = self.job.code.parity_model(
-            networks.softened(network, temperatures), (model.channels, "h", "w")
+            networks.softened(network, corrections), (model.channels, "h", "w")
         )
         sizes = [self._size(members, trial.view) for members, trial in plan]
         return Candidate(

@@ -126,11 +126,17 @@ def either(heights: set[int], first: onnx.ModelProto, second: onnx.ModelProto) -
     return finish(graph, graph.add("If", is_first, **branches))
 
 
-def softened(network: onnx.ModelProto, temperatures: dict[int, float]) -> onnx.ModelProto:
-    """Divides the logits by the temperature for the tiles' height."""
+def softened(
+    network: onnx.ModelProto, by_height: dict[int, tuple[float, float]]
+) -> onnx.ModelProto:
+    """Divides the logits by the temperature for the tiles' height, and then adds its shift."""
     graph = Graph(network)
-    table = np.float32([temperatures.get(height, 1) for height in range(max(temperatures) + 2)])
-    return finish(graph, graph.add("Div", "logits", _by_height(graph, table)))
+    table = [by_height.get(height, (1, 0)) for height in range(max(by_height) + 2)]
+    temperatures, shifts = np.float32(table).T
+    logits = graph.add("Div", "logits", _by_height(graph, temperatures))
+    if shifts.any():
+        logits = graph.add("Add", logits, _by_height(graph, shifts))
+    return finish(graph, logits)
 
 
 def _by_height(graph: Graph, table: np.ndarray) -> str:

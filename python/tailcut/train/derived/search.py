@@ -34,6 +34,8 @@ class Trial:
     """From the model's scores. It tells views apart on far fewer photos than agreement does."""
     temperature: float
     """A network is too sure of what it sees in a smaller map, and this makes up for that."""
+    shift: float
+    """Added to a tagger's logits after that."""
 
 
 class Search:
@@ -105,9 +107,11 @@ class Search:
 
     def trial(self, view: View, photos: int) -> Trial:
         logits, exact = self.logits(view, photos), self.sample.exact[:photos]
-        errors = [self.job.model.form.divergence(logits / t, exact) for t in TEMPERATURES]
+        form = self.job.model.form
+        corrections = np.stack([TEMPERATURES, form.shifts(logits, exact, TEMPERATURES)], 1).tolist()
+        errors = [form.divergence(logits / t + shift, exact) for t, shift in corrections]
         errors = np.nan_to_num(errors, nan=np.inf)
-        return Trial(view, float(errors.min()), float(TEMPERATURES[errors.argmin()]))
+        return Trial(view, float(errors.min()), *corrections[errors.argmin()])
 
     def _logits(self, view: View, photos: int) -> np.ndarray:
         return self.run(view, self.sample.pixels[:photos])

@@ -42,7 +42,7 @@ def tune(
     """The tuned network, the view that it is for and the steps taken."""
     torch.set_num_threads(1)
     checkpoint = Checkpoint(job.out / "tuning.pt", job.settings)
-    plan = checkpoint.plan or (astuple(trial.view), trial.temperature)
+    plan = checkpoint.plan or (astuple(trial.view), (trial.temperature, trial.shift))
     tuner = _Tuner(job, network, View(*plan[0]), plan[1], batches)
     steps = fit(tuner, plan, checkpoint, steps=job.steps, seconds=seconds)
 
@@ -57,9 +57,9 @@ def tune(
 
 class _Tuner:
     def __init__(
-        self, job: Job, network: onnx.ModelProto, view: View, temperature: float, batches: bool
+        self, job: Job, network: onnx.ModelProto, view: View, correction: tuple, batches: bool
     ):
-        self.job, self.view, self.temperature = job, view, temperature
+        self.job, self.view, (self.temperature, self.shift) = job, view, correction
         self.interpreter, self.workers = Interpreter(network), job.threads
         self.takes_batches, self.in_bfloat16 = batches, False
         self.spread = float(job.model.form.logits(job.held_out.exact).var())
@@ -148,7 +148,7 @@ class _Tuner:
         parts = torch.from_numpy(tiles).split(len(tiles) if self.takes_batches else 1)
         with torch.autocast("cpu", enabled=self.in_bfloat16, cache_enabled=False):
             logits = torch.cat([self.interpreter(part, changed)["logits"] for part in parts])
-        logits = logits.float() / self.temperature
+        logits = logits.float() / self.temperature + self.shift
         # With few photos to learn from, the scores of the unlikely classes are worth having too.
         error = (logits - torch.from_numpy(form.logits(exact))).var(1, correction=0).mean()
         loss = form.loss(logits, torch.from_numpy(exact), 1.0) + error / self.spread
