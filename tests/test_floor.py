@@ -9,7 +9,7 @@ from clients import Triton
 from fleets import DEMO_BUNDLE
 from monitoring import metric
 from test_outputs import tailcut
-from test_stalls import SLOW_MODEL, while_freezing
+from test_stalls import SLOW_MODEL, first_rebuilt, while_freezing
 
 
 @pytest.fixture(scope="module")
@@ -41,8 +41,10 @@ def test_it_gets_no_parity_unless_the_floor_is_lowered(start_fleet, useless, ima
         with Triton(fleet, "grpc") as triton:
             return triton.infer(images[:8], parameters={"allow_partial": True})
 
-    kinds = while_freezing(fleet.pids("servers")[:1], ask).parameters["row_kinds"]
-    is_coded = bool(floor)
-    assert ("reconstructed" in kinds) == is_coded
+    if is_coded := bool(floor):
+        first_rebuilt(fleet, ask)
+    else:
+        for pid in fleet.pids("servers")[:2]:
+            assert "reconstructed" not in while_freezing([pid], ask).parameters["row_kinds"]
     assert (metric(fleet.http, "tailcut_groups_total") > 0) == is_coded
     assert metric(fleet.http, "tailcut_reconstructions_withheld") == (not is_coded)

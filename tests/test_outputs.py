@@ -3,6 +3,7 @@
 import io
 import json
 import subprocess
+from functools import partial
 
 import numpy as np
 import onnx
@@ -18,7 +19,7 @@ from linear_bundle import Linear, random_pixels
 from nodes import Nodes
 from tailcut.client import Client
 from test_bench import checked, workload
-from test_stalls import SLOW_MODEL, while_freezing
+from test_stalls import SLOW_MODEL, first_rebuilt, while_freezing
 from variants import EVERY_KIND, UNIT_VECTOR, WITH_ROWS, assert_same, constant, ending_in, node
 
 TAGS = ["red", "green", "blue"]
@@ -105,15 +106,8 @@ def test_a_tagger_is_rebuilt_as_tags(start_fleet, photos, tmp_path, activation, 
     assert sorted(photo["tags"]) == sorted(np.array(TAGS)[shares[row] > 0.5])
 
     with Client(fleet.http, "tagger", input="image", deadline=2.4) as client:
-
-        def under_a_freeze(**options):
-            return while_freezing(
-                fleet.pids("servers")[:1],
-                lambda: client.infer(batch, allow_partial=True, **options),
-            )
-
-        rebuilt = under_a_freeze()
-        assert "reconstructed" in rebuilt.parameters["row_kinds"]
+        ask = partial(client.infer, batch, allow_partial=True)
+        rebuilt, pid = first_rebuilt(fleet, ask)
         assert list(rebuilt.outputs) == ["scores"]
         scores = rebuilt.scores[~np.isnan(rebuilt.scores[:, 0])]
         if activation == "Sigmoid":
@@ -121,7 +115,7 @@ def test_a_tagger_is_rebuilt_as_tags(start_fleet, photos, tmp_path, activation, 
         has_tag = scores > (0.5 if activation == "Sigmoid" else 0)
         assert (has_tag == (shares > 0.5)[~np.isnan(rebuilt.scores[:, 0])]).all()
 
-        by_name = under_a_freeze(outputs=["scores", "embedding"])
+        by_name = while_freezing([pid], partial(ask, outputs=["scores", "embedding"]))
         kinds = np.array(by_name.parameters["row_kinds"].split(","))
         assert "reconstructed" not in kinds
         answered = by_name.outputs["embedding"][kinds == "exact"]

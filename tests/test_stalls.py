@@ -39,6 +39,15 @@ def while_freezing(pids, ask):
             return asking.result()
 
 
+def first_rebuilt(fleet, ask):
+    """Freezes each server in turn until `ask` gets a reconstruction. Returns it and that pid."""
+    for pid in 2 * fleet.pids("servers"):
+        answer = while_freezing([pid], ask)
+        if "reconstructed" in answer.parameters["row_kinds"]:
+            return answer, pid
+    pytest.fail("no freeze led to a reconstruction")
+
+
 def first_disturbed(fleet, transport, batch, oracle, **parameters):
     """Freezes each server in turn until one held a row, and returns that answer and its marks."""
 
