@@ -346,7 +346,7 @@ fn check_name(what: &str, name: &str) -> Result<(), String> {
 }
 
 impl InputSpec {
-    fn validate(&self) -> Result<(), String> {
+    pub(crate) fn validate(&self) -> Result<(), String> {
         let (shape, channels) = (self.shape, self.size().channels);
         require!(
             shape.iter().all(|side| (1..=MAX_SIDE).contains(side)),

@@ -95,6 +95,7 @@ fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<Str
     let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
     let mut notes = Vec::new();
     let input = input::describe(&session, args)?;
+    input.validate().map_err(|problem| anyhow!(problem))?;
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }

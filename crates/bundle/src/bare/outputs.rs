@@ -110,8 +110,7 @@ fn sample(session: &mut Session, input: &InputSpec) -> ort::Result<Samples> {
         let image: DynValue = match input.datatype {
             Datatype::Uint8 => Tensor::from_array(([1, a, b, c], noise))?.into(),
             Datatype::Fp32 => {
-                let values: Vec<f32> =
-                    tensor::floats(&input.row_from_interleaved(&noise)).collect();
+                let values: Vec<f32> = tensor::floats(&input.tensor(&noise)).collect();
                 Tensor::from_array(([1, a, b, c], values))?.into()
             }
         };
