@@ -61,3 +61,30 @@ def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
         assert not is_ready(lost["metrics"])
         wait_until(lambda: "has reached them: lost;" in nodes.run("status").stdout, "a warning")
         assert not is_ready(lost["metrics"])
+
+
+def test_settings_survive_the_previous_release_and_it_reads_what_we_wrote(
+    nodes, previous, tmp_path
+):
+    def old(*arguments) -> str:
+        return subprocess.check_output([previous, *arguments], env=nodes.environment, text=True)
+
+    first = ROOT / ".venv/previous/demo/bundles/1"
+    old("deploy", first)
+    for version in "23":
+        nodes.run("deploy", copy_of(first, tmp_path / version, version=version))
+    nodes.run("deploy", copy_of(first, tmp_path / "shoes", model="shoes"))
+    nodes.server("--label=here").ready()
+    ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
+    nodes.start("frontend", *ports, "--name=stale", program=previous).ready()
+
+    settings = ["--default-deadline-ms=90", "--place-on=here"]
+    assert "upgrade stale" in nodes.run("configure", "fashion", *settings).stderr
+    assert "still runs on stale" in nodes.run("undeploy", "shoes", "--force").stderr
+    assert "cannot mirror" in nodes.run("rollout", "start", "2", "--mirror", check=False).stderr
+    # Only the old frontend is there to carry this out.
+    nodes.run("rollout", "start", "2", "--hold-s=1", "--detach")
+    wait_until(lambda: "rolled out 1 -> 2" in old("status"), "the rollout")
+    nodes.run("undeploy", "fashion/1")
+    assert "rolled out 2 -> 3" in old("rollout", "start", "3", "--hold-s=0")
+    assert "default deadline 90 ms; placed on here" in nodes.run("status").stdout
