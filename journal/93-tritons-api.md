@@ -33,5 +33,10 @@ only the fields that we use, so a test fetches it by reflection and checks each 
 
 ## What we guessed wrong
 
+We took `perf_analyzer` to be done when it ran on the demo's model, which takes bytes. On a float model it stops at its first
+request. Its default data is random bytes, so one value in 256 is NaN, and we refuse those. Letting them through as exact only
+would not help: EfficientNet-Lite0 then gives NaN for every class, which is an error of its own. Triton returns the NaN. We kept
+both rules, so a float model needs `perf_analyzer -z`, and the error says so.
+
 Taking files as `bytes_contents` reopened an old hole: an empty one is two bytes on the wire and 32 in
 memory. The count of a request's parts, made before it is decoded, now goes down to the files.

@@ -129,6 +129,8 @@ def test_an_embedding_is_served_exact_only_and_train_says_so(start_fleet, tmp_pa
     trained = tailcut("train", "--model", model, "--data", photos, "--out", bundle, "--steps=2")
     assert "exact answers only" in trained.stdout
     assert not (bundle / "parity.onnx").exists()
+    run = workload(tmp_path, STALLS, duration_s=2)
+    assert checked("bench", run, "--bundle", bundle)["reconstructed"] == 0
 
     fleet = start_fleet(**SLOW_MODEL, policy="coded", bundle=bundle)
 

@@ -9,6 +9,7 @@ import pytest
 
 import debian
 from fleets import PATIENCE_S, ROOT
+from linear_bundle import Linear
 from needs import lacking
 from proxies import addresses, running_proxy
 
@@ -42,6 +43,14 @@ def test_it_runs_to_the_end_and_reports(fleet, libraries, tmp_path, transport, f
 def test_it_streams_through_a_proxy(fleet, libraries, tmp_path):
     with running_proxy(addresses(fleet)) as proxy:
         analyse(proxy, libraries, tmp_path, "grpc", ["--async", "--streaming"])
+
+
+@pytest.mark.parametrize("transport", ["http", "grpc"])
+def test_a_bare_float_model_takes_its_zeros(nodes, libraries, tmp_path, transport):
+    model = Linear("FP32", "HWC", 1).write(tmp_path / "linear") / "model.onnx"
+    nodes.run("deploy", model, "--name=fashion", "--version=no-number")
+    nodes.server().ready()
+    analyse(nodes.frontend(), libraries, tmp_path, transport, ["-z", "-x", "no-number"])
 
 
 def analyse(fleet, libraries, tmp_path, transport, flags):

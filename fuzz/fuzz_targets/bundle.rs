@@ -3,12 +3,12 @@
 #![no_main]
 
 use std::fs;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use tailcut_bundle::{Bundle, Input, MANIFEST_FILE, MODEL_FILE, PARITY_FILE};
-use tailcut_core::{Code, Role};
+use tailcut_core::{Code, Output, Role};
 use tempfile::TempDir;
 
 static DIR: LazyLock<TempDir> = LazyLock::new(|| {
@@ -36,9 +36,12 @@ fn use_every_part(bundle: &Bundle) {
     if k * row_bytes + bundle.roles().map(|role| bundle.output_values(role)).sum::<usize>() > 1 << 18 {
         return;
     }
-    let photo = bundle.input_from_photo(include_bytes!("../../demo/photo.jpg")).unwrap();
-    assert_eq!(bundle.manifest().input.tensor(&photo).len(), row_bytes);
-    let output = |role| Arc::from(vec![0.5; bundle.output_values(role)]);
+    let input = &bundle.manifest().input;
+    match bundle.input_from_photo(include_bytes!("../../demo/photo.jpg")) {
+        Ok(photo) => assert_eq!(input.tensor(&photo).len(), row_bytes),
+        Err(error) => assert!(input.tensors_only, "{error}"),
+    }
+    let output = |role| Output::from(vec![0.5; bundle.output_values(role)]);
     for (size, members) in [1, k].into_iter().filter_map(|it| Some((bundle.best_size(it)?, it))) {
         bundle.encode(size, &vec![Input::from(Bytes::from(vec![1; row_bytes])); members]);
         let mut outputs = vec![Some(output(Role::Model)); members];

@@ -45,7 +45,7 @@ type Found = (super::Images, Option<Vec<usize>>);
 pub(super) fn open(
     dir: &Path,
     split: Split,
-    classes: usize,
+    classes: Option<usize>,
 ) -> Result<Option<Found>, DatasetError> {
     let mut files = entries(dir)?;
     files.retain(|path| name(path).contains("-ubyte"));
@@ -65,7 +65,9 @@ pub(super) fn open(
         return Err(DatasetError::new(dir, problem));
     };
     let images = read_images(path)?;
-    let labels = find("labels").map(|path| read_labels(path, images.len(), classes)).transpose()?;
+    let labels = find("labels").zip(classes);
+    let labels =
+        labels.map(|(path, classes)| read_labels(path, images.len(), classes)).transpose()?;
     Ok(Some((super::Images::Idx(images), labels)))
 }
 

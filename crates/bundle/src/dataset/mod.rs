@@ -53,11 +53,15 @@ impl Dataset {
         split: Split,
     ) -> Result<Self, DatasetError> {
         let (dir, manifest) = (dir.as_ref(), bundle.manifest());
-        let (images, labels) = match idx::open(dir, split, manifest.output.classes)? {
+        // A label gives a photo one class, which is no measure of a tagger or an embedding.
+        let has_classes = !manifest.output.is_absent() && !manifest.output.form.is_tags();
+        let classes = has_classes.then_some(manifest.output.classes);
+        let (images, labels) = match idx::open(dir, split, classes)? {
             Some(found) => found,
             None => folder::open(dir, split, &manifest.output)?,
         };
-        let dataset = Self { input: manifest.input.clone(), images, labels };
+        let dataset =
+            Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) };
         if dataset.is_empty() {
             let problem = "it holds no images\nhint: pass a folder of JPEG or PNG files, or of \
                            IDX files such as `t10k-images-idx3-ubyte.gz`";

@@ -71,8 +71,7 @@ impl Summary {
         let agreement = |counts: &Counts| share(counts.agreed, counts.rebuilt);
 
         let images = random.labels.len();
-        // A folder gives a photo one class, which is no measure of a tagger.
-        let labelled = data.label(0).is_some() && !manifest.output.form.is_tags();
+        let labelled = data.label(0).is_some();
         let right = random.labels.iter().filter(|&(&i, &label)| data.label(i) == Some(label));
         let size = |((spec, counts), &parity_cost): ((&SizeSpec, &Counts), _)| SizeSummary {
             members: spec.members,

@@ -188,7 +188,7 @@ fn check_floats(spec: &InputSpec, data: &[u8]) -> Result<(), Error> {
         None => Ok(()),
         Some((index, value)) => Err(Error::bad_input(format!(
             "row {} of `{name}` holds {value:e}; send finite values, as (pixel - mean) / std \
-             with mean {:?} and std {:?}",
+             with mean {:?} and std {:?}. Random bytes will not do: give perf_analyzer `-z`",
             index / spec.size().values(),
             spec.mean,
             spec.std
