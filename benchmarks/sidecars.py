@@ -31,7 +31,7 @@ CLIENTS = 4
 def latency(policy: str, _: Path):
     shape = ["fleet.frontends=1", "traffic.qps=[[0,600]]", "duration_s=10", "warmup_s=2"]
     # Inference takes the same time always, or its spread would hide the sidecar's.
-    shape += ["service.sigma=0", "fleet.servers=4"]
+    shape += ["service.sigma=0", "fleet.servers=5"]
     command = [TAILCUT, "bench", ROOT / "workloads/calm.toml", f"--policy={policy}", "--json"]
     command += [f"--set={setting}" for setting in shape]
     proxied = ["--client=tailcut"]
