@@ -65,6 +65,11 @@ def test_tritonclient_gets_what_a_frontend_gives(fleet, proxy, transport, images
                 asker.infer(images[:1], model="nothing")
 
 
+def test_its_own_paths_take_only_get(proxy):
+    with pytest.raises(HTTPError, match="405"):
+        urlopen(f"http://{proxy.http}/v2/health/live", data=b"")
+
+
 def test_curl_posts_a_photo(proxy, images, oracle):
     photo = io.BytesIO()
     Image.fromarray(images[0, 0]).save(photo, "PNG")

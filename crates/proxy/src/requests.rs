@@ -36,9 +36,14 @@ impl Proxy {
         let kind = head.headers.get(CONTENT_TYPE).map_or(&[][..], HeaderValue::as_bytes);
         let protocol =
             if kind.starts_with(b"application/grpc") { Protocol::Grpc } else { Protocol::Http };
+        let is_get = head.method == hyper::Method::GET;
         match head.uri.path() {
-            "/v2/health/live" => return boxed(web::ok("application/json", r#"{"live":true}"#)),
-            "/metrics" => return boxed(web::ok(metrics::CONTENT_TYPE, self.metrics().await)),
+            "/v2/health/live" if is_get => {
+                return boxed(web::ok("application/json", r#"{"live":true}"#));
+            }
+            "/metrics" if is_get => {
+                return boxed(web::ok(metrics::CONTENT_TYPE, self.metrics().await));
+            }
             path if streams::is_stream(path) => return streams::handle(self, head, body),
             _ => {}
         }
