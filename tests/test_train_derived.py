@@ -4,13 +4,14 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import onnx
 import pytest
 import torch
 import torch.nn.functional as F
-from onnxruntime.quantization import QuantType, quantize_dynamic
+from onnxruntime.quantization import QuantType, quantize_dynamic, quantize_static
 from PIL import Image
 from torch import nn
 
@@ -192,6 +193,17 @@ def test_a_graph_that_we_cannot_train_is_left_as_it_is(photos, tmp_path):
     report = build(export(tmp_path, Mobile(torch.atan)), photos, steps=2, form="logits")
     assert "could not be fine-tuned" in str(report) and "Atan" in str(report)
     assert report.agreement > 0.9
+
+
+def test_a_statically_quantised_model_is_fine_tuned_too(photos, tmp_path):
+    model = export(tmp_path, Mobile())
+    images = np.random.default_rng(0).uniform(-1, 1, (8, 1, 3, 1, 1)).astype(np.float32)
+    feeds = ({"x": np.tile(image, (SIDE, SIDE))} for image in images)
+    reader = SimpleNamespace(get_next=lambda: next(feeds, None))
+    quantize_static(model, model, reader, per_channel=True, activation_type=QuantType.QUInt8)
+    report = build(model, photos, steps=2, quantise=False)
+    assert "quantised already" in str(report) and "could not" not in str(report)
+    assert "int8" in report.method and report.agreement > 0.9
 
 
 def test_no_member_affects_another_in_a_dynamically_quantised_model(photos, tmp_path):

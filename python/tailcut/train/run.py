@@ -25,7 +25,8 @@ from .report import ExactOnly, Report
 STEPS = 12_000
 MINUTES = 15.0
 MINUTES_IN_INT8 = 4.5
-"""A quantised parity model sees most of each photo, so fine-tuning soon has little left to add."""
+"""If a full group's tiles hold most of each photo, as int8 allows, fine-tuning soon has little left
+to add."""
 
 WEIGHTS = ("best", "own", "new")
 
@@ -152,7 +153,7 @@ class _Contest:
         self._enter(derived.untuned())
         # On tiny images the time is better spent on a new network.
         if not self.job.model.is_small and self._can_train("fine-tuned"):
-            is_brief = may_end_early and derived.precision.operators
+            is_brief = may_end_early and derived.sees_most
             seconds = self.job.seconds_left(MINUTES_IN_INT8 if is_brief else None)
             if seconds > 3 * self.reserve and (tuned := derived.tuned(seconds - 2 * self.reserve)):
                 self._enter(tuned)

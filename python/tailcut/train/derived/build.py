@@ -29,9 +29,10 @@ SEARCH_RUNS = 40
 RANGE_PHOTOS = 96
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Precision:
     name: str
+    network: onnx.ModelProto
     operators: set[str] | None = None
     """Those that we quantise."""
 
@@ -53,7 +54,7 @@ class Derived:
         for precision in self._precisions(quantise):
             with self._attempt(f"the model's graph could not be used in {precision.name}"):
                 search = Search(
-                    job, self._prepared(self.network, precision), self.views, self.sample
+                    job, self._prepared(precision.network, precision), self.views, self.sample
                 )
                 search.time_tiles(stopwatch)
                 searches[search] = precision
@@ -67,22 +68,20 @@ class Derived:
             notes.append("int8 was tried, and did no better in the same time on this machine")
         self.plan = self._plan()
 
+    def _checked(self, network: onnx.ModelProto, tolerance: float = 0.05) -> onnx.ModelProto:
+        form, pixels = self.job.model.form, self.sample.pixels[:4]
+        found = form.as_logits.probabilities(networks.run(network, pixels))
+        if not np.allclose(found, form.probabilities(self.sample.exact[:4]), 0, tolerance):
+            raise Cannot("its answers changed")
+        return network
+
     def _open(self) -> onnx.ModelProto:
-        model, pixels = self.job.model, self.sample.pixels[:4]
-        exact = model.form.probabilities(self.sample.exact[:4])
-
-        def checked(network: onnx.ModelProto) -> onnx.ModelProto:
-            found = model.form.as_logits.probabilities(networks.run(network, pixels))
-            if not np.allclose(found, exact, 0, 0.05):
-                raise Cannot("its answers changed")
-            return network
-
         try:
-            network = checked(networks.from_model(model))
+            network = self._checked(networks.from_model(self.job.model))
         except Exception as error:
             raise Cannot(error) from error
         with self._attempt("the model's graph could not be freed from its image size"):
-            network = checked(resizable(network, pixels[0]))
+            network = self._checked(resizable(network, self.sample.pixels[0]))
         return network
 
     @contextmanager
@@ -97,11 +96,18 @@ class Derived:
             say(self.notes[-1])
 
     def _precisions(self, quantise: bool) -> list[Precision]:
-        if quantising.is_quantised(self.network):
-            self.notes.append("the model is quantised already, so only fewer pixels can save time")
-            return [Precision("its own int8")]
-        recipes = quantising.recipes(self.network) if quantise else []
-        return [Precision("its own precision"), *(Precision("int8", recipe) for recipe in recipes)]
+        network = self.network
+        if not quantising.is_quantised(network):
+            recipes = quantising.recipes(network) if quantise else []
+            own = Precision("its own precision", network)
+            return [own, *(Precision("int8", network, recipe) for recipe in recipes)]
+
+        self.notes.append("the model is quantised already, so only fewer pixels can save time")
+        with self._attempt("its weights could not be turned back into floats"):
+            floats = self._checked(quantising.in_floats(network), tolerance=0.3)
+            if not quantising.is_quantised(floats):
+                return [Precision("int8", floats, recipe) for recipe in quantising.recipes(floats)]
+        return [Precision("its own int8", network)]
 
     def _prepared(
         self, network: onnx.ModelProto, precision: Precision, views: list[View] | None = None
@@ -129,6 +135,11 @@ class Derived:
             plan += [(members, x) for x in dict.fromkeys(trials) or [self.search.quickest()]]
         return plan
 
+    @property
+    def sees_most(self) -> bool:
+        """Whether a full group's tiles have over half of the pixels."""
+        return np.prod(self.plan[0][1].view.tile) > np.prod(self.views.image) / 2
+
     def untuned(self) -> Candidate:
         return self._candidate(self.search.network, self.plan, "not fine-tuned")
 
@@ -141,7 +152,9 @@ class Derived:
             from .tuning import tune
 
             say(f"fine-tuning on {full.view}")
-            tuned, view, steps = tune(job, self.network, full, self.takes_batches, seconds)
+            tuned, view, steps = tune(
+                job, self.precision.network, full, self.takes_batches, seconds
+            )
             network = self._prepared(tuned, self.precision, [view])
         if network is None:
             return None

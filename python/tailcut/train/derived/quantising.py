@@ -24,6 +24,31 @@ def is_quantised(network: onnx.ModelProto) -> bool:
     return any("Quantize" in name or name.startswith("QLinear") for name in operators)
 
 
+def in_floats(network: onnx.ModelProto) -> onnx.ModelProto:
+    """Undoes static quantisation in the QDQ form, so that the weights can be fine-tuned."""
+    graph = Graph(network)
+    for node in [node for node in graph.nodes if node.op_type == "DequantizeLinear"]:
+        values, scale, zero = (graph.value(name) for name in [*node.input, ""][:3])
+        rounding = graph.maker(node.input[0])
+        if scale is None or zero is None:
+            continue
+        if values is not None:
+            shape = np.where(np.arange(values.ndim) == attributes(node).get("axis", 1), -1, 1)
+            scale, zero = (x.reshape(shape) if x.size > 1 else x for x in (scale, zero))
+            source = graph.constant((np.float32(values) - np.float32(zero)) * scale)
+        elif rounding and rounding.op_type == "QuantizeLinear":
+            source, limits = rounding.input[0], np.iinfo(zero.dtype)
+            # A quantiser drops a ReLU, and leaves its work to the range.
+            if zero.max() == limits.min and graph.maker(source).op_type in {*PRODUCTS, "Add"}:
+                top = np.float32(scale.item() * (limits.max - limits.min))
+                source = graph.add("Clip", source, np.float32(0), top)
+        else:
+            continue
+        graph.replace(node.output[0], source)
+        node.CopyFrom(onnx.helper.make_node("Identity", [source], node.output))
+    return finish(graph)
+
+
 def recipes(network: onnx.ModelProto) -> list[set[str]]:
     """The sets of operators that are worth quantising. More is faster, and may be less exact."""
     operators = {node.op_type for node in network.graph.node}
@@ -96,7 +121,7 @@ def _unrounded(graph: Graph, logits: str) -> str:
     node = graph.maker(logits)
     if node.op_type == "DequantizeLinear":
         return _unrounded(graph, graph.maker(node.input[0]).input[0])
-    if node.op_type in ("Reshape", "Flatten"):
+    if node.op_type in ("Reshape", "Flatten", "Identity"):
         node.input[0] = _unrounded(graph, node.input[0])
     return logits
 

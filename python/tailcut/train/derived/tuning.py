@@ -137,7 +137,7 @@ class _Tuner:
         photos = ()
         while not len(photos):
             photos, _ = job.images.read(random.choice(job.training, BATCH))
-        pixels = _altered(photos, random)
+        pixels = altered(photos, random)
         # One image that the model fails on must not turn every weight to NaN.
         exact = np.nan_to_num(job.model.run(pixels), posinf=0, neginf=0)
         return self._gradient(self.view(pixels), exact)
@@ -173,7 +173,7 @@ class _Tuner:
         self._publish()
 
 
-def _altered(photos: np.ndarray, random: np.random.Generator) -> np.ndarray:
+def altered(photos: np.ndarray, random: np.random.Generator) -> np.ndarray:
     """Cropped, mirrored, blended and tinted. The model labels the result, so none can mislead."""
     sides = np.array(photos.shape[2:])
 
