@@ -195,6 +195,5 @@ def test_confidence_recovers_a_known_chance():
     random = np.random.default_rng(0)
     gap = random.random(50_000).round(2)
     curve = calibrate(gap, random.random(len(gap)) < 0.3 + 0.6 * gap**2)
-    assert (np.diff(curve, axis=0) > 0).all()
     assert np.abs(confidence(curve, gap) - (0.3 + 0.6 * gap**2)).mean() < 0.015
-    assert len(calibrate(np.ones(5000), np.ones(5000, bool))) == 1
+    assert 0.99 < confidence(calibrate(np.ones(5000), np.ones(5000, bool)), 1) < 1

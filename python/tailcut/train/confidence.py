@@ -1,32 +1,38 @@
-"""Calibration: from the gap between a reconstruction's two top classes to how often it agrees."""
+"""Calibration: from a reconstruction's gap to another answer, to how often it agrees."""
 
 import numpy as np
 
 Curve = list[tuple[float, float]]
-"""Points of (gap, agreement), both rising, joined by straight lines and level beyond the ends."""
+"""Points of (gap, agreement), joined by straight lines and level beyond the ends."""
 
-MOST_POINTS = 12
-FEWEST_PER_POINT = 100
+GAPS = np.array([0, 0.01, 0.03, 0.06, 0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.65, 0.8, 0.9, 1])
+"""Where a curve has its points. Agreement rises fastest at the low end."""
+
+PRIOR = 0.05
+"""Pulls the coefficients towards 0, so that they exist even if every reconstruction agrees."""
 
 
 def calibrate(gap: np.ndarray, agrees: np.ndarray) -> Curve:
-    """Isotonic regression over a few bins."""
-    gap, agrees = gap.ravel(), agrees.ravel()
-    # Most gaps are near 1, where nothing changes, so the bins are narrower at the low end.
-    count = np.clip(len(gap) // FEWEST_PER_POINT // 3, 1, MOST_POINTS)
-    edges = (np.linspace(0, 1, count + 1)[1:-1] ** 1.5 * len(gap)).astype(int)
+    """Logistic regression. With four coefficients, a thousand images are enough."""
+    x, y, coefficients = _features(gap.ravel()), agrees.ravel(), np.zeros(4)
+    for _ in range(25):
+        chance = _sigmoid(x @ coefficients)
+        slope = x.T @ (y - chance) - PRIOR * coefficients
+        curvature = (x.T * chance * (1 - chance)) @ x + PRIOR * np.eye(4)
+        coefficients += np.linalg.solve(curvature, slope)
+    # Nothing is known of gaps that never came.
+    seen = GAPS.clip(gap.min(), gap.max())
+    chances = _sigmoid(_features(seen) @ coefficients)
+    chances = chances.clip(max=min(0.9999, 1 - 0.5 / len(y)))
+    return list(zip(GAPS.tolist(), chances.round(4).tolist(), strict=True))
 
-    def point(rows: np.ndarray) -> tuple[float, float]:
-        # Half an imaginary hit and half a miss keep a small sample from claiming certainty.
-        share = (agrees[rows].sum() + 0.5) / (len(rows) + 1)
-        return round(float(gap[rows].mean()), 4), round(float(share), 4)
 
-    bins = []
-    for rows in np.split(gap.argsort(kind="stable"), edges):
-        while bins and not np.less(point(bins[-1]), point(rows)).all():
-            rows = np.concatenate([bins.pop(), rows])
-        bins.append(rows)
-    return [point(rows) for rows in bins]
+def _features(gap: np.ndarray) -> np.ndarray:
+    return np.stack([np.ones(len(gap)), np.sqrt(gap), gap, gap**2], 1)
+
+
+def _sigmoid(x: np.ndarray) -> np.ndarray:
+    return np.exp(-np.logaddexp(0, -x))
 
 
 def confidence(curve: Curve, gap: np.ndarray) -> np.ndarray:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import count
+from secrets import token_hex
 
 import numpy as np
 import onnx
@@ -11,8 +12,8 @@ from onnx import TensorProto, helper, numpy_helper
 OPSET = 17
 """The oldest that the nodes we add are written for."""
 
-_names = (f"tailcut/{number}" for number in count())
-"""No name is used twice, since one graph may later be put inside another."""
+_names = map(f"tailcut/{token_hex(3)}/{{}}".format, count())
+"""No name is used twice, since one graph may be put inside another, even in a later run."""
 
 Sides = Sequence[int | str]
 

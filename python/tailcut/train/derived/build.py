@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from functools import cache
 
 import numpy as np
 import onnx
@@ -21,6 +22,9 @@ from .views import View, Views
 
 LIMITS = (MOST_TIME, 0.55, 0.38)
 """For each number of members we offer the best size within each of these times."""
+
+LIMITS_ALONE = (MOST_TIME, 0.55, 0.46, 0.38, 0.3)
+"""Parity that is sent late is mostly for one member, and has the least time to spare."""
 
 SEARCH_PHOTOS = 384
 SEARCH_RUNS = 40
@@ -67,6 +71,8 @@ class Derived:
         if self.precision.operators is None and any(p.operators for p in searches.values()):
             notes.append("int8 was tried, and did no better in the same time on this machine")
         self.plan = self._plan()
+        photo = self.sample.pixels[:1]
+        self._work = cache(lambda view: multiply_adds(self.network, {"pixels": view(photo)}))
 
     def _checked(self, network: onnx.ModelProto, tolerance: float = 0.05) -> onnx.ModelProto:
         form, pixels = self.job.model.form, self.sample.pixels[:4]
@@ -131,7 +137,8 @@ class Derived:
         """Members and their view, for each size. The first is a full group's best."""
         plan = []
         for members in range(self.job.code.k, 0, -1):
-            trials = [trial for limit in LIMITS if (trial := self.search.best(members, limit))]
+            limits = LIMITS_ALONE if members == 1 else LIMITS
+            trials = [trial for limit in limits if (trial := self.search.best(members, limit))]
             plan += [(members, x) for x in dict.fromkeys(trials) or [self.search.quickest()]]
         return plan
 
@@ -189,5 +196,5 @@ class Derived:
         )
 
     def _size(self, members: int, view: View) -> Size:
-        each = multiply_adds(self.network, {"pixels": view(self.sample.pixels[:1])})
+        each = self._work(view)
         return Size(members, lambda pixels: {"parity": view(pixels)}, view.spec(), members * each)

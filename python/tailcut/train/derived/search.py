@@ -24,7 +24,7 @@ TILES_TRIED = 3
 """The largest tile that fits is not always the best, since it may suit the strides less."""
 
 FINALISTS = 3
-TEMPERATURES = 2 ** np.linspace(-0.5, 1.25, 15)
+TEMPERATURES = 2 ** np.linspace(-0.5, 1.25, 15, dtype=np.float32)
 
 
 @dataclass(frozen=True)
@@ -109,7 +109,7 @@ class Search:
         logits, exact = self.logits(view, photos), self.sample.exact[:photos]
         form = self.job.model.form
         corrections = np.stack([TEMPERATURES, form.shifts(logits, exact, TEMPERATURES)], 1).tolist()
-        errors = [form.divergence(logits / t + shift, exact) for t, shift in corrections]
+        errors = self.job.map(lambda x: form.divergence(logits / x[0] + x[1], exact), corrections)
         errors = np.nan_to_num(errors, nan=np.inf)
         return Trial(view, float(errors.min()), *corrections[errors.argmin()])
 
