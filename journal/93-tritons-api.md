@@ -38,5 +38,8 @@ request. Its default data is random bytes, so one value in 256 is NaN, and we re
 would not help: EfficientNet-Lite0 then gives NaN for every class, which is an error of its own. Triton returns the NaN. We kept
 both rules, so a float model needs `perf_analyzer -z`, and the error says so.
 
+It also aborted on a version named `v-a`, since it parses the statistics' versions as numbers. So we list that extension
+only while every version is one.
+
 Taking files as `bytes_contents` reopened an old hole: an empty one is two bytes on the wire and 32 in
 memory. The count of a request's parts, made before it is decoded, now goes down to the files.

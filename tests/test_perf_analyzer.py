@@ -37,7 +37,8 @@ def libraries() -> str:
     ],
 )
 def test_it_runs_to_the_end_and_reports(fleet, libraries, tmp_path, transport, flags):
-    analyse(fleet, libraries, tmp_path, transport, flags)
+    report = analyse(fleet, libraries, tmp_path, transport, flags)
+    assert float(report["Server Compute Infer"]) > 0
 
 
 def test_it_streams_through_a_proxy(fleet, libraries, tmp_path):
@@ -50,7 +51,7 @@ def test_a_bare_float_model_takes_its_zeros(nodes, libraries, tmp_path, transpor
     model = Linear("FP32", "HWC", 1).write(tmp_path / "linear") / "model.onnx"
     nodes.run("deploy", model, "--name=fashion", "--version=no-number")
     nodes.server().ready()
-    analyse(nodes.frontend(), libraries, tmp_path, transport, ["-z", "-x", "no-number"])
+    analyse(nodes.frontend(), libraries, tmp_path, transport, ["-z"])
 
 
 def analyse(fleet, libraries, tmp_path, transport, flags):
@@ -70,4 +71,4 @@ def analyse(fleet, libraries, tmp_path, transport, flags):
     with open(tmp_path / "report.csv") as file:
         [report] = csv.DictReader(file)
     assert float(report["Inferences/Second"]) > 0
-    assert float(report["Server Compute Infer"]) > 0
+    return report

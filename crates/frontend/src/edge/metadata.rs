@@ -1,6 +1,7 @@
 //! What a frontend says about itself and its models. The answers are the gRPC messages, which the
 //! protocol's JSON mirrors field by field.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
@@ -16,7 +17,10 @@ use super::grpc::proto::{
 impl Edge {
     pub(super) fn server_metadata(&self) -> ServerMetadataResponse {
         let always = ["binary_tensor_data", "classification", "model_configuration", "parameters"];
-        let statistics = (!self.access.has_tenants()).then_some("statistics");
+        // perf_analyzer reads the statistics if they are listed, and aborts at a version such as `v2`.
+        let is_number = |bundle: &Arc<Bundle>| bundle.manifest().version.parse::<i64>().is_ok();
+        let is_usable = !self.access.has_tenants() && self.catalog.all().iter().all(is_number);
+        let statistics = is_usable.then_some("statistics");
         ServerMetadataResponse {
             name: "tailcut".into(),
             version: env!("CARGO_PKG_VERSION").into(),
