@@ -181,3 +181,11 @@ def test_a_rollout_stops_if_the_backend_has_the_wrong_model(nodes, mlserver, ima
 )
 def test_bad_flags_name_the_fix(nodes, flags, hint):
     assert hint in nodes.run("server", *flags, check=False).stderr
+
+
+def test_the_embedded_runtime_takes_threads_and_names_a_provider_that_it_lacks(nodes, images):
+    lacking = nodes.run("server", "--execution-provider=tensorrt", check=False)
+    assert lacking.returncode != 0 and "install `onnxruntime-gpu`" in lacking.stderr
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server("--inference-threads=2", "--inline-below-us=0").ready()
+    assert answered_by(nodes.frontend(), images[:8]) == "1"

@@ -29,7 +29,7 @@ pub use graph::Graph;
 pub use library::python_prefixes;
 pub use manifest::{CodeName, Datatype, Layout, Manifest};
 pub use photo::{PhotoError, is_small_photo};
-pub use runtime::{Interrupter, Runtime, RuntimeError};
+pub use runtime::{Device, Interrupter, Provider, Runtime, RuntimeError};
 pub use scores::{Form, top_class};
 pub use tailcut_core::Output;
 pub use tensor::{InputError, Size};

@@ -1,16 +1,16 @@
 //! Running a bundle's two models on the calling thread.
 
+mod device;
 mod outputs;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ort::environment::Environment;
-use ort::session::builder::GraphOptimizationLevel;
 use ort::session::{RunOptions, Session};
 use ort::value::{Outlet, Tensor, TensorElementType, TensorRef};
 use tailcut_core::{Role, SizeId};
 
+pub use self::device::{Device, Provider};
 use self::outputs::Outputs;
 pub(crate) use self::outputs::element;
 use crate::manifest::{Datatype, InputSpec, require};
@@ -21,7 +21,7 @@ use crate::{
     library,
 };
 
-/// A bundle's models, loaded and warm. It starts no threads: load one for each thread that runs.
+/// A bundle's models, loaded and warm. Load one for each thread that runs.
 pub struct Runtime {
     input: InputSpec,
     /// For each size.
@@ -53,6 +53,11 @@ pub enum RuntimeError {
          set ORT_DYLIB_PATH to a libonnxruntime.so of version 1.22 or later"
     )]
     Library(String),
+    #[error(
+        "this ONNX Runtime does not have that `--execution-provider`\nhint: install `{package}` in \
+         place of `onnxruntime`, or set ORT_DYLIB_PATH to its library"
+    )]
+    NoProvider { package: &'static str },
     #[error(transparent)]
     Bundle(#[from] BundleError),
     #[error(transparent)]
@@ -62,20 +67,20 @@ pub enum RuntimeError {
 }
 
 impl Runtime {
-    /// Fails if ONNX Runtime is not there to load any bundle with.
-    pub fn check_library() -> Result<(), RuntimeError> {
-        library::environment().map(drop)
+    pub fn load(bundle: &Bundle) -> Result<Self, RuntimeError> {
+        Self::load_on(bundle, Device::ONE_CORE)
     }
 
     /// Loads both models, checks them against the manifest, and runs each, so that the first query
     /// does not pay for their first allocations.
-    pub fn load(bundle: &Bundle) -> Result<Self, RuntimeError> {
+    pub fn load_on(bundle: &Bundle, device: Device) -> Result<Self, RuntimeError> {
         let Manifest { input, output, other_outputs, .. } = bundle.manifest();
         let queries = bundle.scheme.iter().flat_map(|scheme| &scheme.queries);
         let parity_inputs: Vec<_> = queries.map(|query| query.inputs.clone()).collect();
 
         let model = Model::load(
             bundle,
+            device,
             MODEL_FILE,
             &[Port::new(&input.name, input.datatype, &input.shape)],
             (!output.is_absent())
@@ -88,6 +93,7 @@ impl Runtime {
             let port = |input: &ParityInput| Port::new(input.name, Datatype::Uint8, &input.shape);
             Model::load(
                 bundle,
+                device,
                 PARITY_FILE,
                 &parity_inputs[0].iter().map(port).collect::<Vec<_>>(),
                 Some(Port::new(parity_output, Datatype::Fp32, parity_shape)),
@@ -191,6 +197,7 @@ struct Model {
 impl Model {
     fn load(
         bundle: &Bundle,
+        device: Device,
         file: &str,
         inputs: &[Port],
         scores: Option<Port>,
@@ -199,7 +206,8 @@ impl Model {
         let path = bundle.dir().join(file);
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
         // From memory, so that the bytes that were verified are the bytes that run.
-        let session = single_threaded(library::environment()?, &bundle.read_verified(file)?)
+        let session = device
+            .open(library::environment()?, &bundle.read_verified(file)?)
             .map_err(|error| invalid(error.to_string()))?;
 
         let (found, expected) = (session.inputs().len(), inputs.len());
@@ -213,15 +221,6 @@ impl Model {
         outputs.check(session.outputs()).map_err(invalid)?;
         Ok(Self { path, session, outputs })
     }
-}
-
-/// With one thread ONNX Runtime has no pool, and so nothing that spins while the server is idle.
-pub(crate) fn single_threaded(environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
-    Session::builder(environment)?
-        .with_optimization_level(GraphOptimizationLevel::All)?
-        .with_intra_threads(1)?
-        .with_inter_threads(1)?
-        .commit_from_memory(onnx)
 }
 
 /// An input or output that the manifest calls for.

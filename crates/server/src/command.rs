@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tailcut_bundle::Runtime;
 use tailcut_fleet::{Member, Node, NodeArgs};
 use tailcut_observe::metrics::{MetricsArgs, MetricsPort, ServerSnapshot};
 use tailcut_secure::{Doorman, Exposure};
@@ -57,7 +56,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     args.exposure.check(args.listen, &[("--cluster-tls", certificates.is_some())])?;
     let doorman = Doorman::new(certificates)?;
     // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
-    Runtime::check_library()?;
+    args.settings.device.check()?;
     let (server, stopped) = crate::start(&args.settings)?;
     if args.settings.delay.inject_median_ms.is_some() {
         let server = server.clone();

@@ -4,19 +4,23 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tailcut_bundle::{Bundle, Runtime};
+use anyhow::{Context, ensure};
+use tailcut_bundle::{Bundle, Device, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
-use crate::batch;
 use crate::watchdog::{self, Hung, Watch};
+use crate::{batch, probes};
 
 const TIMED_RUNS: usize = 5;
 /// However short the timeout, an inference has this many times what it took at first.
 const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 
 #[derive(Clone, Copy)]
-pub struct Limits {
+pub struct Options {
+    pub device: Device,
+    /// For the scores of any provider but the CPU.
+    pub tolerance: f32,
     /// How many threads may run the model.
     pub workers: usize,
     pub inline_below: Duration,
@@ -35,16 +39,20 @@ pub struct Embedded {
 }
 
 impl Embedded {
-    pub fn load(bundle: &Arc<Bundle>, limits: Limits) -> anyhow::Result<Self> {
-        let mut first = Runtime::load(bundle)?;
+    pub fn load(bundle: &Arc<Bundle>, options: Options) -> anyhow::Result<Self> {
+        let mut first = Runtime::load_on(bundle, options.device)?;
+        let is_cpu = options.device.execution_provider == Provider::Cpu;
+        if !is_cpu {
+            compare_with_the_cpu(&mut first, bundle, options.tolerance)?;
+        }
         let costs = bundle.roles().map(|role| cost(&mut first, bundle, role));
         let cost = costs.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
-        let may_hang = bundle.roles().any(|role| bundle.graph(role).may_hang);
+        let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         // A batch may hold up the loop for no longer than a single inference may.
         let mut most_rows =
-            |role| (role, batch::most_rows(&mut first, bundle, role, limits.inline_below));
-        let inline = (cost < limits.inline_below && !may_hang)
+            |role| (role, batch::most_rows(&mut first, bundle, role, options.inline_below));
+        let inline = (cost < options.inline_below && !may_hang)
             .then(|| bundle.roles().map(&mut most_rows).collect());
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, ?inline, "loaded");
 
@@ -53,10 +61,10 @@ impl Embedded {
         };
         let known_good = batch::probes(bundle, Role::Model).pop().filter(is_good);
         let mut runtimes = vec![first];
-        while inline.is_none() && runtimes.len() < limits.workers {
-            runtimes.push(Runtime::load(bundle)?);
+        while inline.is_none() && runtimes.len() < options.workers {
+            runtimes.push(Runtime::load_on(bundle, options.device)?);
         }
-        let timeout = limits.timeout.max(cost * LEAST_TIMEOUT_IN_RUNS);
+        let timeout = options.timeout.max(cost * LEAST_TIMEOUT_IN_RUNS);
         Ok(Self {
             watches: Watch::start(runtimes.iter().map(Runtime::interrupter).collect(), timeout)?,
             runtimes: runtimes.into_iter().map(Mutex::new).collect(),
@@ -99,6 +107,22 @@ impl Embedded {
             watchdog::give_up("the model now fails on an input that it ran when it was loaded");
         }
     }
+}
+
+/// A reconstruction is approximate anyway, so the parity model may round as it likes.
+fn compare_with_the_cpu(
+    runtime: &mut Runtime,
+    bundle: &Bundle,
+    tolerance: f32,
+) -> anyhow::Result<()> {
+    for probe in probes::rounds(bundle)?.iter().flatten().filter(|it| it.role == Role::Model) {
+        let output = runtime.run(probe.role, &probe.input)?;
+        ensure!(bundle.is_plausible(probe.role, &output), "the execution provider gives NaN");
+        probe.check(bundle, &output, tolerance).context(
+            "the execution provider does not answer as the CPU does (see `--provider-tolerance`)",
+        )?;
+    }
+    Ok(())
 }
 
 /// The fastest run counts, because the others also measure cold caches and a busy machine.

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Device};
 use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Doorman;
@@ -20,14 +20,15 @@ use tokio::sync::{oneshot, watch};
 use crate::backend::{Backend, BackendArgs};
 use crate::delay::{Delay, DelayArgs, DelayFault};
 use crate::driver::{Command, Driver, Mailbox};
-use crate::embedded::{Embedded, Limits};
+use crate::embedded::{Embedded, Options};
 use crate::model::{Engine, Model};
 use crate::workers::Workers;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Settings {
-    /// How many queries to work on at once; the rest queue. The default is one for each core.
+    /// How many queries to work on at once; the rest queue. The default is one for each core, or for each
+    /// `--inference-threads` of them.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub lanes: Option<u16>,
     /// A model that runs faster than this stays on the network thread, which saves two thread
@@ -51,6 +52,11 @@ pub struct Settings {
     #[arg(long, value_name = "FILE")]
     pub work_log: Option<PathBuf>,
     #[command(flatten)]
+    pub device: Device,
+    /// How far an execution provider's scores may be from the CPU's, as a share of the largest score.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
+    pub provider_tolerance: f32,
+    #[command(flatten)]
     pub backend: BackendArgs,
     #[command(flatten)]
     pub delay: DelayArgs,
@@ -61,6 +67,7 @@ pub fn start(
     settings: &Settings,
 ) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
+    let cores = (cores / settings.device.inference_threads).max(1);
     let lanes = settings.lanes.unwrap_or(u16::try_from(cores).unwrap_or(u16::MAX));
     let backend = Backend::new(&settings.backend, lanes)?;
     // A thread that waits for a backend needs no core.
@@ -85,15 +92,21 @@ pub fn start(
 
     let inline_below = Duration::from_micros(settings.inline_below_us);
     let timeout = Duration::from_millis(settings.inference_timeout_ms.get());
-    let limits = Limits { workers: threads, inline_below, timeout };
-    let handle = Handle { mailbox, limits, withdrawn, backend, greeted };
+    let options = Options {
+        device: settings.device,
+        tolerance: settings.provider_tolerance,
+        workers: threads,
+        inline_below,
+        timeout,
+    };
+    let handle = Handle { mailbox, options, withdrawn, backend, greeted };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Mailbox,
-    limits: Limits,
+    options: Options,
     withdrawn: watch::Receiver<Withdrawn>,
     backend: Option<Arc<Backend>>,
     greeted: Arc<AtomicBool>,
@@ -106,7 +119,7 @@ impl Handle {
         let changed = move || mailbox.post(Command::AvailabilityChanged);
         let engine = match &self.backend {
             Some(backend) => Engine::Remote(backend.load(bundle, changed)?),
-            None => Engine::Embedded(Embedded::load(bundle, self.limits)?),
+            None => Engine::Embedded(Embedded::load(bundle, self.options)?),
         };
         Ok(Arc::new(Model::new(bundle, engine)))
     }

@@ -15,6 +15,7 @@ mod embedded;
 mod handle;
 mod meter;
 mod model;
+mod probes;
 mod shelf;
 mod watchdog;
 mod workers;

@@ -27,6 +27,8 @@ fn one_lane(inject_median_ms: f64) -> Settings {
     Settings {
         lanes: Some(1),
         inline_below_us: 500,
+        device: tailcut_bundle::Device::ONE_CORE,
+        provider_tolerance: 0.0,
         inference_timeout_ms: 60_000.try_into().unwrap(),
         max_queued_mb: 1.try_into().unwrap(),
         batches: false,

@@ -15,7 +15,7 @@ use prost::Message;
 
 use crate::bundle::sha256;
 use crate::manifest::{FORMAT, Resize};
-use crate::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime, library, onnx, runtime};
+use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime, library, onnx};
 
 /// What an ONNX file does not say.
 #[derive(Debug, Default, PartialEq, clap::Args)]
@@ -91,7 +91,7 @@ pub fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String
 const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
 
 fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<String>)> {
-    let mut session = runtime::single_threaded(library::environment()?, model).context(NOT_ONNX)?;
+    let mut session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;
     let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
     let mut notes = Vec::new();
     let input = input::describe(&session, args)?;

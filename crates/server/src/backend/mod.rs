@@ -6,7 +6,6 @@
 
 mod answer;
 mod client;
-mod probes;
 mod remote;
 mod tensors;
 

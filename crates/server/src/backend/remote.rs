@@ -15,8 +15,8 @@ use tailcut_core::{Code, Output, Role};
 use super::Backend;
 use super::answer::Wanted;
 use super::client::{Crossed, Name, Status, Unreachable};
-use super::probes::{self, Probe, Wrong};
 use super::tensors::{self, Encoding};
+use crate::probes::{self, Probe, Wrong};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A backend that answers wrongly again this soon after it was let back in stays out.

@@ -1,0 +1,66 @@
+//! What ONNX Runtime runs a model on.
+
+use std::num::NonZeroUsize;
+
+use ort::environment::Environment;
+use ort::ep::{self, ExecutionProvider};
+use ort::session::Session;
+use ort::session::builder::GraphOptimizationLevel;
+
+use super::RuntimeError;
+use crate::library;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
+pub struct Device {
+    /// ONNX Runtime's execution provider. All but `cpu` need a build of it that has them.
+    #[arg(long, value_enum, default_value = "cpu")]
+    pub execution_provider: Provider,
+    /// Threads for each inference. More answer sooner, and leave cores for fewer at once.
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub inference_threads: NonZeroUsize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Provider {
+    Cpu,
+    Cuda,
+    Tensorrt,
+    Openvino,
+}
+
+impl Device {
+    /// What defines a version's outputs. It has no pool of threads.
+    pub const ONE_CORE: Self =
+        Self { execution_provider: Provider::Cpu, inference_threads: NonZeroUsize::MIN };
+
+    /// Fails if ONNX Runtime is not there, or could load no bundle on this device.
+    pub fn check(self) -> Result<(), RuntimeError> {
+        library::environment()?;
+        let (is_there, package) = match self.execution_provider {
+            Provider::Cpu => return Ok(()),
+            Provider::Cuda => (ep::CUDA::is_available(), "onnxruntime-gpu"),
+            Provider::Tensorrt => (ep::TensorRT::is_available(), "onnxruntime-gpu"),
+            Provider::Openvino => (ep::OpenVINO::is_available(), "onnxruntime-openvino"),
+        };
+        if is_there.unwrap_or(false) { Ok(()) } else { Err(RuntimeError::NoProvider { package }) }
+    }
+
+    pub(crate) fn open(self, environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
+        let threads = self.inference_threads.get();
+        let provider = match self.execution_provider {
+            Provider::Cpu => None,
+            Provider::Cuda => Some(ep::CUDA::default().build()),
+            Provider::Tensorrt => Some(ep::TensorRT::default().build()),
+            Provider::Openvino => Some(ep::OpenVINO::default().with_num_threads(threads).build()),
+        };
+        Session::builder(environment)?
+            .with_optimization_level(GraphOptimizationLevel::All)?
+            .with_intra_threads(threads)?
+            .with_inter_threads(1)?
+            // Or an idle server would keep its cores busy.
+            .with_intra_op_spinning(false)?
+            // Left to itself it would fall back on the CPU without a word.
+            .with_execution_providers(provider.map(|it| it.error_on_failure()).as_slice())?
+            .commit_from_memory(onnx)
+    }
+}
