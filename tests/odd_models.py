@@ -82,6 +82,24 @@ class Hanging(Odd):
         return self.graph(nodes, shape)
 
 
+class Stuck(Odd):
+    """Spends minutes in one operator on the `odd_pixels`."""
+
+    def _model(self, shape: tuple[int, ...]) -> GraphProto:
+        nodes = [
+            *score_nodes("image", "sound", takes_pixels=True),
+            *is_odd_nodes(),
+            helper.make_node("Where", ["is_odd", "large", "small"], ["sizes"]),
+            helper.make_node("Reshape", ["sizes", "flatten"], ["size"]),
+            helper.make_node("ConstantOfShape", ["size"], ["zeros"]),
+            helper.make_node("LpPool", ["zeros"], ["pooled"], kernel_shape=[500, 500]),
+            helper.make_node("ReduceMax", ["pooled"], ["zero"], keepdims=0),
+            helper.make_node("Add", ["sound", "zero"], ["scores"]),
+        ]
+        sizes = {"large": [1, 1, 1500, 1500], "small": [1, 1, 500, 500], "flatten": [-1]}
+        return self.graph(nodes, shape, **{name: np.array(it) for name, it in sizes.items()})
+
+
 def is_odd_nodes() -> list:
     return [
         helper.make_node("Flatten", ["values"], ["row"]),

@@ -13,7 +13,7 @@ from backends.stand_in import StandIn
 from clients import json_request, request
 from fleets import Oracle, wait_until
 from linear_bundle import random_pixels
-from odd_models import INFER, Failing, Hanging, Odd, Quantised, dim_pixels, odd_pixels
+from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 
 
 @pytest.fixture
@@ -222,3 +222,14 @@ def test_an_input_that_hangs_the_model_costs_two_servers_a_moment(nodes, deploy)
     code, body = ask(fleet, rows := random_pixels(64), exact_only=True)
     assert code == 200
     Oracle(bundle).check_exact(rows[-1:], body["outputs"][0]["data"][-5:])
+
+
+def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):
+    deploy(Stuck())
+    flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
+    servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(4)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="auto")
+    assert {ask(fleet, odd_pixels())[0] for _ in range(3)} == {503}
+    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 2, "two exits")
+    assert ask(fleet, random_pixels(8))[0] == 200

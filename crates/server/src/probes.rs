@@ -1,6 +1,6 @@
 //! Questions to which we know the answers, because we ran the bundle's own files on them.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_bundle::{Bundle, Datatype, Runtime};
@@ -28,13 +28,16 @@ pub fn rounds(bundle: &Bundle) -> Result<Vec<Vec<Probe>>> {
         let mut probes = Vec::new();
         for role in [Role::Model].into_iter().chain(sizes.next()) {
             let input = input(bundle, role, round);
-            let expected = runtime.run(role, &input)?;
-            if bundle.is_plausible(role, &expected) {
+            // Stripes may be just what the model cannot bear.
+            if let Ok(expected) = runtime.run(role, &input)
+                && bundle.is_plausible(role, &expected)
+            {
                 probes.push(Probe { role, input, expected });
             }
         }
         rounds.push(probes);
     }
+    ensure!(rounds.iter().any(|probes| !probes.is_empty()), "its model fails on every probe");
     Ok(rounds)
 }
 

@@ -16,13 +16,17 @@ const RANDOM: &[&str] = &[
     "RandomUniformLike",
 ];
 
+/// They can make a tensor of any size, and then one operator of any duration.
+const SIZING: &[&str] =
+    &["ConstantOfShape", "Expand", "OneHot", "Pad", "Range", "Resize", "Tile", "Upsample"];
+
 #[derive(Clone, Debug)]
 pub struct Graph {
     /// Why a row of a batch might not get the output that it gets alone. `None` if it always does.
     pub mixes_rows: Option<String>,
     /// It draws random numbers, so two right outputs for one input can differ.
     pub is_random: bool,
-    /// It has loops, branches or operators of its own, so its input may decide how long it runs.
+    /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
     pub may_hang: bool,
 }
 
@@ -39,10 +43,13 @@ impl Graph {
             !matches!(&*node.domain, "" | "ai.onnx" | "com.microsoft")
                 || node.attributes.iter().any(|attribute| attribute.graph.is_some())
         };
+        // Where the rows can be followed, every size is shown to be the same for any input too.
+        let proof = rows::follow(model);
+        let has_open_size = |node: &&Node| proof.is_err() && SIZING.contains(&&*node.operator);
         Self {
-            mixes_rows: rows::follow(model).err(),
             is_random: nodes.iter().any(draws),
-            may_hang: nodes.iter().any(is_opaque),
+            may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
+            mixes_rows: proof.err().filter(|_| !rows::takes_one_row(model)),
         }
     }
 }

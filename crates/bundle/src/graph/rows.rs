@@ -72,6 +72,16 @@ impl Tensor {
     }
 }
 
+/// Nobody can give such a model a second row.
+pub fn takes_one_row(model: &Model) -> bool {
+    let is_fed =
+        |graph: &onnx::Graph, name: &str| graph.initializers.iter().all(|it| it.name != name);
+    model.graph.iter().any(|graph| {
+        let mut inputs = graph.inputs.iter().filter(|input| is_fed(graph, &input.name));
+        inputs.all(|input| matches!(input.shape().as_deref(), Some([1, ..])))
+    })
+}
+
 /// Says where the proof ends, if it does.
 pub fn follow(model: &Model) -> Result<(), String> {
     let graph = model.graph.as_ref().ok_or("it has no graph")?;
@@ -82,8 +92,6 @@ pub fn follow(model: &Model) -> Result<(), String> {
         graph.inputs.iter().filter(|it| !tensors.contains_key(&*it.name)).collect();
     for input in inputs {
         let shape = match input.shape().as_deref() {
-            // Nobody can give it a second row.
-            Some([1, ..]) => return Ok(()),
             Some([_, row @ ..]) => {
                 let side = |&length| if length > 0 { Side::Is(length) } else { Side::Steady };
                 [Side::Batch].into_iter().chain(row.iter().map(side)).collect()

@@ -93,5 +93,6 @@ fn chance_and_loops_are_noticed() {
     let facts = |lines| (graph_of(lines).is_random, graph_of(lines).may_hang);
     assert_eq!(facts("y = Dropout x"), (false, false));
     assert_eq!(facts("a = RandomNormalLike x; y = Add x a"), (true, false));
+    assert_eq!(facts("a = Cast x to=7; y = ConstantOfShape a"), (false, true));
     assert_eq!(facts("y = Loop x body=graph"), (false, true));
 }

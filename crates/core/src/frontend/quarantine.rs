@@ -419,7 +419,9 @@ impl<C: Code> Quarantine<C> {
     }
 
     fn has_room(&self, record: &Record<C>, servers: &Servers) -> bool {
-        record.reach(servers) < MOST_SERVERS
+        // Nearly every input is far from the limit, and needs no look at its servers.
+        let at_most = record.running.len() + record.lost.len() + record.failed.len();
+        (at_most < MOST_SERVERS || record.reach(servers) < MOST_SERVERS)
             && (record.answered
                 || !self.is_barred(record, record.lost.len(), |it| it.lost + it.doubtful))
     }

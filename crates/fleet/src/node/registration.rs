@@ -38,7 +38,6 @@ struct Registration {
 impl Registration {
     fn forget_writes(&mut self) {
         (self.member, self.report) = (None, None);
-        // A frontend that has never had a suspect writes no key, for every other one to hear of.
         self.suspects.iter_mut().for_each(String::clear);
     }
 }
@@ -132,19 +131,30 @@ async fn write(
 
     // The report is there from the start, so that `status` can say why a node has not joined.
     let member = (!report.joining).then(|| serde_json::to_string(&report.member)).transpose()?;
-    let has_suspects = held.suspects.is_some() || !suspects.is_empty();
-    let suspects = has_suspects.then(|| serde_json::to_string(suspects)).transpose()?;
     let writes = [
         (Section::Reports, &mut held.report, Some(serde_json::to_string(report)?)),
         (Section::Members, &mut held.member, member),
-        (Section::Suspects, &mut held.suspects, suspects),
     ];
     for (section, stored, wanted) in writes {
         if let Some(value) = wanted.filter(|wanted| stored.as_ref() != Some(wanted)) {
-            *stored = Some(String::new());
+            *stored = None;
             store.put(section, &report.member.key(), &value, held.lease).await?;
             *stored = Some(value);
         }
+    }
+
+    // A frontend that has never had a suspect writes no key, for every other one to hear of.
+    let value = serde_json::to_string(suspects)?;
+    if held.suspects.as_ref().map_or(!suspects.is_empty(), |stored| *stored != value) {
+        // Roles that were set up for release 0.1 forbid this, which must not cost us our place.
+        let put = store.put(Section::Suspects, &report.member.key(), &value, held.lease).await;
+        if let (Err(error), None) = (&put, &held.suspects) {
+            tracing::warn!(
+                "cannot warn other frontends of a harmful input: {error:#}; with etcd's roles, let \
+                 frontends write `suspects/`, as docs/security.md shows"
+            );
+        }
+        held.suspects = Some(put.map_or(String::new(), |()| value));
     }
     Ok(held.renew_at)
 }
