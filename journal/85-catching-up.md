@@ -29,6 +29,9 @@ a node that is frozen between the two, while etcd is replaced, then holds a brok
 - **A name is only as lasting as the store.** A frontend that is still cut off does serve the old "2", and cannot know better. So
   every answer now carries its bundle's digest.
 
+With a frontend's link to etcd frozen for 2 to 62 s across a wipe or a restore, under about 75 queries a second, its answers came from
+the right bundle within 0.05 s of the link's return in all six runs, and none was refused. The servers had long since caught up.
+
 What is left: when a restore changes the serving version, frontends switch as soon as they hear, and refuse until a server has loaded
 it. Servers skip their usual random wait in that case. Serving a version that the store has disowned seemed the worse choice.
 

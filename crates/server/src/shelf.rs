@@ -3,7 +3,7 @@
 //! A frontend that is cut off from the store never hears that a rollout has ended. Keeping its
 //! version for as long as it asks for it turns that from an outage into a late switch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,8 +14,11 @@ use tokio::sync::watch;
 use crate::Handle;
 use crate::model::Model;
 
-/// An unwanted bundle goes once it has had no job for this long, or at most twice as long.
-const LINGER: Duration = Duration::from_secs(30);
+const ROUND: Duration = Duration::from_secs(5);
+/// An unwanted bundle goes once it has had no job for this many rounds.
+const LINGER: u32 = 9;
+/// Frontends that hear from the store stop asking for it in far fewer rounds than this.
+const STRAY_AFTER: u32 = 2;
 
 #[derive(Clone)]
 pub struct Shelf {
@@ -29,12 +32,17 @@ struct Held {
     wanted: BTreeSet<String>,
     /// Placed on other servers, and so never offered here.
     elsewhere: BTreeSet<String>,
-    /// Those that were held but unwanted at the last round.
-    lingering: BTreeSet<String>,
-    /// Those that were so at the round before too, and so had a job long after they were dropped.
-    strays: BTreeSet<String>,
+    /// Those that are held and not wanted.
+    lingering: BTreeMap<String, Lingering>,
     /// No longer offered. Freeing them falls to us, and not to the serving loop.
     removed: Vec<Arc<Model>>,
+}
+
+/// In rounds: since the bundle was last wanted, and since its last job.
+#[derive(Default)]
+struct Lingering {
+    rounds: u32,
+    idle: u32,
 }
 
 impl Shelf {
@@ -46,7 +54,7 @@ impl Shelf {
     pub async fn tidy(&self) {
         let mut removed = Vec::new();
         loop {
-            tokio::time::sleep(LINGER).await;
+            tokio::time::sleep(ROUND).await;
             // Freed a round later, when the serving loop has let go of them.
             if !std::mem::replace(&mut removed, self.remove_unused()).is_empty() {
                 return_freed_memory();
@@ -54,20 +62,23 @@ impl Shelf {
         }
     }
 
-    /// Stops serving the unwanted bundles that have had no job since the last call.
+    /// Ends a round, and stops serving the unwanted bundles that have been idle for long enough.
     fn remove_unused(&self) -> Vec<Arc<Model>> {
-        let Held { models, wanted, lingering, strays, removed, .. } =
-            &mut *self.held.lock().unwrap();
+        let Held { models, wanted, lingering, removed, .. } = &mut *self.held.lock().unwrap();
+        let mut before = std::mem::take(lingering);
         let unused = |model: &mut Arc<Model>| {
-            !model.take_used() && !wanted.contains(&model.digest().to_string())
+            let (digest, used) = (model.digest().to_string(), model.take_used());
+            let Lingering { rounds, idle } = before.remove(&digest).unwrap_or_default();
+            let idle = if used { 0 } else { idle + 1 };
+            if !wanted.contains(&digest) && idle < LINGER {
+                lingering.insert(digest.clone(), Lingering { rounds: rounds + 1, idle });
+            }
+            !wanted.contains(&digest) && idle >= LINGER
         };
         removed.extend(models.extract_if(.., unused));
         if !removed.is_empty() {
             self.server.offer(models.clone());
         }
-        let held = BTreeSet::from_iter(models.iter().map(|model| model.digest().to_string()));
-        let before = std::mem::replace(lingering, &held - wanted);
-        *strays = &before & lingering;
         std::mem::take(removed)
     }
 }
@@ -104,7 +115,9 @@ impl Host for Shelf {
     }
 
     fn strays(&self) -> BTreeSet<String> {
-        self.held.lock().unwrap().strays.clone()
+        let held = self.held.lock().unwrap();
+        let is_stray = |it: &Lingering| it.rounds - it.idle > STRAY_AFTER && it.idle < STRAY_AFTER;
+        held.lingering.iter().filter(|(_, it)| is_stray(it)).map(|(it, _)| it.clone()).collect()
     }
 
     fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
@@ -140,15 +153,16 @@ mod tests {
         shelf.load(&new).unwrap();
         shelf.keep([new.digest().to_string()].into(), [].into());
 
-        for strays in [vec![], vec![old.digest().to_string()]] {
-            let model = shelf.held.lock().unwrap().models[0].clone();
-            let input = vec![0; old.input_bytes(Role::Model)].into();
+        let model = shelf.held.lock().unwrap().models[0].clone();
+        for round in 1..2 * LINGER {
+            let (model, input) = (model.clone(), vec![0; old.input_bytes(Role::Model)].into());
             Inference { lane: 0, model, role: Role::Model, input }.run(0, drop);
             assert!(shelf.remove_unused().is_empty());
-            assert_eq!(Vec::from_iter(shelf.strays()), strays);
+            assert_eq!(shelf.strays().contains(old.digest_hex()), round > STRAY_AFTER);
         }
+        assert!((1..LINGER).all(|_| shelf.remove_unused().is_empty()) && shelf.strays().is_empty());
         let removed = shelf.remove_unused();
         assert_eq!(Vec::from_iter(removed.iter().map(|model| model.digest())), [old.digest()]);
-        assert!(shelf.remove_unused().is_empty() && shelf.strays().is_empty());
+        assert!(shelf.remove_unused().is_empty());
     }
 }

@@ -22,7 +22,7 @@ const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 const SWEEP_AFTER: Duration = Duration::from_secs(1);
 /// How often it looks at what the host has counted.
 const COUNT_TRIALS_EVERY: Duration = Duration::from_secs(1);
-const COUNT_STRAYS_EVERY: Duration = Duration::from_secs(10);
+const COUNT_STRAYS_EVERY: Duration = Duration::from_secs(5);
 
 /// What the rest of the node needs to know. It is published only after the host has been told.
 #[derive(Clone, PartialEq)]
