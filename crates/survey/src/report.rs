@@ -213,6 +213,10 @@ fn cautions(log: &Log, fit: &Fit) -> Vec<String> {
     if stalls < ENOUGH_STALLS {
         cautions.push(format!("Only {stalls} stalls were seen, and {ENOUGH_STALLS} are needed to be sure of them. Watch for longer."));
     }
+    if fit.one_offs > 0 {
+        let often = if fit.one_offs == 1 { "once" } else { "twice" };
+        cautions.push(format!("Most servers stalled together {often}, as at a cold start. The forecast leaves that out, since no rate can be told from it."));
+    }
     let failed = log
         .share(|request| !request.answered && request.end - request.start < fit.inference.median_s);
     if failed > 0.0 {

@@ -17,6 +17,10 @@ const FEWEST_REQUESTS: usize = 500;
 const FEWEST_TIMED: usize = 100;
 /// A silence of this many inferences is a stall. A shorter one is a slow inference.
 const STALL_INFERENCES: f64 = 3.0;
+/// Unless it holds up two lanes, which are hardly both slow by chance. Then this many will do.
+const TWO_LANE_STALL_INFERENCES: f64 = 1.5;
+/// Fewer stalls of the whole fleet than this, such as a cold start, say nothing of how often they come.
+const FEWEST_SHARED_STALLS: usize = 3;
 /// The 90th percentile of a normal distribution, in standard deviations.
 const Z_90: f64 = 1.2816;
 /// The traffic's rate is followed in this many steps at most, each of enough requests to be sure.
@@ -37,6 +41,8 @@ pub struct Fit {
     /// Those of one server, and those of most servers at once, which no policy can cover.
     pub own_stalls: Option<Stalls>,
     pub shared_stalls: Option<Stalls>,
+    /// How often most servers stalled at once, if that was too seldom for `shared_stalls`.
+    pub one_offs: usize,
 }
 
 pub struct Inference {
@@ -73,7 +79,8 @@ impl Fit {
         let mut timed = unqueued(log, lanes);
         // Requests pile up in a stall, which would pass for crowding until it is taken out.
         let rough = Inference::of(&timed, 0.0)?;
-        let stalls = Vec::from_iter(log.servers.iter().map(|requests| silences(requests, &rough)));
+        let stalls =
+            Vec::from_iter(log.servers.iter().map(|requests| silences(requests, &rough, lanes)));
         timed.retain(|timed| !overlaps(&stalls[timed.server], &timed.during));
         let inference = Inference::of(&timed, crowding(&timed))?;
 
@@ -84,6 +91,8 @@ impl Fit {
             stalled >= 3 && 2 * stalled > stalls.len()
         };
         let (shared, own): (Vec<_>, Vec<_>) = stalls.iter().flatten().partition(is_shared);
+        let occasions = occasions(shared.clone());
+        let recur = occasions >= FEWEST_SHARED_STALLS;
         let server_seconds = log.span_s * log.servers.len() as f64;
         Ok(Self {
             servers: log.servers.len(),
@@ -92,7 +101,8 @@ impl Fit {
             burst: burst(log, inference.median_s),
             inference,
             own_stalls: Stalls::of(&own, server_seconds),
-            shared_stalls: Stalls::of(&shared, server_seconds),
+            shared_stalls: Stalls::of(&shared, server_seconds).filter(|_| recur),
+            one_offs: if recur { 0 } else { occasions },
         })
     }
 
@@ -222,26 +232,30 @@ fn crowding(timed: &[Timed]) -> f64 {
 }
 
 /// One server's stalls, in order.
-fn silences(requests: &[Request], inference: &Inference) -> Vec<Range<f64>> {
+fn silences(requests: &[Request], inference: &Inference, lanes: u16) -> Vec<Range<f64>> {
     let shortest_s = inference.median_s * STALL_INFERENCES.max((4.5 * inference.sigma).exp());
+    let overdue_s =
+        inference.median_s * TWO_LANE_STALL_INFERENCES.max((3.0 * inference.sigma).exp());
     let starts = requests.iter().map(|request| (request.start, None));
     let ends = requests.iter().map(|request| (request.end, Some(request.answered)));
     let mut events = Vec::from_iter(starts.chain(ends));
     events.sort_by(|a, b| a.0.total_cmp(&b.0));
 
     let mut stalls = Vec::new();
-    let (mut owed, mut owing_since, mut last_answer) = (0, 0.0, 0.0);
+    let (mut owed, mut ended, mut owing_since, mut last_answer) = (0, 0, 0.0, 0.0);
     for (at, answered) in events {
         let Some(answered) = answered else {
             owing_since = if owed == 0 { at } else { owing_since };
             owed += 1;
             continue;
         };
-        owed -= 1;
+        let started_long_ago = requests.partition_point(|request| request.start < at - overdue_s);
+        let holds_up_two = lanes > 1 && started_long_ago >= ended + 2;
+        (owed, ended) = (owed - 1, ended + 1);
         if !answered && owed > 0 {
             continue;
         }
-        if at - owing_since > shortest_s {
+        if at - owing_since > if holds_up_two { overdue_s } else { shortest_s } {
             // An idle server may have stalled before it was asked. And one that wakes still needs
             // the time of an inference.
             let unseen = ((owing_since - last_answer) / 2.0).min(at - owing_since);
@@ -250,6 +264,18 @@ fn silences(requests: &[Request], inference: &Inference) -> Vec<Range<f64>> {
         (owing_since, last_answer) = (at, at);
     }
     stalls
+}
+
+/// Stalls that overlap count as one.
+fn occasions(mut stalls: Vec<&Range<f64>>) -> usize {
+    stalls.sort_by(|a, b| a.start.total_cmp(&b.start));
+    let mut until = f64::MIN;
+    let is_new = |stall: &&Range<f64>| {
+        let is_new = stall.start > until;
+        until = until.max(stall.end);
+        is_new
+    };
+    stalls.into_iter().filter(is_new).count()
 }
 
 fn rates(log: &Log) -> Vec<f64> {

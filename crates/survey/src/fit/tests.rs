@@ -79,7 +79,8 @@ fn it_finds_crowding_two_speeds_albums_and_a_rising_rate() {
     assert_near(fit.inference.slow_factor, 2.0, 0.05);
     assert_near(fit.burst, 3.0, 0.1);
     assert_near(fit.peak_qps() / fit.rates[0], 3.7, 0.15);
-    assert!(fit.own_stalls.is_none());
+    // Now and then two lanes are slow at once by chance.
+    assert!(fit.own_stalls.is_none_or(|stalls| stalls.share < 0.0005));
 }
 
 #[test]
@@ -87,4 +88,19 @@ fn stalls_of_all_servers_at_once_are_told_apart() {
     let fit = fit(&["faults[0].target=rack"], f64::MAX);
     assert_near(fit.shared_stalls.unwrap().share, 0.02, 0.4);
     assert!(fit.own_stalls.is_none_or(|stalls| stalls.share < 0.001));
+}
+
+#[test]
+fn a_cold_start_is_not_taken_for_a_habit() {
+    let cold = "faults=[{ kind = 'pause', target = 'rack', at_s = 0, for_s = 0.3 }]";
+    let fit = fit(&[cold], f64::MAX);
+    assert!(fit.shared_stalls.is_none() && fit.own_stalls.is_none());
+    assert_eq!(fit.one_offs, 1);
+}
+
+#[test]
+fn most_short_stalls_are_told_from_slow_inferences() {
+    let fit = fit(&["faults[0].median_ms=25", "faults[0].sigma=0.1"], f64::MAX);
+    assert!((0.01..0.02).contains(&fit.own_stalls.unwrap().share));
+    assert!(fit.inference.slow_share < 0.015, "{}", fit.inference.slow_share);
 }
