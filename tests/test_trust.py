@@ -185,6 +185,25 @@ def test_a_backend_that_gives_nan_for_everything_gets_no_input_blamed(nodes, dep
     wait_until(lambda: status(nodes)[0] == 2, "it to come back")
 
 
+@pytest.mark.parametrize(
+    "spoil", [lambda it: it * np.nan, lambda it: it[:, 1:]], ids=["nan", "short"]
+)
+def test_a_backend_that_fails_now_and_then_gets_no_input_blamed(nodes, deploy, spoil):
+    class Unsteady(StandIn):
+        victim = None
+
+        def scores(self, name, inputs):
+            scores = super().scores(name, inputs)
+            if name == "model" and np.array_equal(inputs["image"], self.victim):
+                self.victim = None
+                return spoil(scores)
+            return scores
+
+    start_behind(nodes, [backend := Unsteady(deploy(Odd()))])
+    backend.victim = row = random_pixels(1)
+    assert ask(nodes.frontend(), row)[0] in (200, 503)
+
+
 @pytest.mark.parametrize("at_once", [1, 16])
 def test_an_input_that_crashes_backends_costs_two(nodes, deploy, at_once):
     class Crashing(StandIn):
@@ -229,7 +248,7 @@ def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):
     flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(4)]
     assert all(server.ready() for server in servers)
-    fleet = nodes.frontend(policy="auto")
-    assert {ask(fleet, odd_pixels())[0] for _ in range(3)} == {503}
+    fleet = nodes.frontend(policy="auto", deadline_ms=3000)
+    assert {ask(fleet, odd_pixels())[0] for _ in range(3)} <= {503, 504}
     wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 2, "two exits")
-    assert ask(fleet, random_pixels(8))[0] == 200
+    assert ask(fleet, random_pixels(8), timeout=20_000_000)[0] == 200

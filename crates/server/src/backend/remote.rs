@@ -23,6 +23,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const PROBATION: Duration = Duration::from_secs(3600);
 /// With a slower model, a NaN is reported before the backend is checked, or parity would win the race.
 const QUICK_PROBE: Duration = Duration::from_millis(5);
+/// How often a quicker one is asked again before an input is blamed.
+const RERUNS: usize = 3;
 
 /// Dropping it ends the checks, and unloads the models if we uploaded them.
 pub struct Remote {
@@ -47,10 +49,17 @@ impl Remote {
     }
 
     pub fn run(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
+        // A backend may fail at times on anything, and then the input is not to blame.
+        let reruns = if self.models.is_quick() { RERUNS } else { 0 };
+        let mut attempts = (0..reruns).map(|_| self.attempt(role, input));
+        let settled = attempts.find(|result| *result != Err(DropReason::Failed));
+        settled.unwrap_or_else(|| self.attempt(role, input))
+    }
+
+    fn attempt(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
         let models = &*self.models;
         let in_service = || if models.trouble().is_none() { Ok(()) } else { Err(OutOfService) };
-        let output = models.run(role, input, || Ok(in_service()?));
-        let error = match output {
+        let error = match models.run(role, input, || Ok(in_service()?)) {
             Ok(output) => return in_service().map(|()| output).or(Err(DropReason::NotServing)),
             Err(error) if error.is::<OutOfService>() => return Err(DropReason::NotServing),
             Err(error) => error,
@@ -67,8 +76,12 @@ impl Remote {
 struct OutOfService;
 
 #[derive(Debug, thiserror::Error)]
-#[error("its output is NaN, infinite or of the wrong length")]
+#[error("its output is NaN or infinite")]
 struct Implausible;
+
+#[derive(Debug, thiserror::Error)]
+#[error("it gave {0} scores, and the bundle's file gives {1}")]
+struct Misshapen(usize, usize);
 
 pub(super) struct Models {
     backend: Arc<Backend>,
@@ -77,7 +90,7 @@ pub(super) struct Models {
     models: Vec<Model>,
     rounds: Vec<Vec<Probe>>,
     binary: AtomicBool,
-    probe_us: AtomicU64,
+    fastest_probe_us: AtomicU64,
     /// Why it is out of service.
     trouble: Mutex<Option<String>>,
     last_wrong: Mutex<Option<Instant>>,
@@ -108,7 +121,7 @@ impl Models {
             models: bundle.roles().zip([MODEL_FILE, PARITY_FILE]).map(model).collect(),
             rounds: probes::rounds(&bundle)?,
             binary: false.into(),
-            probe_us: 0.into(),
+            fastest_probe_us: u64::MAX.into(),
             trouble: Mutex::new(Some("it has not been checked yet".into())),
             last_wrong: Mutex::new(None),
             backend,
@@ -197,6 +210,10 @@ impl Models {
         }
     }
 
+    fn is_quick(&self) -> bool {
+        u128::from(self.fastest_probe_us.load(SeqCst)) <= QUICK_PROBE.as_micros()
+    }
+
     /// Whether a job's failure was its input's doing, or the backend's.
     fn blame(&self, role: Role, error: &Error) -> DropReason {
         if let Some(unreachable) = error.downcast_ref::<Unreachable>() {
@@ -204,14 +221,14 @@ impl Models {
             self.withdraw(error);
             return if unreachable.was_sent() { DropReason::Lost } else { DropReason::NotServing };
         }
-        let is_slow = u128::from(self.probe_us.load(SeqCst)) > QUICK_PROBE.as_micros();
         let mut probes = self.rounds.iter().flatten();
         let probe = probes.find(|probe| probe.role.is_parity() == role.is_parity());
-        if error.is::<Crossed>() {
+        if error.is::<Crossed>() || error.is::<Misshapen>() {
+            self.withdraw(error);
             DropReason::NotServing
         } else if error.downcast_ref().is_some_and(Status::is_busy) {
             DropReason::Busy
-        } else if is_slow && error.is::<Implausible>()
+        } else if !self.is_quick() && error.is::<Implausible>()
             || probe.is_none_or(|probe| self.check_in_service(std::slice::from_ref(probe)).is_ok())
         {
             DropReason::Failed
@@ -225,7 +242,9 @@ impl Models {
         round.iter().try_for_each(|probe| {
             let start = Instant::now();
             let output = self.run(probe.role, &probe.input, || Ok(()));
-            self.probe_us.store(start.elapsed().as_micros() as u64, SeqCst);
+            if output.is_ok() && probe.role == Role::Model {
+self.fastest_probe_us.fetch_min(start.elapsed().as_micros() as u64, SeqCst);
+}
             output.and_then(|output| Ok(probe.check(&self.bundle, &output, tolerance)?)).with_context(|| {
                 let (name, version) =
                     (&self.model(probe.role).name, &self.bundle.manifest().version);
@@ -253,6 +272,8 @@ impl Models {
                 self.backend.bar(error);
             }
         })?;
+        let expected = self.bundle.output_values(role);
+        ensure!(output.len() == expected, Misshapen(output.len(), expected));
         ensure!(self.bundle.is_plausible(role, &output), Implausible);
         Ok(output)
     }
