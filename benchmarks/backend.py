@@ -2,7 +2,7 @@
 
 Needs `make test` to have run:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/backend.py
+    PYTHONPATH=harness .venv/bin/python benchmarks/backend.py
 """
 
 import json
@@ -69,8 +69,7 @@ def frozen_backends(policy: str) -> dict:
         servers = [nodes.server(*flags, *delay, f"--rack={b.port}") for b, flags in backends]
         for server in servers:
             server.ready()
-        ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
-        address = nodes.start("frontend", f"--policy={policy}", *ports).ready()["http"]
+        address = nodes.frontend(policy=policy, deadline_ms=60).http
         events = [
             (second + offset, backends[second % 6][0].process.pid, number)
             for second in range(12)

@@ -1,6 +1,6 @@
 """The Python client while frontends freeze and die. Prints one JSON line for each run.
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/client.py --seeds 1 2 3
+    PYTHONPATH=harness .venv/bin/python benchmarks/client.py --seeds 1 2 3
 
 `pings` is the client as it comes, and `timeouts` is the same with `patience=None`. `pinned` keeps
 each query to the frontend that it drew, as a client with one address would.

@@ -1,6 +1,6 @@
 """Shifts a fleet's inputs in mid-run, and times how long it takes to stop reconstructing.
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/drift.py [--qps 600] [--runs 3] [SHIFT ...]
+    PYTHONPATH=harness .venv/bin/python benchmarks/drift.py [--qps 600] [--runs 3] [SHIFT ...]
 
 It needs the test dependencies, which `make lint` installs.
 """

@@ -2,7 +2,7 @@
 
 Needs `make test` to have run, h2load (Debian: nghttp2-client) and at least four cores:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/edge.py
+    PYTHONPATH=harness .venv/bin/python benchmarks/edge.py
 """
 
 import json

@@ -3,7 +3,7 @@
 Five servers, each behind a stand-in backend. One is wrong on a share of its requests, and knows
 better than to be wrong on a probe. No query is ever copied, so only spot checks can find it.
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/liar.py SHARE SEED...
+    PYTHONPATH=harness .venv/bin/python benchmarks/liar.py SHARE SEED...
 """
 
 import json

@@ -1,6 +1,6 @@
 """MLPerf LoadGen's Server scenario against a fleet under stalls. Prints one JSON line for each run.
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/loadgen.py --seeds 1 2 3
+    PYTHONPATH=harness .venv/bin/python benchmarks/loadgen.py --seeds 1 2 3
 
 LoadGen draws the arrivals, times the queries and gives the verdict, at the workload's deadline and
 the 99.9th percentile. It knows no refusals, so a refused query is reported to it a second late.

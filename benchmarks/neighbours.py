@@ -3,7 +3,7 @@
 The queries are five rows for a model of 1,000 classes that takes 32 ms, so their JSON answers are
 written by a worker. The frontend has two cores, and every answer is checked. Needs four cores:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/neighbours.py [SCENARIO...]
+    PYTHONPATH=harness .venv/bin/python benchmarks/neighbours.py [SCENARIO...]
 """
 
 import gzip

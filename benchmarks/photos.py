@@ -10,7 +10,7 @@ Each scenario gives three latencies:
 
 Every answer is checked against Pillow. Needs `make test` to have run, and eight cores:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/photos.py [--policy parm] [SCENARIO...]
+    PYTHONPATH=harness .venv/bin/python benchmarks/photos.py [--policy parm] [SCENARIO...]
 """
 
 import json

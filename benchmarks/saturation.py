@@ -3,7 +3,7 @@
 Clients send binary tensors over HTTP as fast as they are answered, with no injected delay. Every
 exact answer is checked against Python's onnxruntime. Needs `make test` to have run, and 16 cores:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/saturation.py [--policy coded] [SCENARIO...]
+    PYTHONPATH=harness .venv/bin/python benchmarks/saturation.py [--policy coded] [SCENARIO...]
 """
 
 import json

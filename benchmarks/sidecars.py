@@ -1,6 +1,6 @@
 """What a sidecar costs: `tailcut proxy` and Envoy side by side. Prints one JSON line for each run.
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/sidecars.py [latency] [saturation]
+    PYTHONPATH=harness .venv/bin/python benchmarks/sidecars.py [latency] [saturation]
 
 `latency` is 600 queries a second through one sidecar, beside the same with none. `saturation` gives
 a sidecar one core and more than it can carry. Needs `make peer-deps`, and 20 quiet cores.
@@ -19,8 +19,7 @@ from urllib.request import urlopen
 from gauges import cpu_s, peak_mb, pin, run_scenarios
 from saturation import SECONDS, check, client
 
-from containers import free_ports
-from fleets import ROOT, TAILCUT, running_fleet, wait_until
+from fleets import ROOT, TAILCUT, free_ports, running_fleet, wait_until
 from proxies import addresses
 
 # Without its probes, so that only the hop is counted.

@@ -1,6 +1,6 @@
 """Checks `tailcut survey` against real runs. Needs `make test` to have run, and ten minutes:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/survey.py --seed 1 --stalls model
+    PYTHONPATH=harness .venv/bin/python benchmarks/survey.py --seed 1 --stalls model
 
 Ten Tritons freeze at random. The survey watches them behind a round-robin balancer and makes its
 forecast. Then each policy really runs on the same Tritons, with new traffic and new stalls.
@@ -108,14 +108,16 @@ def adopt(folder: Path, tritons: list[Triton], policies: list[str], args):
             beside = [server.process.pid] if args.stalls == "machine" else []
             machines.append([-triton.process.pid, *beside])
         for policy in policies:
-            flags = [f"--policy={policy}", f"--deadline-ms={args.deadline_ms}", "--spare=0"]
-            ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
-            frontends = [nodes.start("frontend", *flags, *ports) for _ in range(2)]
-            addresses = [frontend.ready()["http"] for frontend in frontends]
-            yield play(addresses, machines, args.seed + 1_000_000, args)
-            for frontend in frontends:
-                frontend.process.terminate()
-                frontend.process.wait()
+            (folder / policy).mkdir()
+            with Nodes(folder / policy) as frontends:
+                frontends.environment = nodes.environment
+                settings = {
+                    "policy": policy,
+                    "deadline_ms": args.deadline_ms,
+                    "flags": ["--spare=0"],
+                }
+                addresses = [frontends.frontend(**settings).http for _ in range(2)]
+                yield play(addresses, machines, args.seed + 1_000_000, args)
 
 
 def main():

@@ -2,50 +2,46 @@
 
 Needs what edge.py needs:
 
-    PYTHONPATH=tests .venv/bin/python benchmarks/tls.py [open] [cluster] [all]
+    PYTHONPATH=harness .venv/bin/python benchmarks/tls.py [open] [cluster] [all]
 """
 
-import json
 import subprocess
 import sys
 import tempfile
-from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
 from edge import RUNS, Load, give_own_core, requests
 from gauges import cpu_s
 
-from fleets import TAILCUT, running_fleet, sample_images
+from fleets import running_fleet, sample_images
+from nodes import Nodes
 from secured import CERTIFICATES
 
 TOKEN = "0123456789abcdef" * 3
-FLAGS = {
-    "open": [],
-    "cluster": ["--cluster-tls=frontend"],
-    "all": ["--cluster-tls=frontend", "--tls=edge", "--tokens=tokens"],
+# Each kind's flags, and the files that they name.
+FILES = {
+    "open": {},
+    "cluster": {"cluster-tls": "frontend"},
+    "all": {"cluster-tls": "frontend", "tls": "edge", "tokens": "tokens"},
 }
 
 
-@contextmanager
-def running_frontend(fleet, kind: str, folder: Path):
+def own_frontend(nodes: Nodes, fleet, kind: str, folder: Path):
     """One of our own, since `tailcut up` speaks only plain HTTP to its frontends."""
-    command = [TAILCUT, "frontend", "--store", fleet.description["store"], "--cache=cache"]
-    command += ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--policy=plain", "--deadline-ms=20000"]
-    with subprocess.Popen(command + FLAGS[kind], cwd=folder, stdout=subprocess.PIPE) as process:
-        try:
-            yield SimpleNamespace(pid=process.pid, **json.loads(process.stdout.readline()))
-        finally:
-            process.kill()
+    files = [f"--{flag}={folder / name}" for flag, name in FILES[kind].items()]
+    ours = nodes.frontend(flags=[f"--store={fleet.description['store']}", *files])
+    return SimpleNamespace(**ours.description["frontends"][0])
 
 
 def measure(kind: str, folder: Path):
-    settings = {"cluster_tls": folder / "server"} if FLAGS[kind] else {}
+    settings = {"cluster_tls": folder / "server"} if FILES[kind] else {}
     home = Path(tempfile.mkdtemp(dir=folder))
     with (
         running_fleet(home, policy="plain", median_ms=0, **settings) as fleet,
-        running_frontend(fleet, kind, folder) as frontend,
+        Nodes(home) as nodes,
     ):
+        frontend = own_frontend(nodes, fleet, kind, folder)
         servers = fleet.pids("servers")
         give_own_core(frontend.pid, servers)
         *arguments, url = requests(frontend, home, sample_images()[:1])["binary"]
@@ -65,5 +61,5 @@ if __name__ == "__main__":
         script = f"ETCD_NAMES=IP:127.0.0.1 FRONTEND_NAMES=IP:127.0.0.1\n{CERTIFICATES}"
         subprocess.run(["sh", "-ec", script], cwd=name, check=True, capture_output=True)
         Path(name, "tokens").write_text(f"bench {TOKEN}\n")
-        for kind in sys.argv[1:] or FLAGS:
+        for kind in sys.argv[1:] or FILES:
             measure(kind, Path(name))

@@ -47,7 +47,7 @@ Workers at the runtime's own priority: 13.4, 26.1 and 26.4 ms, against the `mall
 | The same with the resizer and its buffers reused | 0.22, 0.22 | |
 
 ## Before (`d65d895`) and after
-`PYTHONPATH=tests .venv/bin/python benchmarks/photos.py`. These are p99s in ms. Only the flood's
+`PYTHONPATH=harness .venv/bin/python benchmarks/photos.py`. These are p99s in ms. Only the flood's
 camera photos were ever refused.
 
 | | round trip, before | after | at the socket, before | after |

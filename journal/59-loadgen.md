@@ -8,7 +8,7 @@ servers, 1,600 queries a second, 60 ms at the 99.9th percentile. Queries go thro
 client, and every exact answer is checked. Real processes on eight cores of a busy machine:
 
 ```sh
-PYTHONPATH=tests .venv/bin/python benchmarks/loadgen.py --seeds 571 572 573 --seconds 30
+PYTHONPATH=harness .venv/bin/python benchmarks/loadgen.py --seeds 571 572 573 --seconds 30
 ```
 
 | | seed | verdict | p99 | p99.9 | missed | reconstructed |

@@ -4,7 +4,6 @@ import json
 import os
 import secrets
 import shutil
-import socket
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -16,7 +15,7 @@ import pytest
 
 from debian import prometheus_program
 from etcd import ETCD_PROGRAMS
-from fleets import ROOT, TAILCUT
+from fleets import ROOT, TAILCUT, free_ports
 from monitoring import get
 
 PORTS = ["HTTP_1", "GRPC_1", "HTTP_2", "GRPC_2", "PROXY_HTTP", "PROXY_GRPC", "PROMETHEUS_PORT"]
@@ -42,14 +41,6 @@ def compose_command() -> list[str]:
         if works(*command, "version"):
             return command
     pytest.skip("Docker Compose is not installed")
-
-
-def free_ports(count: int) -> list[str]:
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [str(each.getsockname()[1]) for each in sockets]
 
 
 class Project:

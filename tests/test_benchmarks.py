@@ -1,6 +1,7 @@
 """The tools that compare policies and peers. Nothing here needs Envoy or Ray."""
 
 import json
+import re
 import shlex
 import subprocess
 import sys
@@ -83,3 +84,9 @@ def test_a_plan_may_need_fewer_servers_than_the_workload_has(tmp_path):
     assert 3 < plain["servers"] < 8
     assert plain["meets_target"]
     assert replicate["servers"] % 2 == 0
+
+
+def test_benchmarks_and_the_harness_import_nothing_from_the_tests():
+    ours = "|".join(path.stem for path in (ROOT / "tests").glob("*.py"))
+    for script in [*ROOT.glob("benchmarks/**/*.py"), *ROOT.glob("harness/**/*.py")]:
+        assert not re.findall(rf"^\s*(?:from|import) ({ours})\b", script.read_text(), re.M), script

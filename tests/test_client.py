@@ -137,7 +137,7 @@ def test_the_benchmarks_that_use_it_run(script, tmp_path):
     fault = '[[faults]]\nkind = "kill"\ntarget = "frontend"\nat_s = 1'
     workload.write_text(text.replace("duration_s = 60", "duration_s = 3\nwarmup_s = 1") + fault)
     command = [sys.executable, *script.split(), f"--workload={workload}"]
-    environment = os.environ | {"PYTHONPATH": f"{ROOT}/tests:{ROOT}/python"}
+    environment = os.environ | {"PYTHONPATH": f"{ROOT}/harness:{ROOT}/python"}
     result = json.loads(subprocess.check_output(command, cwd=ROOT / "benchmarks", env=environment))
     assert result["offered"] > 0
     assert result["missed"] == 0

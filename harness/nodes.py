@@ -64,8 +64,8 @@ class Nodes(ExitStack):
     def server(self, *flags) -> Node:
         return self.start("server", f"--listen={ANY_PORT}", "--lanes=16", *flags)
 
-    def frontend(self, http=ANY_PORT, policy="plain", deadline_ms=20_000) -> Fleet:
+    def frontend(self, http=ANY_PORT, policy="plain", deadline_ms=20_000, flags=()) -> Fleet:
         """By default, one whose answers are all exact."""
-        flags = [f"--http={http}", f"--grpc={ANY_PORT}", f"--deadline-ms={deadline_ms}"]
-        node = self.start("frontend", f"--policy={policy}", *flags)
+        usual = [f"--http={http}", f"--grpc={ANY_PORT}", f"--deadline-ms={deadline_ms}"]
+        node = self.start("frontend", f"--policy={policy}", *usual, *flags)
         return Fleet(self.folder, {"frontends": [node.ready() | {"pid": node.process.pid}]})
