@@ -70,6 +70,8 @@ struct Edge {
     access: Access,
     /// Still answering, but telling everyone to go elsewhere.
     draining: AtomicBool,
+    /// For those who watch gRPC's health service.
+    readiness: watch::Sender<bool>,
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
@@ -107,6 +109,7 @@ pub async fn serve(
         catalog,
         dispatcher,
         draining: AtomicBool::new(false),
+        readiness: watch::Sender::new(false),
         overloaded_at: Mutex::default(),
         memory: Memory::new(settings.max_buffered_bytes()),
         workers: Workers::new(settings.decode_threads.into()),
@@ -124,6 +127,7 @@ pub async fn serve(
     tokio::select! {
         () = acceptor.run(&http, Protocol::Http) => {}
         () = acceptor.run(&grpc, Protocol::Grpc) => {}
+        () = edge.tell_watchers() => {}
         () = drain => {}
     }
     acceptor.close(http, Protocol::Http);

@@ -1,7 +1,6 @@
 //! The calls that need no token, since load balancers and kubelets probe without one: the
 //! protocol's own, and gRPC's standard health service.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,7 +37,7 @@ impl Probe {
         }
     }
 
-    pub async fn answer(self, edge: &Arc<Edge>, body: impl RequestBody) -> Result<Response, Error> {
+    pub async fn answer(self, edge: &Edge, body: impl RequestBody) -> Result<Response, Error> {
         // Even if its message is of no use, answering before the call has ended would reset it.
         let reading = Limited::new(body, MOST_BYTES).collect();
         let body = tokio::time::timeout(edge.settings.read_timeout(), reading).await;
@@ -46,12 +45,12 @@ impl Probe {
         Ok(match self {
             Self::Live => ok(proto::ServerLiveResponse { live: true }),
             Self::Ready => ok(proto::ServerReadyResponse { ready: edge.is_ready().await }),
-            Self::Check if is_about_us(body.clone())? => ok(health(edge, true).await),
+            Self::Check if is_about_us(body.clone())? => ok(health(true, edge.is_ready().await)),
             Self::Check => {
                 let advice = format!("there is no such service; leave it out, or name `{SERVICE}`");
                 return Err(Error::new(Reason::UnknownModel, advice));
             }
-            Self::Watch => watch(edge.clone(), is_about_us(body)?),
+            Self::Watch => watch(edge, is_about_us(body)?).await,
         })
     }
 }
@@ -61,9 +60,9 @@ fn is_about_us(body: Bytes) -> Result<bool, Error> {
     Ok(["", SERVICE].contains(&&*service))
 }
 
-async fn health(edge: &Edge, is_about_us: bool) -> HealthCheckResponse {
+fn health(is_about_us: bool, is_ready: bool) -> HealthCheckResponse {
     let status = match is_about_us {
-        true if edge.is_ready().await => ServingStatus::Serving,
+        true if is_ready => ServingStatus::Serving,
         true => ServingStatus::NotServing,
         false => ServingStatus::ServiceUnknown,
     };
@@ -71,14 +70,33 @@ async fn health(edge: &Edge, is_about_us: bool) -> HealthCheckResponse {
 }
 
 /// The state now, and then each change of it.
-fn watch(edge: Arc<Edge>, is_about_us: bool) -> Response {
-    many(stream::unfold((edge, None), move |(edge, said)| async move {
+async fn watch(edge: &Edge, is_about_us: bool) -> Response {
+    edge.note_readiness().await;
+    let changes = edge.readiness.subscribe();
+    many(stream::unfold((changes, None), move |(mut changes, said)| async move {
         loop {
-            let now = health(&edge, is_about_us).await;
+            let now = health(is_about_us, *changes.borrow_and_update());
             if said != Some(now) {
-                return Some((Ok(now), (edge, Some(now))));
+                return Some((Ok(now), (changes, Some(now))));
             }
-            tokio::time::sleep(WATCH_EVERY).await;
+            changes.changed().await.ok()?;
         }
     }))
+}
+
+impl Edge {
+    /// One look serves all who watch, or a stranger's idle streams could keep the dispatcher busy.
+    pub(in crate::edge) async fn tell_watchers(&self) {
+        loop {
+            tokio::time::sleep(WATCH_EVERY).await;
+            if self.readiness.receiver_count() > 0 {
+                self.note_readiness().await;
+            }
+        }
+    }
+
+    async fn note_readiness(&self) {
+        let is_ready = self.is_ready().await;
+        self.readiness.send_if_modified(|was| std::mem::replace(was, is_ready) != is_ready);
+    }
 }
