@@ -71,6 +71,8 @@ If you read only three, take 01, 22 and 26.
 - [47](47-what-grows.md) What grows with the fleet
 - [59](59-loadgen.md) A verdict that is not ours: MLPerf LoadGen
 - [63](63-a-lock-in-the-benchmark.md) What gave out first was a lock in the benchmark
+- [64](64-an-honest-benchmark.md) An honest benchmark: parity pays its real time
+- [65](65-random-workloads.md) Random workloads, as a command
 
 ## Looking for bugs
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
