@@ -129,7 +129,8 @@ def test_clients_that_are_short_of_files_fall_behind_and_lose_no_query(tmp_path)
 def test_a_bundle_with_another_input_gets_synthetic_images(tmp_path):
     bundle = Linear("FP32", "HWC", "N").write(tmp_path / "bundle")
     file = workload(tmp_path, duration_s=1, deadline_ms=20_000, median_ms=20)
-    assert checked("bench", file, "--bundle", bundle, "--policy", "parm")["reconstructed"] > 0
+    arguments = ["--bundle", bundle, "--policy", "parm", "--set", "service.parity_cost=1"]
+    assert checked("bench", file, *arguments)["reconstructed"] > 0
 
 
 def test_a_bad_workload_is_refused_by_its_key(tmp_path):

@@ -166,6 +166,21 @@ pub struct Load {
     pub busy_percent: u8,
     /// The recent share of lane time spent on redundant jobs, in percent.
     pub extra_percent: u8,
+    /// By how many percent a query slows when twice as many lanes are in use, roughly. Noise can
+    /// make it negative.
+    pub crowding_percent: i8,
+    /// Release 0.1 does not say.
+    pub opening: Option<Opening>,
+}
+
+/// The next chance for a job to start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    pub wait: Duration,
+    /// How many jobs could start then.
+    pub room: u16,
+    /// Whether the server runs one batch at a time, so that later ones wait for all of it.
+    pub is_batch: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

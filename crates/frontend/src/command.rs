@@ -46,8 +46,8 @@ pub struct Args {
     /// How to cope with slow and lost servers.
     #[arg(long, default_value_t)]
     policy: Policy,
-    /// The servers beyond those that the traffic needs, as a share of them. Redundant work keeps
-    /// within it.
+    /// The servers beyond those that the traffic needs, as a share of them. Redundant work takes
+    /// idle lanes whatever this says, up to a quarter of all lanes at peak. A larger share allows more.
     #[arg(long, value_name = "SHARE", default_value_t = 0.25)]
     spare: f64,
     /// The part of each deadline that is kept for the request's way here and the response's way

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, News, Tag, ToFrontend, ToServer, Version,
+    DropReason, Job, JobId, Keep, Load, News, Opening, Tag, ToFrontend, ToServer, Version,
 };
 use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
@@ -135,9 +135,7 @@ impl Decode for ToServer<Bytes> {
 
 impl Encode for ToFrontend<Output> {
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
-        out.put_u16_le(self.load.others);
-        out.put_u8(self.load.busy_percent);
-        out.put_u8(self.load.extra_percent);
+        put_load(out, &self.load, version);
         match &self.news {
             News::Serving { lanes, bundles, version: _ } => {
                 out.put_u8(SERVING);
@@ -185,11 +183,7 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = Load {
-            others: rest.try_get_u16_le()?,
-            busy_percent: rest.try_get_u8()?,
-            extra_percent: rest.try_get_u8()?,
-        };
+        let load = get_load(rest, version)?;
         let news = match rest.try_get_u8()? {
             SERVING => News::Serving {
                 version,
@@ -244,6 +238,38 @@ fn get_output(has_others: bool, rest: &mut &[u8]) -> Result<Output, LinkError> {
 
 fn get_tag(rest: &mut &[u8]) -> Result<Tag, LinkError> {
     Ok(Tag(rest.try_get_u128_le()?.to_le_bytes()))
+}
+
+fn put_load(out: &mut Vec<u8>, load: &Load, version: Version) {
+    out.put_u16_le(load.others);
+    out.put_u8(load.busy_percent);
+    out.put_u8(load.extra_percent);
+    if version >= Version::V3 {
+        out.put_i8(load.crowding_percent);
+        out.put_u8(load.opening.is_some().into());
+        if let Some(Opening { wait, room, is_batch }) = load.opening {
+            put_duration(out, wait);
+            out.put_u16_le(room);
+            out.put_u8(is_batch.into());
+        }
+    }
+}
+
+fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
+    let mut load = Load {
+        others: rest.try_get_u16_le()?,
+        busy_percent: rest.try_get_u8()?,
+        extra_percent: rest.try_get_u8()?,
+        ..Load::default()
+    };
+    if version >= Version::V3 {
+        load.crowding_percent = rest.try_get_i8()?;
+        if get_flag(rest)? {
+            let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
+            load.opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
+        }
+    }
+    Ok(load)
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, News, Tag, ToFrontend, ToServer, Version,
+    DropReason, Job, JobId, Keep, Load, News, Opening, Tag, ToFrontend, ToServer, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -119,9 +119,21 @@ fn reply() -> impl Strategy<Value = Reply> {
             .prop_map(|(tag, found)| News::Collected { tag, found }),
         Just(News::Pulse),
     ];
-    (any::<(u16, u8, u8)>(), news).prop_map(|((others, busy_percent, extra_percent), news)| {
-        ToFrontend { load: Load { others, busy_percent, extra_percent }, news }
-    })
+    let opening = (duration(), any::<(u16, bool)>()).prop_map(|(wait, (room, is_batch))| Opening {
+        wait,
+        room,
+        is_batch,
+    });
+    let load = (any::<(u16, u8, u8, i8)>(), prop::option::of(opening)).prop_map(
+        |((others, busy_percent, extra_percent, crowding_percent), opening)| Load {
+            others,
+            busy_percent,
+            extra_percent,
+            crowding_percent,
+            opening,
+        },
+    );
+    (load, news).prop_map(|(load, news)| ToFrontend { load, news })
 }
 
 proptest! {

@@ -1,64 +1,160 @@
-//! What redundancy may cost. It is shed before any query is refused.
+//! What redundancy may cost: lanes that are really idle, whether or not they were labelled spare.
 
-use super::Policy;
+use super::Refusal;
+use super::plan::Plan;
 use super::servers::Usage;
 
+/// Redundancy may take this share of the lanes, or more where the operator has more to spare.
+const LEAST_SPARE: f32 = 0.25;
+/// Off peak it may take more still, as long as the servers are no busier than this.
+const QUIET: f32 = 0.7;
+/// Past this share of the lanes, queues grow quickly. Redundancy never fills more.
+const FULL: f32 = 0.9;
+/// Servers that are busier than this have more queries than they can answer.
+const SATURATED: f32 = 0.95;
+/// Extra inferences for each query: enough for the last stragglers, and more than any plan needs.
+const ALLOWANCE: (f32, f32) = (0.02, 3.0);
+/// Inferences that can be saved up, for when many queries are late at once.
+const MOST_SAVED: f32 = 50.0;
 /// Re-sends earned by each query. However much goes wrong, they add no more than this share.
 const RESENDS_PER_QUERY: f32 = 0.1;
 /// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
-const MOST_SAVED: f32 = 100.0;
-/// As servers' lanes fill from the first share to the second, cover goes from every query to none.
-const SHEDDING: (f32, f32) = (0.9, 0.97);
-/// `hedge` has no budget to hold its copies back, so it must stop sooner or queries would queue.
-const HEDGE_SHEDDING: (f32, f32) = (0.8, 0.9);
-/// Servers that are busier than this have more queries than they can answer.
-const SATURATED: f32 = 0.95;
+const MOST_RESENDS_SAVED: f32 = 100.0;
+/// How far each refusal lowers the ceiling. It comes back as far in five seconds.
+const CEILING_STEP: f32 = 0.02;
+/// The queries that redundancy must save to raise it by a step. Refusals grow so steeply with the
+/// load that at this ratio the last of the redundancy does as much harm as good.
+const SAVED_PER_REFUSAL: f32 = 4.0;
+/// The weight of each review. A tenth of a second is too short to tell the load from its noise,
+/// unless it has doubled.
+const SMOOTHING: f32 = 0.3;
 
+/// Each query earns its share of the idle lanes, and copies and parity spend it. The budget is a
+/// share of the servers' lanes, not of our queries, so at night a group of one can afford a copy.
 pub struct Budget {
-    /// The share of all lanes that belongs to spare servers.
-    spare_lanes: f32,
-    shedding: (f32, f32),
-    /// The share of queries that get parity or a copy at present.
-    cover: f32,
+    most_lanes: f32,
+    /// The share of lanes that redundancy may fill up to. Few lanes, or bursts, make queues well
+    /// before [`FULL`].
+    ceiling: f32,
+    usage: Usage,
+    is_saturated: bool,
+    /// Queries refused for lack of room since the last review.
+    refusals: u32,
+    unplaced: f32,
+    allowance: f32,
+    saved: f32,
     resends: f32,
-    /// The share of our servers' lanes that have been in use lately.
-    busy: f32,
+    cover: f32,
+}
+
+/// What a plan needs to know of the servers' room.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// The extra inferences that a query may cost, and that it does cost at present.
+    pub allowance: f32,
+    pub spent: f32,
+    /// Multiplies the price of work. It is 1 when queries need half of the lanes.
+    pub scarcity: f32,
+    /// By what share every job slows for each share of work added.
+    pub crowding: f32,
+    /// How many times its own time a parity query costs. It cannot share a batch with queries, so it
+    /// takes the turn of a whole one.
+    pub parity_weight: f32,
+    /// The recent share of parity queries that found no room.
+    pub unplaced: f32,
 }
 
 impl Budget {
-    pub fn new(policy: Policy, spare: f64) -> Self {
-        let (spare_lanes, shedding) = match policy {
-            // The rivals that copy every query are not held to a budget that would defeat them.
-            Policy::Hedge => (1.0, HEDGE_SHEDDING),
-            Policy::Replicate => (1.0, SHEDDING),
-            _ => ((spare / (1.0 + spare)) as f32, SHEDDING),
-        };
-        let cover = if spare_lanes > 0.0 { 1.0 } else { 0.0 };
-        Self { spare_lanes, shedding, cover, resends: MOST_SAVED, busy: 0.0 }
+    pub fn new(spare: f64) -> Self {
+        Self {
+            most_lanes: (spare as f32).max(LEAST_SPARE),
+            ceiling: FULL,
+            usage: Usage::default(),
+            is_saturated: false,
+            refusals: 0,
+            unplaced: 0.0,
+            allowance: LEAST_SPARE,
+            saved: MOST_SAVED,
+            resends: MOST_RESENDS_SAVED,
+            cover: 1.0,
+        }
     }
 
+    /// Follows what the servers report.
+    pub fn review(&mut self, usage: Usage) {
+        let weight = if self.usage.busy < usage.busy / 2.0 { 1.0 } else { SMOOTHING };
+        let blend = |old: f32, new: f32| old + (new - old) * weight;
+        self.usage = Usage {
+            busy: blend(self.usage.busy, usage.busy),
+            extra: blend(self.usage.extra, usage.extra),
+            crowding: blend(self.usage.crowding, usage.crowding),
+            batch_rows: blend(self.usage.batch_rows, usage.batch_rows),
+        };
+        self.is_saturated = usage.busy >= SATURATED;
+        // Where parity is rare, one bad moment would otherwise be remembered for minutes.
+        self.unplaced *= 0.97;
+
+        // A refusal is redundancy's doing only while there is some to shed.
+        let (needed, refusals) = (self.needed(), std::mem::take(&mut self.refusals).min(3));
+        let lowered = (self.ceiling - CEILING_STEP * refusals as f32).max(needed);
+        self.ceiling = (self.ceiling.min(lowered) + CEILING_STEP / 50.0).min(FULL);
+
+        let lanes = self.most_lanes.max(QUIET - needed).min(self.ceiling - needed);
+        self.allowance = (lanes / needed).clamp(ALLOWANCE.0, ALLOWANCE.1);
+        if self.is_saturated && usage.busy - usage.extra >= FULL {
+            (self.allowance, self.saved) = (0.0, self.saved.min(0.0));
+        }
+    }
+
+    /// The share of lanes that the queries themselves take.
+    fn needed(&self) -> f32 {
+        (self.usage.busy - self.usage.extra).max(0.01)
+    }
+
+    pub fn room(&self) -> Room {
+        // Slower jobs hold their lanes for longer, which slows them again.
+        let crowding = self.usage.crowding.clamp(0.0, 0.8);
+        Room {
+            allowance: self.allowance,
+            spent: (self.usage.extra / self.needed()).min(ALLOWANCE.1),
+            scarcity: ((FULL - 0.5) / (self.ceiling - self.needed()).max(0.125)).powi(2),
+            crowding: crowding / (1.0 - crowding),
+            parity_weight: self.usage.batch_rows.max(1.0),
+            unplaced: self.unplaced,
+        }
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    /// The recent share of queries that there was room to cover.
     pub fn cover(&self) -> f32 {
         self.cover
     }
 
-    pub fn is_saturated(&self) -> bool {
-        self.busy >= SATURATED
+    pub fn admitted(&mut self, plan: &Plan) {
+        self.cover += (plan.cover - self.cover) / 16.0;
+        self.ceiling += CEILING_STEP * plan.saves / SAVED_PER_REFUSAL;
+        self.saved = (self.saved + self.allowance).min(MOST_SAVED);
+        self.resends = (self.resends + RESENDS_PER_QUERY).min(MOST_RESENDS_SAVED);
     }
 
-    /// Follows what the servers report. The budget is a share of their lanes, not of our queries,
-    /// so when traffic is light a group of one can afford a whole copy.
-    pub fn review(&mut self, usage: Option<Usage>) {
-        self.busy = usage.map_or(0.0, |usage| usage.busy);
-        let Some(Usage { extra, .. }) = usage.filter(|_| self.spare_lanes > 0.0) else { return };
-        let (from, to) = self.shedding;
-        let room = (to - self.busy) / (to - from);
-        let within_budget = self.cover.max(0.05) * self.spare_lanes / extra.max(1e-3);
-        // Halfway steps, because the reports lag behind what we do.
-        self.cover = self.cover.midpoint(room.min(within_budget).clamp(-0.1, 1.5)).clamp(0.0, 1.0);
+    pub fn refused(&mut self, refusal: Refusal) {
+        self.refusals += u32::from(refusal == Refusal::Overloaded);
     }
 
-    pub fn earn_resend(&mut self) {
-        self.resends = (self.resends + RESENDS_PER_QUERY).min(MOST_SAVED);
+    pub fn parity_ended(&mut self, refusal: Option<Refusal>) {
+        self.unplaced += (f32::from(refusal == Some(Refusal::Overloaded)) - self.unplaced) / 128.0;
+    }
+
+    /// Whether to begin a copy or a group. What a group costs is known only when it is sealed.
+    pub fn can_spend(&self) -> bool {
+        self.saved > 0.0
+    }
+
+    pub fn spend(&mut self, inferences: f32) {
+        self.saved = (self.saved - inferences).max(-MOST_SAVED);
     }
 
     pub fn spend_resend(&mut self) -> bool {

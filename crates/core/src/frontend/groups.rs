@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
-use super::servers::Place;
-use super::{Answer, LinkId, Reconstruction, Tenant};
+use super::{Answer, Reconstruction, Tenant};
 use crate::protocol::JobId;
 use crate::{Code, Digest, SizeId};
 
@@ -24,7 +22,7 @@ pub struct Group<C: Code> {
     inputs: Vec<C::Input>,
     outputs: Vec<Option<C::Output>>,
     parity: Parity<C::Output>,
-    places: SmallVec<[Place; 8]>,
+    trial: Option<SizeId>,
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
     parity_task: Option<JobId>,
@@ -58,9 +56,9 @@ impl<C: Code> Group<C> {
         seats.map(|((&member, input), output)| (member, input, output.is_some()))
     }
 
-    /// Where the jobs of its members and its parity run.
-    pub fn places(&self) -> &[Place] {
-        &self.places
+    /// The size that it is to try, if it is not to choose.
+    pub fn trial(&self) -> Option<SizeId> {
+        self.trial
     }
 
     pub fn is_open(&self) -> bool {
@@ -83,12 +81,14 @@ impl<C: Code> Group<C> {
         self.live_tasks += 1;
     }
 
-    pub fn job_sent(&mut self, place: Place) {
-        self.places.push(place);
-    }
-
-    pub fn job_dropped(&mut self, link: LinkId) {
-        self.places.retain(|place| place.link != link);
+    fn keep_members(&mut self, wanted: impl Fn(JobId) -> bool) {
+        for slot in (0..self.members.len()).rev() {
+            if !wanted(self.members[slot]) {
+                self.members.remove(slot);
+                self.inputs.remove(slot);
+                self.outputs.remove(slot);
+            }
+        }
     }
 
     /// The input of its parity query, which is to become one of its tasks.
@@ -156,11 +156,13 @@ pub struct Groups<C: Code> {
     /// The groups that are taking members. The key keeps versions and tenants apart.
     open: FxHashMap<(Digest, Tenant), GroupId>,
     last_id: u64,
+    /// Whether a member keeps its seat if it is answered before the group is sealed.
+    keep_answered: bool,
 }
 
 impl<C: Code> Groups<C> {
-    pub fn new() -> Self {
-        Self { table: FxHashMap::default(), open: FxHashMap::default(), last_id: 0 }
+    pub fn new(keep_answered: bool) -> Self {
+        Self { table: FxHashMap::default(), open: FxHashMap::default(), last_id: 0, keep_answered }
     }
 
     pub fn get(&self, id: GroupId) -> Option<&Group<C>> {
@@ -177,41 +179,75 @@ impl<C: Code> Groups<C> {
     }
 
     /// Starts the tenant's next group. Seal the one that is filling first.
-    pub fn open(&mut self, code: &Arc<C>, tenant: Tenant) -> GroupId {
+    pub fn open(&mut self, code: &Arc<C>, tenant: Tenant, trial: Option<SizeId>) -> GroupId {
+        let id = self.add(code, tenant, Parity::Unsent, trial).id;
+        self.open.insert((code.digest(), tenant), id);
+        id
+    }
+
+    /// A group of one that is sealed from the start.
+    pub fn alone(
+        &mut self,
+        code: &Arc<C>,
+        tenant: Tenant,
+        member: JobId,
+        input: C::Input,
+    ) -> GroupId {
+        let group = self.add(code, tenant, Parity::Missing, None);
+        group.join(member, input);
+        group.id
+    }
+
+    fn add(
+        &mut self,
+        code: &Arc<C>,
+        tenant: Tenant,
+        parity: Parity<C::Output>,
+        trial: Option<SizeId>,
+    ) -> &mut Group<C> {
         self.last_id += 1;
         let (id, size) = (GroupId(self.last_id), code.group_size());
-        let group = Group {
+        self.table.entry(id).or_insert(Group {
             id,
             code: code.clone(),
             tenant,
             members: Vec::with_capacity(size),
             inputs: Vec::with_capacity(size),
             outputs: Vec::with_capacity(size),
-            parity: Parity::Unsent,
-            places: SmallVec::new(),
+            parity,
+            trial,
             live_tasks: 0,
             parity_task: None,
-        };
-        self.table.insert(id, group);
-        self.open.insert((code.digest(), tenant), id);
-        id
+        })
     }
 
     /// Closes the group to new members. Returns it if it was open, and some member still waits.
-    pub fn seal(&mut self, id: GroupId) -> Option<&mut Group<C>> {
+    pub fn seal(&mut self, id: GroupId, waits: impl Fn(JobId) -> bool) -> Option<&Group<C>> {
         let group = self.table.get_mut(&id).filter(|group| group.is_open())?;
         self.open.remove(&(group.code.digest(), group.tenant));
         group.parity = Parity::Missing;
         if group.live_tasks == 0 {
             self.table.remove(&id);
+        } else if !self.keep_answered {
+            group.keep_members(waits);
         }
-        self.table.get_mut(&id)
+        self.table.get(&id)
+    }
+
+    /// Forgets a sealed group that has sent no parity, and returns its members.
+    pub fn dissolve(&mut self, id: GroupId) -> Vec<JobId> {
+        self.table.remove(&id).map_or_else(Vec::new, |group| group.members)
     }
 
     /// Notes that one of the group's tasks has ended. Returns the group if that was its end too.
     pub fn leave(&mut self, id: GroupId) -> Option<Group<C>> {
         let group = self.table.get_mut(&id)?;
         group.live_tasks -= 1;
-        if group.live_tasks == 0 && !group.is_open() { self.table.remove(&id) } else { None }
+        match (group.live_tasks, group.is_open()) {
+            (0, false) => return self.table.remove(&id),
+            (0, true) if !self.keep_answered => _ = self.seal(id, |_| false),
+            _ => {}
+        }
+        None
     }
 }

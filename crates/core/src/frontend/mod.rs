@@ -1,8 +1,9 @@
 //! A frontend's decisions. [`Frontend`] takes an event, asks its parts, and queues actions:
 //!
 //! 1. A query is admitted, and [`servers`] picks a server for it. It becomes one of the [`tasks`].
-//! 2. The [`policy`] plans its redundancy, from the [`latency`] measured and what the [`budget`] allows.
-//! 3. It may take a seat in one of the [`groups`], whose parity query is a task too.
+//! 2. Its [`plan`] follows from the [`latency`] measured, and what the [`budget`] and [`policy`] allow.
+//! 3. If it is still unanswered at the time planned, it gets an exact copy, or a seat in one of the
+//!    [`groups`], whose parity query is a task too.
 //! 4. An output is checked, and answers its query exactly.
 //! 5. If its server stalls, it is sent to another while there is time. If it is overdue all the
 //!    same, its group rebuilds it. At the deadline it is refused.
@@ -17,6 +18,7 @@ mod collection;
 mod crosscheck;
 mod groups;
 mod latency;
+mod plan;
 mod policy;
 mod quarantine;
 mod servers;
@@ -30,7 +32,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use agreement::Stance;
 pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
 use budget::Budget;
 use collection::Collection;
@@ -38,11 +39,12 @@ pub use collection::{Claim, ServerId};
 pub use crosscheck::Checks;
 use crosscheck::{Case, Crosscheck, Step};
 use groups::{Group, GroupId, Groups};
-use latency::Schedule;
+use latency::{Sample, Schedule};
+use plan::Plan;
 pub use policy::{Policy, UnknownPolicy};
 pub use quarantine::Suspect;
 use quarantine::{Ending, Exposure, Held, Quarantine};
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_pcg::Pcg32;
 use servers::{Chore, Flight, Needs, Place, Route, Servers, Watch};
 pub use servers::{Ring, ServerInfo};
@@ -51,15 +53,18 @@ pub use status::{Health, JobStatus, Stats, Status, VersionStatus};
 use tasks::{Task, Tasks, Waiting};
 pub use tenants::Tenant;
 use timers::{Timer, Timers};
-use versions::Versions;
+use versions::{Occasion, Versions};
 
 use crate::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Digest, Role, SizeId, Time};
 
 /// A task goes to no more servers than this, however many turn it away or fail.
-const MOST_TRIES: usize = 5;
-/// From this try on a job waits as long as it can, instead of hoping for a free lane elsewhere.
+const MOST_TRIES: usize = 8;
+/// From this try on, or at the last server that there is, a job waits as long as it can instead of
+/// hoping for a free lane elsewhere.
 const PATIENT_TRY: usize = 3;
+/// If we are this late for a timer, we were not running.
+const PAUSE: Duration = Duration::from_millis(5);
 /// No client waits for a check, so it has this long.
 const CHECK_TIME: Duration = Duration::from_secs(1);
 
@@ -68,7 +73,8 @@ pub struct Config {
     /// Decides this frontend's place on the ring.
     pub name: Arc<str>,
     pub policy: Policy,
-    /// The budget for extra work: spare servers, as a share of those the traffic was sized for.
+    /// Spare servers, as a share of those the traffic was sized for. Idle lanes are used for up to
+    /// a quarter more work whatever this is; a larger share allows more.
     pub spare: f64,
     /// How long before its deadline a response must leave, to reach the client in time. Each query
     /// gets no less than a 32nd of its time, and no more than a quarter.
@@ -108,6 +114,8 @@ pub struct Frontend<C: Code, T> {
     budget: Budget,
     stats: Stats,
     actions: VecDeque<Action<C, T>>,
+    /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
+    woke_at: Time,
     rng: Pcg32,
 }
 
@@ -118,14 +126,15 @@ impl<C: Code, T> Frontend<C, T> {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(config.agreement_floor),
             tasks: Tasks::new(),
-            groups: Groups::new(),
+            groups: Groups::new(config.policy.codes_every_query()),
             collection: Collection::new(),
             quarantine: Quarantine::new(),
             crosscheck: Crosscheck::new(),
             timers: Timers::default(),
-            budget: Budget::new(config.policy, config.spare),
+            budget: Budget::new(config.policy.budget(config.spare)),
             stats: Stats::default(),
             actions: VecDeque::new(),
+            woke_at: Time::ZERO,
             rng: Pcg32::seed_from_u64(config.seed),
             config,
         }
@@ -133,6 +142,9 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Applies one event. `now` must never go backwards.
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
+        if self.timers.first().is_some_and(|(due, _)| now > due + PAUSE) {
+            self.woke_at = now;
+        }
         match event {
             Event::Query(query) => {
                 let expires = self.config.expiry(query.deadline, now);
@@ -222,33 +234,38 @@ impl<C: Code, T> Frontend<C, T> {
         let Query { client, code, input, tenant, deadline, exact_only, min_confidence, claim } =
             query;
         let expires = self.config.expiry(deadline, now);
+        let (policy, bundle) = (self.config.policy, code.digest());
         let version = self.versions.get_or_add(&code);
-        let schedule = Schedule::new(version.stopwatch.timing(expires - now), now, expires);
-        let affordable = self.rng.random::<f32>() < self.budget.cover();
-        let withheld = version.tenants.get(tenant).stance(now) == Stance::Withhold;
-        let exact_only = exact_only || withheld || code.sizes().is_empty();
-        let plan = self.config.policy.plan(&schedule, exact_only, affordable, now);
-        let filling = self.groups.filling(code.digest(), tenant).filter(|_| plan.parity);
+        let schedule =
+            Schedule::new(version.latency.timing(Role::Model, expires - now), now, expires);
+        let exact_only = exact_only || !version.allows_parity(tenant, now);
+        let (budget, stall_risk) = (&self.budget, self.servers.stall_risk());
+        let occasion =
+            Occasion { policy, tenant, exact_only, schedule: &schedule, budget, stall_risk };
+        let mut plan = version.plan(&occasion, now);
 
-        let (route, joins) = match self.place(code.digest(), filling, &schedule, now) {
-            Ok(placed) => placed,
+        let filling = self.groups.filling(bundle, tenant).filter(|_| !exact_only);
+        let may_try = policy.chooses_sizes() && !exact_only;
+        let trial = filling.and_then(|group| self.groups.get(group)?.trial());
+        if let Some(size) = trial.or_else(|| may_try.then(|| version.size_to_try())?) {
+            plan = plan.trying(size, code.sizes()[size.index()].members, schedule.slack);
+        }
+        let joins_now = plan.seat.is_some_and(|seat| seat.join_after.is_zero());
+        let route = match self.place(bundle, filling.filter(|_| joins_now), &schedule, now) {
+            Ok(route) => route,
             Err(refusal) => {
+                self.budget.refused(refusal);
                 return self.actions.push_back(Action::Respond { client, outcome: Err(refusal) });
             }
         };
-        self.budget.earn_resend();
+        self.budget.admitted(&plan);
 
-        let hold_until = if self.config.policy.rebuilds_at_once() { now } else { expires };
-        let waiting = Some(Waiting::new(client, deadline, min_confidence, hold_until, claim));
-        let (role, tried) = (Role::Model, SmallVec::new());
+        let hold_until = if policy.rebuilds_at_once() { now } else { expires };
+        let waiting = Waiting::new(client, deadline, min_confidence, hold_until, claim);
         let id = self.add_task(Task {
-            code: code.clone(),
-            role,
-            input,
-            schedule,
-            group: None,
-            waiting,
-            tried,
+            waiting: Some(waiting),
+            tenant: (!exact_only).then_some(tenant),
+            ..Task::new(code, Role::Model, input, schedule, plan)
         });
         let Some(route) = self.confine(id, route, now) else {
             return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
@@ -256,44 +273,39 @@ impl<C: Code, T> Frontend<C, T> {
 
         // Members never wait for their group: only the parity query does.
         self.send(id, route, now);
-        if plan.parity && self.quarantine.may_join_group(id, &self.servers) {
-            let group = joins.unwrap_or_else(|| self.open_group(&code, tenant, now));
-            self.tasks.get_mut(id).expect("it was just sent").group = Some(group);
-            self.groups.get_mut(group).expect("it is open").job_sent(route.place);
-            self.join_group(group, id, now);
-        }
-        match plan.copy_at {
-            Some(at) if at > now => self.timers.set(at, Timer::Copy(id)),
-            Some(_) => self.copy(id, now),
+        match plan.cover_after() {
+            Some(Duration::ZERO) => self.cover(id, now),
+            Some(age) => self.timers.set(now + age, Timer::Cover(id)),
             None => {}
         }
     }
 
-    /// Finds the query a server, and says whether that lets it join `group`.
+    /// Finds the query a server, if it can one that lets it join `group`.
     fn place(
         &mut self,
         bundle: Digest,
         group: Option<GroupId>,
         schedule: &Schedule,
         now: Time,
-    ) -> Result<(Route, Option<GroupId>), Refusal> {
+    ) -> Result<Route, Refusal> {
         if now >= schedule.expires {
             return Err(Refusal::Deadline);
         }
         let alone = self.needs(bundle, schedule);
-        if let Some(apart_from) = group.and_then(|id| self.groups.get(id)).map(Group::places)
+        if let Some(group) = group
+            && let apart_from = &self.places_of(group)
             && let Some(route) =
                 self.servers.route(&Needs { apart_from, ..alone }, &mut self.rng, now)
             && route.wait <= schedule.safe_wait()
         {
-            return Ok((route, group));
+            return Ok(route);
         }
         match self.servers.route(&alone, &mut self.rng, now) {
             None => Err(Refusal::Unavailable),
-            Some(route) if route.wait > self.longest_wait(schedule, false, now) => {
+            Some(route) if route.wait > self.longest_wait(schedule, now) => {
                 Err(Refusal::Overloaded)
             }
-            Some(route) => Ok((route, None)),
+            Some(route) => Ok(route),
         }
     }
 
@@ -325,9 +337,9 @@ impl<C: Code, T> Frontend<C, T> {
         {
             return None;
         }
-        let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
-        let mut places: SmallVec<[Place; 8]> = match self.group_of(id) {
-            Some(group) => group.places().into(),
+        let longest_wait = self.longest_wait(&task.schedule, now);
+        let mut places = match task.group {
+            Some(group) => self.places_of(group),
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
         places.extend(self.quarantine.keep_from(id));
@@ -338,19 +350,10 @@ impl<C: Code, T> Frontend<C, T> {
             .filter(|route| route.wait <= longest_wait)
     }
 
-    /// Whether one more job for the task would be a precaution, and not a client's best hope.
-    fn is_precaution(&self, id: JobId) -> bool {
-        self.tasks.get(id).is_some_and(|task| task.role.is_parity()) || self.counted_on(id) > 0
-    }
-
     /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
     /// lasting overload that would only swap prompt refusals for late ones.
-    fn longest_wait(&self, schedule: &Schedule, precaution: bool, now: Time) -> Duration {
-        if precaution || self.budget.is_saturated() {
-            schedule.safe_wait()
-        } else {
-            schedule.risky_wait(now)
-        }
+    fn longest_wait(&self, schedule: &Schedule, now: Time) -> Duration {
+        if self.budget.is_saturated() { schedule.safe_wait() } else { schedule.risky_wait(now) }
     }
 
     /// Sends one job for the task.
@@ -358,36 +361,43 @@ impl<C: Code, T> Frontend<C, T> {
         let Some(task) = self.tasks.get(id) else { return };
         let (link, policy) = (route.place.link, self.config.policy);
         // A job that we have written off still takes up a lane, so its replacement is extra work.
-        let extra = task.role.is_parity() || self.flights_of(id).next().is_some();
-        let longest_wait = self.longest_wait(&task.schedule, self.is_precaution(id), now);
-        let pulse = policy.heartbeat(&task.schedule, self.servers.working_for_us());
+        let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
+        let longest_wait = self.longest_wait(&task.schedule, now);
+        let pulse = task.plan.heartbeat;
         let task = self.tasks.get_mut(id).expect("it was just there");
         task.tried.push(link);
-        if let Some(group) = task.group.and_then(|group| self.groups.get_mut(group)) {
-            group.job_sent(route.place);
-        }
 
-        let Schedule { timing, slack, last_start, expires, .. } = task.schedule;
+        let Schedule { timing, last_start, expires, .. } = task.schedule;
         let patience = if policy.is_blind() {
             last_start - now
-        } else if task.tried.len() < PATIENT_TRY {
-            // The cap is for long timeouts: a job counts as overdue only after its patience.
-            route.wait + (slack / 5).min(4 * timing.median)
+        } else if task.tried.len() < PATIENT_TRY.min(self.servers.holding(task.code.digest())) {
+            route.wait + task.schedule.patience()
         } else {
             longest_wait
         };
         let watch = pulse.map(|pulse| Watch {
             longest_silence: pulse + timing.grace,
-            overdue_at: now + patience + timing.overdue + timing.grace,
+            overdue_at: now + task.schedule.overdue_after(patience),
         });
-        // With no idea of the queues, it is as well off in this one as in any other.
-        let patience = if timing.measured { patience } else { last_start - now };
+        // With no idea of the queues, a query is as well off in this one as in any other.
+        let patience = if timing.measured || extra { patience } else { last_start - now };
 
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
         let (sent_at, start_by) = (now, last_start);
-        let flight = Flight { job: id, bundle, role, sent_at, expires, watch, written_off: false };
+        let flight = Flight {
+            job: id,
+            extra,
+            bundle,
+            role,
+            sent_at,
+            expires,
+            watch,
+            written_off: false,
+            stalled: false,
+            to_suspect: false,
+        };
         self.quarantine.launched(Exposure::of(&flight, route.place));
-        self.servers.launch(link, flight);
+        self.servers.launch(link, flight, timing.turn);
         let keep = task.keep();
         let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
@@ -399,6 +409,12 @@ impl<C: Code, T> Frontend<C, T> {
         tried.filter_map(move |&link| self.servers.flight(link, id))
     }
 
+    /// Where the jobs of a group's members and its parity run.
+    fn places_of(&self, group: GroupId) -> SmallVec<[Place; 8]> {
+        let tasks = self.groups.get(group).into_iter().flat_map(Group::tasks);
+        tasks.flat_map(|task| self.flights_of(task)).map(|(place, _)| place).collect()
+    }
+
     /// How many of the task's jobs show no sign of trouble.
     fn counted_on(&self, id: JobId) -> usize {
         self.flights_of(id).filter(|(_, flight)| !flight.written_off).count()
@@ -407,12 +423,22 @@ impl<C: Code, T> Frontend<C, T> {
 
 /// Redundancy, before any sign of trouble.
 impl<C: Code, T> Frontend<C, T> {
+    /// Carries out the plan of a query that is still unanswered.
+    fn cover(&mut self, id: JobId, now: Time) {
+        match self.tasks.get(id).filter(|task| task.group.is_none() && task.waiting.is_some()) {
+            Some(task) if task.plan.seat.is_some() => self.join_group(id, now),
+            Some(_) if self.budget.can_spend() => self.copy(id, now),
+            _ => {}
+        }
+    }
+
     /// Sends a second job for a task that may not need one, if some server has room.
     fn copy(&mut self, id: JobId, now: Time) {
         if self.counted_on(id) < 2
             && let Some(route) = self.route_again(id, now)
         {
             self.stats.copies += 1;
+            self.budget.spend(1.0);
             self.send(id, route, now);
         }
     }
@@ -421,45 +447,89 @@ impl<C: Code, T> Frontend<C, T> {
         self.groups.get(self.tasks.get(id)?.group?)
     }
 
-    /// Starts the tenant's next group, sealing the one that was filling.
-    fn open_group(&mut self, code: &Arc<C>, tenant: Tenant, now: Time) -> GroupId {
-        if let Some(previous) = self.groups.filling(code.digest(), tenant) {
-            self.seal(previous, now);
+    /// Seats a query in its tenant's group that is filling, or else in the next.
+    fn join_group(&mut self, id: JobId, now: Time) {
+        let Some(task) = self.tasks.get(id) else { return };
+        let (Some(seat), Some(tenant)) = (task.plan.seat, task.tenant) else { return };
+        let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
+        // Parity needs a server of its own.
+        let room = self.servers.holding(code.digest()).saturating_sub(1);
+        if room == 0 || !self.quarantine.may_join_group(id, &self.servers) {
+            return;
         }
-        self.groups.open(code, tenant)
-    }
 
-    fn join_group(&mut self, id: GroupId, member: JobId, now: Time) {
-        let (Some(group), Some(task)) = (self.groups.get_mut(id), self.tasks.get(member)) else {
+        let filling = self.groups.filling(code.digest(), tenant);
+        let group = match filling.filter(|&group| self.fits_in(id, group, seat.trial)) {
+            Some(group) => group,
+            None if self.budget.can_spend() || self.config.policy.is_blind() => {
+                filling.into_iter().for_each(|previous| self.seal(previous, now));
+                self.groups.open(&code, tenant, seat.trial)
+            }
+            None => return,
+        };
+        let (Some(task), Some(joined)) = (self.tasks.get_mut(id), self.groups.get_mut(group))
+        else {
             return;
         };
-        group.join(member, task.input.clone());
-        // A group is full at k members, or when its parity query needs the only server left.
-        let room = self.servers.holding(task.code.digest()) - 1;
-        if group.members().len() >= task.code.group_size().min(room) {
-            self.seal(id, now);
+        task.group = Some(group);
+        joined.join(id, task.input.clone());
+        if joined.members().len() >= seat.members.min(room) {
+            self.seal(group, now);
         } else if !self.config.policy.fills_groups() {
-            self.timers.set(task.schedule.last_call, Timer::Seal(id));
+            self.timers.set(seal_at, Timer::Seal(group));
         }
     }
 
-    /// Closes the group to new members, and sends what will protect those that still wait.
+    /// One stall must not take two members.
+    fn fits_in(&self, id: JobId, group: GroupId, trial: Option<SizeId>) -> bool {
+        let places = self.places_of(group);
+        self.groups.get(group).is_some_and(|group| group.trial() == trial)
+            && !self.flights_of(id).any(|(own, _)| places.iter().any(|it| it.link == own.link))
+    }
+
+    /// Closes the group to new members, and sends the best that fits the time that they have left.
     fn seal(&mut self, id: GroupId, now: Time) {
-        let Some(group) = self.groups.seal(id) else { return };
-        let waiting =
-            group.members().iter().filter_map(|&it| Some((it, self.tasks.get(it)?.schedule)));
-        let waiting: SmallVec<[(JobId, Schedule); 4]> = waiting.collect();
-        // The same work buys a lone member an exact answer.
-        if let ([(only, _)], false) = (&waiting[..], self.config.policy.fills_groups()) {
-            return self.copy(*only, now);
+        let Some(group) = self.groups.seal(id, |member| self.tasks.contains(member)) else {
+            return;
+        };
+        let (code, members) = (group.code(), group.members());
+        let expiries = members.iter().filter_map(|&it| Some(self.tasks.get(it)?.schedule.expires));
+        let left = expiries.min().expect("some member waits") - now;
+        let trial =
+            group.trial().filter(|size| code.sizes()[size.index()].members == members.len());
+        let role = match trial {
+            _ if self.config.policy.fills_groups() => {
+                code.best_size(members.len()).map(Role::Parity)
+            }
+            Some(size) => Some(Role::Parity(size)),
+            None => self.versions.get_or_add(code).best_role(members.len(), left),
+        };
+        match role {
+            Some(Role::Parity(size)) => self.send_parity(id, size, now),
+            // A group that sends no parity was never one.
+            copy_or_nothing => {
+                for member in self.groups.dissolve(id) {
+                    self.tasks.get_mut(member).into_iter().for_each(|task| task.group = None);
+                    copy_or_nothing.into_iter().for_each(|_| self.copy(member, now));
+                }
+            }
         }
-        let most_patient = waiting.iter().map(|(_, it)| *it).max_by_key(|it| it.expires);
-        let schedule = most_patient.expect("some member waits");
-        let (code, members) = (group.code().clone(), group.members().len());
-        let size = code.best_size(members).expect("each count has a size");
-        self.stats.count_group(members);
-        let (role, input, tried) = (Role::Parity(size), group.encode(size), SmallVec::new());
-        let task = Task { code, role, input, schedule, group: Some(id), waiting: None, tried };
+    }
+
+    fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
+        let group = self.groups.get_mut(id).expect("it has live tasks");
+        let members = group.members().iter().filter_map(|&member| self.tasks.get(member));
+        let most_patient = members.max_by_key(|task| task.schedule.expires).expect("one waits");
+        let (code, role, expires) =
+            (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
+        let plan = Plan { heartbeat: most_patient.plan.heartbeat, ..Plan::NONE };
+        let latency = &self.versions.get_or_add(&code).latency;
+        let schedule = Schedule::new(latency.timing(role, expires - now), now, expires);
+        self.budget.spend(latency.cost(size));
+        self.stats.count_group(group.members().len());
+
+        let task =
+            Task { group: Some(id), ..Task::new(code, role, group.encode(size), schedule, plan) };
         let task = self.add_task(task);
         self.groups.get_mut(id).expect("it has live tasks").set_parity_task(task);
         match self.route_again(task, now) {
@@ -517,11 +587,17 @@ impl<C: Code, T> Frontend<C, T> {
         let Some(version) = self.versions.get_mut(flight.bundle) else {
             return self.servers.finished_job(link, false);
         };
-        let took = (now - flight.sent_at).saturating_sub(queued);
-        let usual = version.stopwatch.learned();
-        self.servers.finished_job(link, usual.is_none_or(|it| took <= it.overdue + it.grace / 2));
+        let sample = Sample { total: now - flight.sent_at, queued, ran };
+        let usual = version.latency.measured(flight.role);
+        let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
+        self.servers.finished_job(link, is_prompt);
+        if flight.stalled || flight.sent_at < self.woke_at {
+            return;
+        }
         if self.servers.is_typical(link, flight.bundle) {
-            version.stopwatch.record(took, ran);
+            version.latency.record(flight.role, sample);
+        } else if !flight.to_suspect {
+            version.latency.record_mishap(flight.role, sample);
         }
     }
 
@@ -558,7 +634,12 @@ impl<C: Code, T> Frontend<C, T> {
         let waiting = self.tasks.get(member)?.waiting.as_ref()?;
         if now < waiting.hold_until
             || self.quarantine.blame(member, &self.servers).is_some()
-            || self.versions.get(group.code().digest())?.tenants.get(group.tenant()).is_too_low()
+            || self
+                .versions
+                .get(group.code().digest())?
+                .tenants
+                .agreement_of(group.tenant())
+                .is_too_low()
         {
             return None;
         }
@@ -586,6 +667,11 @@ impl<C: Code, T> Frontend<C, T> {
         let outcome =
             outcome.map_err(|why| self.quarantine.blame(id, &self.servers).unwrap_or(why));
         self.quarantine.leave(id);
+        match (task.role, &outcome) {
+            (Role::Model, Ok(_)) => {}
+            (Role::Model, Err(refusal)) => self.budget.refused(*refusal),
+            (Role::Parity(_), outcome) => self.budget.parity_ended(outcome.as_ref().err().copied()),
+        }
         for link in unwanted {
             self.actions.push_back(Action::Send { link, message: ToServer::Cancel(id) });
         }
@@ -605,9 +691,6 @@ impl<C: Code, T> Frontend<C, T> {
         let Some(flight) = self.servers.land(link, id) else {
             return self.cut_off(link, Disconnect::Garbage, now);
         };
-        if let Some(group) = self.tasks.get(id).and_then(|task| self.groups.get_mut(task.group?)) {
-            group.job_dropped(link);
-        }
         let ending = match why {
             DropReason::Failed => Ending::Failed,
             DropReason::Lost => Ending::Lost,
@@ -640,16 +723,32 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// The job's server stalled, died or talked nonsense.
     fn job_in_trouble(&mut self, id: JobId, now: Time) {
-        if self.config.policy.resends()
-            && self.counted_on(id) == 0
-            && self.is_still_needed(id)
-            && let Some(route) = self.route_again(id, now)
-            && self.budget.spend_resend()
-        {
-            self.stats.resends += 1;
-            self.send(id, route, now);
+        if self.config.policy.resends() && self.counted_on(id) == 0 && self.is_still_needed(id) {
+            self.rescue_with_parity(id, now);
+            if let Some(route) = self.route_again(id, now)
+                && self.budget.spend_resend()
+            {
+                self.stats.resends += 1;
+                self.send(id, route, now);
+            }
         }
         self.give_up_if_hopeless(id, Refusal::Unavailable, now);
+    }
+
+    /// Gives a query a group of its own at once, if it has none and that is surer than a copy.
+    fn rescue_with_parity(&mut self, id: JobId, now: Time) {
+        if self.config.policy.chooses_sizes()
+            && let Some(task) = self.tasks.get_mut(id).filter(|task| task.group.is_none())
+            && let Some(tenant) = task.tenant
+            && let Some(version) = self.versions.get(task.code.digest())
+            && let Some(Role::Parity(size)) = version.best_role(1, task.schedule.expires - now)
+            && self.quarantine.may_join_group(id, &self.servers)
+            && self.budget.spend_resend()
+        {
+            let group = self.groups.alone(&task.code, tenant, id, task.input.clone());
+            task.group = Some(group);
+            self.send_parity(group, size, now);
+        }
     }
 
     /// Turns to the group for a task in trouble, or refuses it if nothing is left that could answer.
@@ -658,11 +757,12 @@ impl<C: Code, T> Frontend<C, T> {
         let is_blamed = self.quarantine.blame(id, &self.servers).is_some();
         let Some(task) = self.tasks.get_mut(id) else { return };
         let group = task.group.and_then(|group| self.groups.get_mut(group));
-        match (&mut task.waiting, group) {
-            (Some(waiting), Some(group)) if group.may_rebuild() && !is_blamed => {
-                waiting.hold_until = waiting.hold_until.min(task.schedule.overdue_at);
-                return self.timers.set(waiting.hold_until, Timer::Release(id));
-            }
+        if let Some(waiting) = &mut task.waiting {
+            waiting.hold_until = waiting.hold_until.min(task.schedule.overdue_at);
+            self.timers.set(waiting.hold_until, Timer::Release(id));
+        }
+        match (&task.waiting, group) {
+            (Some(_), Some(group)) if group.may_rebuild() && !is_blamed => return,
             _ if in_flight => return,
             (None, Some(group)) if task.role.is_parity() => group.lose_parity(),
             _ => {}
@@ -713,8 +813,10 @@ impl<C: Code, T> Frontend<C, T> {
             let tried = &self.servers.all_but(&reached);
             let needs = Needs { tried, ..self.needs(task.code.digest(), &task.schedule) };
             let known = self.servers.route(&needs, &mut self.rng, now);
-            if let Some(known) = known.filter(|it| it.wait <= task.schedule.safe_wait()) {
-                return Some(known);
+            // If it were turned away it could go nowhere else, so it is ready for a long wait.
+            let wait = self.longest_wait(&task.schedule, now);
+            if let Some(known) = known.filter(|it| it.wait <= wait) {
+                return Some(Route { wait, ..known });
             }
         }
         self.quarantine.lets_through(id, &self.servers).then_some(route)
@@ -790,10 +892,20 @@ impl<C: Code, T> Frontend<C, T> {
         // A spot check takes no lane that a query could want. A dispute is worth a wait.
         let patience = if witnesses.len() > 1 { CHECK_TIME } else { Duration::ZERO };
         self.crosscheck.wait_for(id, case);
-        let flight =
-            Flight { job: id, bundle, role, sent_at, expires, watch: None, written_off: true };
-        self.servers.launch(link, flight);
         let (start_by, extra, pulse, keep) = (expires, true, None, None);
+        let flight = Flight {
+            job: id,
+            extra,
+            bundle,
+            role,
+            sent_at,
+            expires,
+            watch: None,
+            written_off: true,
+            stalled: false,
+            to_suspect: false,
+        };
+        self.servers.launch(link, flight, Duration::ZERO);
         let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
@@ -819,7 +931,7 @@ impl<C: Code, T> Frontend<C, T> {
             self.timers.remove_first();
             match timer {
                 Timer::Seal(group) => self.seal(group, now),
-                Timer::Copy(id) => self.copy(id, now),
+                Timer::Cover(id) => self.cover(id, now),
                 Timer::Release(id) => self.release(id, now),
                 Timer::Expire(id) => {
                     self.release(id, now);
@@ -847,7 +959,9 @@ impl<C: Code, T> Frontend<C, T> {
         self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
         self.actions.extend(self.quarantine.review(&self.servers, now).map(Action::Share));
         self.versions.forget_unused();
-        self.budget.review(self.servers.usage(now));
+        // Where models are placed apart, the busiest of them sets the budget.
+        let usage = self.versions.iter().map(|it| self.servers.usage(it.code.digest(), now));
+        self.budget.review(usage.max_by(|a, b| a.busy.total_cmp(&b.busy)).unwrap_or_default());
     }
 
     /// Most queries are answered long before their timers, which should not wake the driver.
@@ -855,7 +969,9 @@ impl<C: Code, T> Frontend<C, T> {
         while let Some((_, timer)) = self.timers.first() {
             let live = match timer {
                 Timer::Seal(group) => self.groups.get(group).is_some_and(Group::is_open),
-                Timer::Copy(id) | Timer::Release(id) | Timer::Expire(id) => self.tasks.contains(id),
+                Timer::Cover(id) | Timer::Release(id) | Timer::Expire(id) => {
+                    self.tasks.contains(id)
+                }
             };
             if live {
                 return;

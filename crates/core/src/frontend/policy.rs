@@ -3,19 +3,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::latency::Schedule;
-use crate::Time;
+use super::plan::{Limits, Plan, Seat};
 
-/// The most heartbeats that a frontend asks for, from all of its servers together.
-const HEARTBEATS_PER_SECOND: u32 = 1000;
-
-/// The redundancy that a query gets before any sign of trouble.
-#[derive(Default)]
-pub(super) struct Plan {
-    /// A seat in a group.
-    pub parity: bool,
-    /// An exact copy, if it is still unanswered then.
-    pub copy_at: Option<Time>,
-}
+/// Under `resend` a copy is for stragglers: no more than this share of queries.
+const STRAGGLERS: f32 = 0.16;
 
 /// How a frontend spends the spare capacity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,47 +56,53 @@ impl Policy {
         if self == Self::Replicate { 1.0 } else { spare }
     }
 
-    pub(super) fn plan(
-        self,
-        schedule: &Schedule,
-        exact_only: bool,
-        affordable: bool,
-        now: Time,
-    ) -> Plan {
-        let copy_at = |at| Plan { parity: false, copy_at: Some(at) };
-        let stragglers = schedule.few_are_left_at_last_call().then_some(schedule.last_call);
-        // A query that is likely to run out of time would be a loss that its group cannot spare.
-        let hopeless = schedule.slack.is_zero();
+    /// What its plans may not do, or `None` if it has only the standing plan. `k` is 1 for a query
+    /// that takes no reconstruction.
+    pub(super) fn limits(self, k: usize) -> Option<Limits> {
+        let free = Limits { parity: k > 1, always_group: None, most_copied: 1.0, heartbeats: true };
         match self {
-            Self::Parm => Plan { parity: !exact_only, copy_at: None },
-            Self::Plain => Plan::default(),
-            _ if hopeless || !affordable => Plan::default(),
-            Self::Auto | Self::Coded if exact_only => copy_at(schedule.last_call),
-            // An exact answer is better than a rebuilt one, so parity is for when time is short.
-            Self::Auto => Plan { parity: !schedule.has_time_to_ask_twice(), copy_at: stragglers },
-            Self::Coded => Plan { parity: true, copy_at: stragglers },
-            Self::Resend => Plan { parity: false, copy_at: stragglers },
-            // With no other way to notice a stall, it does not wait longer than it must.
-            Self::Hedge => copy_at(schedule.last_call.min(now + 2 * schedule.timing.overdue)),
-            Self::Replicate => copy_at(now),
+            Self::Auto => Some(free),
+            Self::Coded => Some(Limits { always_group: Some(k), ..free }),
+            Self::Resend => Some(Limits { parity: false, most_copied: STRAGGLERS, ..free }),
+            Self::Hedge => Some(Limits { parity: false, heartbeats: false, ..free }),
+            Self::Parm | Self::Plain | Self::Replicate => None,
         }
     }
 
-    /// How long a server that holds a job may stay silent.
-    ///
-    /// Heartbeats are most of a frontend's messages, so the more servers it has jobs on, the less
-    /// often each is to send one. Parity covers what that lets through.
-    pub(super) fn heartbeat(self, schedule: &Schedule, working: usize) -> Option<Duration> {
-        let heartbeat = match self {
-            // With nothing to fall back on, early warning is worth any number of messages.
-            Self::Resend => schedule.slack / 8,
-            _ if self.resends() => {
-                let affordable = Duration::from_secs(1) * working as u32 / HEARTBEATS_PER_SECOND;
-                affordable.max(schedule.slack / 2)
-            }
-            _ => return None,
+    /// The plan that needs no odds, and so is also the one for a model that is still being timed.
+    pub(super) fn standing_plan(self, k: usize, schedule: &Schedule) -> Plan {
+        let Schedule { slack, timing, .. } = *schedule;
+        let seat = |seal_after| {
+            Some(Seat { join_after: Duration::ZERO, seal_after, members: k, trial: None })
         };
-        Some(heartbeat.max(schedule.timing.grace))
+        let watched =
+            |beats: u32| Plan { heartbeat: Some((slack / beats).max(timing.grace)), ..Plan::NONE };
+        match self {
+            Self::Auto if slack >= timing.nearly_all => watched(2),
+            Self::Auto | Self::Coded if k > 1 => Plan { seat: seat(slack), ..watched(2) },
+            Self::Auto | Self::Coded => Plan { copy_after: Some(slack), ..watched(2) },
+            Self::Parm if k > 1 => Plan { seat: seat(Duration::MAX), ..Plan::NONE },
+            Self::Parm | Self::Plain => Plan::NONE,
+            Self::Hedge => Plan { copy_after: Some(slack), ..Plan::NONE },
+            Self::Resend => watched(8),
+            Self::Replicate => Plan { copy_after: Some(Duration::ZERO), ..watched(2) },
+        }
+    }
+
+    /// The share of spare servers that it may keep busy. The rivals that copy every query are not
+    /// held to a budget that would defeat them.
+    pub(super) fn budget(self, spare: f64) -> f64 {
+        if matches!(self, Self::Hedge | Self::Replicate | Self::Parm) { 1.0 } else { spare }
+    }
+
+    /// Whether it uses every size of parity query, and so must keep each of them timed.
+    pub(super) fn chooses_sizes(self) -> bool {
+        matches!(self, Self::Auto | Self::Coded)
+    }
+
+    /// Whether parity also covers the members that have been answered by the time it leaves.
+    pub(super) fn codes_every_query(self) -> bool {
+        matches!(self, Self::Coded | Self::Parm)
     }
 
     /// Whether it ignores servers' load, and so neither reroutes a job nor refuses one at admission.

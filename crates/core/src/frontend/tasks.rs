@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 
 use super::groups::GroupId;
 use super::latency::Schedule;
-use super::{Action, Answer, Claim, LinkId, Refusal};
+use super::plan::Plan;
+use super::{Action, Answer, Claim, LinkId, Refusal, Tenant};
 use crate::protocol::{JobId, Keep, Tag};
 use crate::{Code, Role, Time};
 
@@ -17,6 +18,9 @@ pub struct Task<C: Code, T> {
     pub role: Role,
     pub input: C::Input,
     pub schedule: Schedule,
+    pub plan: Plan,
+    /// Whose groups it may join. `None` if it takes no reconstruction.
+    pub tenant: Option<Tenant>,
     pub group: Option<GroupId>,
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
@@ -25,6 +29,11 @@ pub struct Task<C: Code, T> {
 }
 
 impl<C: Code, T> Task<C, T> {
+    pub fn new(code: Arc<C>, role: Role, input: C::Input, schedule: Schedule, plan: Plan) -> Self {
+        let tried = SmallVec::new();
+        Self { code, role, input, schedule, plan, tenant: None, group: None, tried, waiting: None }
+    }
+
     /// What its servers should keep, in case we fall silent.
     pub fn keep(&self) -> Option<Keep> {
         let waiting = self.waiting.as_ref().filter(|_| self.role == Role::Model)?;

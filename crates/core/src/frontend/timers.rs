@@ -9,8 +9,8 @@ use crate::protocol::JobId;
 pub enum Timer {
     /// The group's parity query can wait no longer.
     Seal(GroupId),
-    /// The query gets a second job.
-    Copy(JobId),
+    /// The query gets the copy or the seat that was planned for it.
+    Cover(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
     Expire(JobId),

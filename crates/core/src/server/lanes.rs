@@ -1,7 +1,11 @@
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use super::Held;
+use super::times::{Kind, RunTimes};
 use crate::Time;
+use crate::protocol::{Load, Opening};
 
 /// About how far back the usage figures look.
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
@@ -11,8 +15,7 @@ pub struct Lanes {
     slots: Vec<Option<Running>>,
     /// Whether they are the rows of one batch, so that none starts while another runs.
     batches: bool,
-    /// A moving average of how long one inference takes here.
-    usual_run: Duration,
+    times: RunTimes,
     busy: Usage,
     extra: Usage,
     /// Spent on jobs that were not redundant.
@@ -22,6 +25,10 @@ pub struct Lanes {
 pub struct Running {
     pub job: Held,
     pub started: Time,
+    expected_end: Time,
+    kind: Kind,
+    /// The lanes in use as it started, its own included.
+    crowd: usize,
 }
 
 impl Lanes {
@@ -29,7 +36,7 @@ impl Lanes {
         Self {
             slots: (0..count).map(|_| None).collect(),
             batches,
-            usual_run: Duration::ZERO,
+            times: RunTimes::default(),
             busy: Usage::default(),
             extra: Usage::default(),
             demand: Duration::ZERO,
@@ -65,10 +72,17 @@ impl Lanes {
         self.slots.iter().position(Option::is_none)
     }
 
-    pub fn start(&mut self, lane: usize, job: Held, now: Time) {
+    pub fn start(&mut self, lane: usize, job: Held, kind: Kind, now: Time) {
         self.busy.change(1, now);
         self.extra.change(job.extra.into(), now);
-        self.slots[lane] = Some(Running { job, started: now });
+        let crowd = self.in_use();
+        let expected_end = now + self.times.expected(kind, crowd);
+        self.slots[lane] = Some(Running { job, started: now, expected_end, kind, crowd });
+        if self.batches {
+            for row in self.slots.iter_mut().flatten() {
+                (row.expected_end, row.crowd) = (expected_end, crowd);
+            }
+        }
     }
 
     pub fn finish(&mut self, lane: usize, now: Time) -> Option<Running> {
@@ -85,35 +99,87 @@ impl Lanes {
         self.demand / self.count() as u32
     }
 
-    pub fn learn(&mut self, ran: Duration) {
-        self.usual_run = if self.usual_run.is_zero() {
-            ran
-        } else {
-            // The cap keeps one freeze from passing for a slower model.
-            (self.usual_run * 15 + ran.min(self.usual_run * 5 / 4)) / 16
-        };
+    pub fn learn(&mut self, running: &Running, now: Time) {
+        self.times.record(running.kind, now - running.started, running.crowd);
     }
 
-    /// When a job with `ahead` others queued before it can expect a lane.
-    pub fn expected_start(&self, ahead: usize, now: Time) -> Time {
-        if self.room() > 0 && self.in_use() + ahead < self.count() {
-            return now;
+    /// When a job can expect a lane, behind those that are queued. With no `kind` it is taken to be
+    /// a query like the last.
+    pub fn opening(
+        &self,
+        kind: Option<Kind>,
+        queue: impl ExactSizeIterator<Item = Kind>,
+        now: Time,
+    ) -> Opening {
+        if self.batches {
+            return self.next_batch(kind, queue, now);
         }
-        let free_at = |slot: &Option<Running>| {
-            slot.as_ref().map_or(now, |running| (running.started + self.usual_run).max(now))
-        };
-        let mut times: Vec<Time> = self.slots.iter().map(free_at).collect();
-        // A batch waits for every lane.
-        let nth = if self.batches { self.count() - 1 } else { ahead % self.count() };
-        let (_, &mut turn, _) = times.select_nth_unstable(nth);
-        turn + self.usual_run * (ahead / self.count()) as u32
+        let room = self.count().saturating_sub(self.in_use() + queue.len()) as u16;
+        if room > 0 {
+            return Opening { wait: Duration::ZERO, room, is_batch: false };
+        }
+        let mut lanes: BinaryHeap<_> = self.free_times(now).map(Reverse).collect();
+        for ahead in queue {
+            let mut first = lanes.peek_mut().expect("there is a lane");
+            first.0 = first.0 + self.times.usual(ahead);
+        }
+        let wait = lanes.peek().map_or(now, |first| first.0) - now;
+        Opening { wait, room: 1, is_batch: false }
     }
 
-    /// The recent shares of lane time spent on any job and on redundant ones, in percent.
-    pub fn usage_percent(&self) -> (u8, u8) {
-        let percent = |usage: &Usage| (100.0 * usage.average / self.count() as f32).round() as u8;
-        (percent(&self.busy), percent(&self.extra))
+    /// The job joins the first batch of its model that has room, or else follows them all.
+    fn next_batch(
+        &self,
+        kind: Option<Kind>,
+        queue: impl Iterator<Item = Kind>,
+        now: Time,
+    ) -> Opening {
+        let mut batches: Vec<(Kind, usize)> = Vec::new();
+        let place_for = |batches: &[(Kind, usize)], job: Option<Kind>| {
+            let is_like =
+                |first: Kind| job.map_or(!first.1.is_parity(), |job| is_same_model(first, job));
+            batches.iter().position(|&(first, rows)| is_like(first) && rows < self.count())
+        };
+        for job in queue {
+            match place_for(&batches, Some(job)) {
+                Some(place) => batches[place].1 += 1,
+                None => batches.push((job, 1)),
+            }
+        }
+        let (ahead, own) = batches.split_at(place_for(&batches, kind).unwrap_or(batches.len()));
+        let ahead: Duration =
+            ahead.iter().map(|&(kind, rows)| self.times.expected(kind, rows)).sum();
+        let running = self.free_times(now).max().unwrap_or(now) - now;
+        let room = self.count() - own.first().map_or(0, |&(_, rows)| rows);
+        Opening { wait: running + ahead, room: room as u16, is_batch: true }
     }
+
+    fn free_times(&self, now: Time) -> impl Iterator<Item = Time> {
+        let free_at = |running: &Running| running.expected_end;
+        self.slots.iter().map(move |slot| slot.as_ref().map_or(now, free_at).max(now))
+    }
+
+    /// The report for a frontend, given how many of the jobs are not its own.
+    pub fn load(
+        &self,
+        others: usize,
+        queue: impl ExactSizeIterator<Item = Kind>,
+        now: Time,
+    ) -> Load {
+        let percent = |usage: &Usage| (100.0 * usage.average / self.count() as f32).round() as u8;
+        Load {
+            others: others.try_into().unwrap_or(u16::MAX),
+            busy_percent: percent(&self.busy),
+            extra_percent: percent(&self.extra),
+            crowding_percent: (100.0 * self.times.crowding()).round() as i8,
+            opening: Some(self.opening(None, queue, now)),
+        }
+    }
+}
+
+/// A parity model is another model, but the same one at all of its sizes.
+pub fn is_same_model(a: Kind, b: Kind) -> bool {
+    (a.0, a.1.is_parity()) == (b.0, b.1.is_parity())
 }
 
 /// A number of lanes, and its average over time.

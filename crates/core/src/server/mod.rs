@@ -5,17 +5,17 @@ mod lanes;
 mod retained;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, Event, PeerId};
-use lanes::Lanes;
+use lanes::{Lanes, is_same_model};
 use retained::Retained;
+use times::Kind;
 
-use crate::protocol::{
-    DropReason, Job, JobId, Keep, Load, News, Tag, ToFrontend, ToServer, Version,
-};
+use crate::protocol::{DropReason, Job, JobId, Keep, News, Tag, ToFrontend, ToServer, Version};
 use crate::{Digest, PeerClock, Role, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
@@ -81,9 +81,8 @@ struct Queued<I> {
 }
 
 impl<I> Queued<I> {
-    /// A parity model is another model, but the same one at all of its sizes.
-    fn model(&self) -> (Digest, bool) {
-        (self.bundle, self.role.is_parity())
+    fn kind(&self) -> Kind {
+        (self.bundle, self.role)
     }
 }
 
@@ -219,7 +218,12 @@ impl<I, O: Clone> Server<I, O> {
         // Saying no at once leaves the frontend time to ask elsewhere.
         if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
             || queued_bytes >= room
-            || self.lanes.expected_start(self.queue.len(), now) > start_by
+            || now
+                + self
+                    .lanes
+                    .opening(Some((job.bundle, job.role)), self.queue.iter().map(Queued::kind), now)
+                    .wait
+                > start_by
         {
             return self.tell(from, News::Dropped { job: job.id, why: DropReason::Busy }, now);
         }
@@ -232,16 +236,16 @@ impl<I, O: Clone> Server<I, O> {
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
     fn start_oldest(&mut self, now: Time) {
-        let Some(model) = self.queue.front().map(Queued::model) else { return };
+        let Some(oldest) = self.queue.front().map(Queued::kind) else { return };
         for place in 0..self.lanes.room() {
-            let next = self.queue.iter().position(|queued| queued.model() == model);
+            let next = self.queue.iter().position(|queued| is_same_model(queued.kind(), oldest));
             let Some(Queued { job, bundle, role, input, .. }) =
                 next.and_then(|at| self.queue.remove(at))
             else {
                 return;
             };
             let lane = self.lanes.free_lane().expect("there is room");
-            self.lanes.start(lane, job, now);
+            self.lanes.start(lane, job, (bundle, role), now);
             self.outbox.insert(place, Action::Start { lane, bundle, role, input });
         }
     }
@@ -249,7 +253,7 @@ impl<I, O: Clone> Server<I, O> {
     fn finish(&mut self, lane: usize, result: Result<(Digest, O), DropReason>, now: Time) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
         if result.is_ok() {
-            self.lanes.learn(now - running.started);
+            self.lanes.learn(&running, now);
         }
         let result = if self.is_ejected { Err(DropReason::NotServing) } else { result };
         self.pass_on(&running.job, result.as_ref().ok(), now);
@@ -323,9 +327,8 @@ impl<I, O: Clone> Server<I, O> {
         let pulse = held().filter(|job| job.peer == to).filter_map(|job| job.pulse).min();
         peer.pulse = pulse.map(|pulse| Pulse::within(pulse, now));
 
-        let others = held().filter(|job| job.peer != to).count().try_into().unwrap_or(u16::MAX);
-        let (busy_percent, extra_percent) = self.lanes.usage_percent();
-        let load = Load { others, busy_percent, extra_percent };
+        let others = held().filter(|job| job.peer != to).count();
+        let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, news } });
     }
 }

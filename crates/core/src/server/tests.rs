@@ -237,3 +237,32 @@ fn what_is_kept_is_bounded_in_bytes_and_freed_after_the_deadline() {
     }
     assert_eq!(server.retained_bytes(), 0);
 }
+
+#[test]
+fn the_wait_behind_a_slow_model_is_known_beside_a_quick_one() {
+    let other = |id, sent_ms| {
+        let mut event = run(id, sent_ms, sent_ms + 100);
+        if let Event::Message { message: ToServer::Run(job), .. } = &mut event {
+            job.bundle = OTHER;
+        }
+        event
+    };
+    let mut server = server(1);
+    server.handle(other(0, 0), at(0));
+    drain(&mut server, 0);
+    server.handle(finished(), at(32));
+    for id in 1..=50 {
+        let start = 29 + 3 * id;
+        server.handle(run(id, start, start + 5), at(start));
+        drain(&mut server, start);
+        server.handle(finished(), at(start + 3));
+    }
+    server.handle(other(100, 200), at(200));
+    drain(&mut server, 200);
+
+    server.handle(run(101, 201, 225), at(201));
+    server.handle(run(102, 201, 233), at(201));
+    server.handle(run(103, 201, 236), at(201));
+    server.handle(run(104, 201, 236), at(201));
+    assert_eq!(drain(&mut server, 201), ["Busy 101", "Busy 104"]);
+}

@@ -49,7 +49,7 @@ fn another_processor_is_no_lie() {
 fn a_model_that_is_unsteady_everywhere_costs_few_servers_or_none() {
     for (is_random, most) in [(true, 0), (false, 2)] {
         let (h, mut rng) = (&mut Harness::new(Policy::Replicate, 16, 4), Pcg32::seed_from_u64(1));
-        h.versions[0] = Arc::new(Multiply { version: 1, agreement: 0.9, is_random });
+        h.versions[0] = Arc::new(Multiply { is_random, ..Multiply::new(1) });
         serve(h, 20_000, |_| if rng.random_bool(0.1) { 2.0 } else { 1.0 });
         assert_eq!(h.ejected.len(), most);
     }

@@ -16,7 +16,19 @@ pub const LANES: u16 = 10;
 pub struct Multiply {
     pub version: u8,
     pub agreement: f32,
+    pub sizes: Vec<ParitySize>,
     pub is_random: bool,
+}
+
+/// One size for each number of members, which takes this long.
+pub fn sizes(time: impl Fn(usize) -> f32) -> Vec<ParitySize> {
+    (1..=4).map(|members| ParitySize { members, time: time(members), agreement: 0.9 }).collect()
+}
+
+impl Multiply {
+    pub fn new(version: u8) -> Self {
+        Self { version, agreement: 0.9, is_random: false, sizes: sizes(|_| 1.0) }
+    }
 }
 
 impl Code for Multiply {
@@ -32,10 +44,7 @@ impl Code for Multiply {
     }
 
     fn sizes(&self) -> &[ParitySize] {
-        const fn size(members: usize) -> ParitySize {
-            ParitySize { members, time: 1.0, agreement: 0.9 }
-        }
-        const { &[size(1), size(2), size(3), size(4)] }
+        &self.sizes
     }
 
     fn losses_covered(&self) -> usize {
@@ -129,8 +138,7 @@ impl Harness {
         };
         let mut harness = Self {
             frontend: Frontend::new(config),
-            versions: [1, 2]
-                .map(|version| Arc::new(Multiply { version, agreement: 0.9, is_random: false })),
+            versions: [1, 2].map(|version| Arc::new(Multiply::new(version))),
             now: Time::ZERO,
             servers: BTreeMap::new(),
             sent: Vec::new(),
@@ -215,12 +223,20 @@ impl Harness {
     }
 
     /// Teaches the frontend that inference takes `service_ms`, then forgets those queries. Returns
-    /// the time when it is done.
+    /// the time when it is done. That is too few for it to plan by the odds.
     pub fn warm_up(&mut self, service_ms: u64) -> u64 {
-        for input in 1_000_000..1_000_020 {
+        self.warm_up_with(20, service_ms)
+    }
+
+    pub fn warm_up_with(&mut self, queries: i64, service_ms: u64) -> u64 {
+        for input in 1_000_000..1_000_000 + queries {
             self.query_with(input, |query| query.exact_only = true);
             self.run_until(self.now_ms() + service_ms, &[]);
-            std::mem::take(&mut self.sent).iter().for_each(|sent| self.complete(sent));
+            let sent = std::mem::take(&mut self.sent);
+            self.complete(&sent[0]);
+            for Sent { link, job, .. } in &sent[1..] {
+                self.tell(*link, News::Dropped { job: job.id, why: DropReason::Cancelled });
+            }
         }
         self.outcomes.clear();
         self.now_ms()

@@ -5,6 +5,7 @@ mod coding;
 mod collection;
 mod crosscheck;
 mod harness;
+mod planning;
 mod quarantine;
 mod recovery;
 mod rescue;

@@ -58,20 +58,27 @@ fn a_long_timeout_does_not_mean_a_long_wait_for_a_frozen_server() {
 #[test]
 fn a_slow_server_gets_only_probes_until_one_is_prompt() {
     let mut h = Harness::new(Policy::Resend, 4, 4);
-    let start = h.warm_up(32);
-    h.query(1);
-    let slow = h.jobs(1)[0].link;
-    h.run_until(start + 96, &[]);
-    h.answer(1);
-    assert_eq!(count(&h, Health::Slow), 1);
+    let mut start = h.warm_up(32);
+    let slow = LinkId(1);
+    for (first, suspects) in [(100, 0), (200, 1)] {
+        // One for each server, and all but one of them on time. A single slow job is only bad luck.
+        (first..first + 4).for_each(|input| h.query(input));
+        let (late, prompt): (Vec<_>, Vec<_>) = h.sent.drain(..).partition(|sent| sent.link == slow);
+        h.run_until(start + 32, &[]);
+        prompt.iter().for_each(|sent| h.complete(sent));
+        h.run_until(start + 96, &[]);
+        late.iter().chain(&std::mem::take(&mut h.sent)).for_each(|sent| h.complete(sent));
+        assert_eq!((late.len(), count(&h, Health::Slow)), (1, suspects));
+        start += 96;
+    }
 
     h.shows_checks = true;
     (2..10).for_each(|input| h.query(input));
     (2..10).for_each(|input| h.answer(input));
-    let probes: Vec<_> = h.sent[1..].iter().filter(|sent| sent.link == slow).cloned().collect();
+    let probes: Vec<_> = h.sent.iter().filter(|sent| sent.link == slow).cloned().collect();
     let [probe] = &probes[..] else { panic!("expected one probe") };
     assert!(probe.job.extra);
-    h.run_until(start + 96 + 32, &[]);
+    h.run_until(start + 32, &[]);
     h.complete(probe);
     assert_eq!(count(&h, Health::Slow), 0);
 }
@@ -154,4 +161,14 @@ fn resends_cannot_feed_a_storm() {
     h.run_until(DEADLINE_MS, &frozen);
     assert!(h.sent.len() as i64 <= queries + queries / 10);
     assert_eq!(h.outcomes.len() as i64, queries);
+}
+
+#[test]
+fn a_pause_of_our_own_is_not_taken_for_a_slower_model() {
+    let mut h = Harness::new(Policy::Auto, 16, 4);
+    h.warm_up(32);
+    (0..100).for_each(|input| h.query(input));
+    h.pause(400);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.frontend.status().versions[0].service_time, Some(Duration::from_millis(32)));
 }

@@ -61,7 +61,7 @@ fn a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed() {
 fn a_version_that_was_below_the_floor_in_training_gets_no_parity() {
     for policy in Policy::ALL {
         let mut h = Harness::new(policy, 12, 6);
-        h.versions[0] = Arc::new(Multiply { version: 1, agreement: 0.59, is_random: false });
+        h.versions[0] = Arc::new(Multiply { agreement: 0.59, ..Multiply::new(1) });
         (1..=8).for_each(|input| h.query(input));
         h.run_until(DEADLINE_MS, &[]);
         assert_eq!(parity_jobs(&h), 0, "{policy}");
@@ -95,23 +95,19 @@ fn an_exact_only_query_joins_no_group_and_gets_a_copy() {
 }
 
 #[test]
-fn parity_is_shed_before_queries_when_servers_are_busy_or_the_budget_is_spent() {
-    let busy = Load { others: 0, busy_percent: 99, extra_percent: 0 };
-    let overspent = Load { others: 0, busy_percent: 60, extra_percent: 60 };
-    for load in [busy, overspent] {
-        let mut h = Harness::new(Policy::Auto, 12, 6);
-        h.load = load;
-        h.warm_up(32);
-        h.warm_up(32);
-        (1..=8).for_each(|input| h.query(input));
-        assert_eq!((h.sent.len(), h.outcomes.len()), (8, 0));
+fn parity_is_shed_before_queries_when_servers_are_busy() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    h.load = Load { busy_percent: 99, ..Load::default() };
+    h.warm_up_with(200, 32);
+    (1..=8).for_each(|input| h.query(input));
+    assert_eq!((h.sent.len(), h.outcomes.len()), (8, 0));
+    assert!(h.frontend.status().cover < 0.1);
 
-        h.sent.clone().iter().for_each(|sent| h.complete(sent));
-        h.sent.clear();
-        h.load = Load::default();
-        h.warm_up(32);
-        assert_eq!(h.frontend.status().cover, 1.0);
-    }
+    h.sent.clone().iter().for_each(|sent| h.complete(sent));
+    h.sent.clear();
+    h.load = Load::default();
+    h.warm_up_with(200, 32);
+    assert!(h.frontend.status().cover > 0.99);
 }
 
 #[test]
@@ -152,4 +148,12 @@ fn reconstructions_stop_while_live_agreement_is_low() {
     play_groups(&mut h, 0);
     lose_one(&mut h, 200_000);
     assert_eq!(h.outcome(200_000), Some(&Outcome::Rebuilt(200_000)));
+}
+
+#[test]
+fn a_job_on_the_only_server_does_not_ask_to_be_turned_away() {
+    let mut h = Harness::new(Policy::Plain, 1, 1);
+    h.warm_up(1);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(20));
+    assert!(h.sent[0].job.patience > Duration::from_secs(10));
 }

@@ -6,6 +6,8 @@ use crate::Time;
 
 /// One or two jobs that fail in a row may be their inputs' fault.
 const FAILED_JOBS_TO_SUSPECT: u32 = 3;
+/// One slow inference is bad luck.
+const OVERDUE_JOBS_TO_SUSPECT: u32 = 2;
 /// How often a slow server is given a spare copy of a query, to see whether it has recovered.
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 
@@ -16,6 +18,8 @@ pub struct Condition {
     pace: Pace,
     /// Jobs that its model has failed since the last one that it finished.
     failed_jobs: u32,
+    /// Jobs that it has let go overdue since the last one that it finished promptly.
+    overdue_jobs: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -45,13 +49,16 @@ impl Condition {
     }
 
     pub fn let_job_go_overdue(&mut self, now: Time) {
-        self.pace = Pace::Slow { next_probe: now };
+        self.overdue_jobs = self.overdue_jobs.saturating_add(1);
+        if self.overdue_jobs >= OVERDUE_JOBS_TO_SUSPECT {
+            self.pace = Pace::Slow { next_probe: now };
+        }
     }
 
     pub fn finished_job(&mut self, promptly: bool) {
         self.failed_jobs = 0;
         if promptly {
-            self.pace = Pace::Prompt;
+            (self.pace, self.overdue_jobs) = (Pace::Prompt, 0);
         }
     }
 

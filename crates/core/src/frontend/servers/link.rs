@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use super::ServerInfo;
 use super::health::Condition;
+use super::queue::Queue;
 use crate::frontend::{Health, LinkId};
 use crate::protocol::{JobId, Load};
 use crate::{Digest, Role, Time};
+
+/// A server's report that is older than this means that it has been too quiet to matter.
+const REPORT_LIFE: Duration = Duration::from_secs(1);
 
 pub struct Link {
     pub id: LinkId,
@@ -20,9 +24,12 @@ pub struct Link {
     pub failures: u32,
     pub lanes: u16,
     pub bundles: Vec<Digest>,
-    pub flights: Vec<Flight>,
-    pub load: Load,
-    pub last_heard: Time,
+    flights: Vec<Flight>,
+    load: Load,
+    last_heard: Time,
+    queue: Queue,
+    /// The first of its flights' alarms.
+    alarm: Option<Time>,
     pub condition: Condition,
 }
 
@@ -45,12 +52,18 @@ pub struct Flight {
     pub job: JobId,
     pub bundle: Digest,
     pub role: Role,
+    /// Whether it is redundant work.
+    pub extra: bool,
     pub sent_at: Time,
     /// When its output stops being of use.
     pub expires: Time,
     pub watch: Option<Watch>,
     /// We no longer count on it, though its output is welcome if it comes.
     pub written_off: bool,
+    /// Its server fell silent, so its time says nothing about the model.
+    pub stalled: bool,
+    /// Its server was under suspicion already when it was sent.
+    pub to_suspect: bool,
 }
 
 /// The signs that a job is in trouble.
@@ -74,6 +87,8 @@ impl Link {
             flights: Vec::new(),
             load: Load::default(),
             last_heard: now,
+            queue: Queue::default(),
+            alarm: None,
             condition: Condition::default(),
         }
     }
@@ -100,37 +115,143 @@ impl Link {
         if self.state == State::Up { self.bundles.is_empty() } else { self.failures > 0 }
     }
 
+    pub fn flights(&self) -> &[Flight] {
+        &self.flights
+    }
+
     pub fn flight(&self, job: JobId) -> Option<&Flight> {
         self.flights.iter().find(|flight| flight.job == job)
     }
 
+    /// A job on a server that is under suspicion is never counted on.
+    pub fn launch(&mut self, flight: Flight, turn: Duration) {
+        if self.runs_batches() {
+            self.queue.add_to_batch(self.lanes, turn, flight.sent_at);
+        } else {
+            self.queue.add_to_lane(self.lanes, turn, flight.sent_at);
+        }
+        let is_suspect = self.condition.is_suspect();
+        self.flights.push(Flight { written_off: is_suspect, to_suspect: is_suspect, ..flight });
+        self.set_alarm();
+    }
+
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
-        let index = self.flights.iter().position(|flight| flight.job == job)?;
-        Some(self.flights.remove(index))
+        let flight = self.flights.remove(self.flights.iter().position(|it| it.job == job)?);
+        self.set_alarm();
+        Some(flight)
     }
 
-    /// When it will have been silent for too long, and when a job on it will be overdue.
-    pub fn alarms(&self) -> Option<(Time, Time)> {
-        let alarms =
-            self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
-                let watch = flight.watch?;
-                Some((
-                    flight.sent_at.max(self.last_heard) + watch.longest_silence,
-                    watch.overdue_at,
-                ))
-            });
-        alarms.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))
+    pub fn lose_flights(&mut self) -> Vec<Flight> {
+        self.alarm = None;
+        std::mem::take(&mut self.flights)
     }
 
-    /// Jobs per lane at the server if we sent one more. Above 1, that job would queue.
+    pub fn heard(&mut self, load: Load, now: Time) {
+        (self.last_heard, self.load) = (now, load);
+        if let Some(opening) = load.opening {
+            self.queue = Queue::reported(opening, self.lanes, now);
+        }
+        self.condition.spoke();
+        self.set_alarm();
+    }
+
+    pub fn last_heard(&self) -> Time {
+        self.last_heard
+    }
+
+    pub fn recent_load(&self, now: Time) -> Option<Load> {
+        (now - self.last_heard < REPORT_LIFE).then_some(self.load)
+    }
+
+    pub fn has_overdue_job(&self) -> bool {
+        self.flights.iter().any(|flight| flight.written_off)
+    }
+
+    fn runs_batches(&self) -> bool {
+        self.load.opening.is_some_and(|opening| opening.is_batch)
+    }
+
+    /// The recent mean size of its batches, or 0 if it runs none.
+    pub fn batch_rows(&self, now: Time) -> f32 {
+        let load = self.recent_load(now).filter(|_| self.runs_batches());
+        load.map_or(0.0, |load| f32::from(load.busy_percent) / 100.0 * f32::from(self.lanes))
+    }
+
+    pub fn alarm(&self) -> Option<Time> {
+        self.alarm
+    }
+
+    fn set_alarm(&mut self) {
+        self.alarm = self.alarms().map(|(silent_at, overdue_at)| silent_at.min(overdue_at)).min();
+    }
+
+    /// For each job that is watched: when its server will have been silent for too long, and when it
+    /// will be overdue.
+    fn alarms(&self) -> impl Iterator<Item = (Time, Time)> {
+        self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
+            let Watch { longest_silence, overdue_at } = flight.watch?;
+            Some((flight.sent_at.max(self.last_heard) + longest_silence, overdue_at))
+        })
+    }
+
+    /// Writes off the jobs that are overdue, and adds them to `in_trouble`. If the server itself is
+    /// now a suspect that is all of them, as most still have time to be saved.
+    pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<JobId>) {
+        if self.alarms().any(|(silent_at, _)| now >= silent_at) {
+            self.condition.missed_heartbeat();
+            self.flights.iter_mut().for_each(|flight| flight.stalled = true);
+        } else {
+            let mut overdue = self.alarms().filter(|&(_, overdue_at)| now >= overdue_at).count();
+            // The jobs of one batch have the same luck.
+            if self.runs_batches() {
+                overdue = overdue.min(usize::from(!self.has_overdue_job()));
+            }
+            for _ in 0..overdue {
+                self.condition.let_job_go_overdue(now);
+            }
+        }
+        for flight in self.flights.iter_mut().filter(|flight| !flight.written_off) {
+            if self.condition.is_suspect() || flight.watch.is_some_and(|it| now >= it.overdue_at) {
+                flight.written_off = true;
+                in_trouble.push(flight.job);
+            }
+        }
+        self.set_alarm();
+    }
+
+    /// The share of its lanes that jobs hold or wait for.
     ///
     /// Other frontends' jobs fade from an idle link's estimate, so that a server that was once full
     /// is tried again. They must not fade while it owes us answers: it would look emptiest when frozen.
-    pub fn fullness(&self, service: Duration, now: Time) -> f32 {
+    pub fn fullness(&self, turn: Duration, now: Time) -> f32 {
         let mut others = f32::from(self.load.others);
         if self.flights.is_empty() {
-            others *= (1.0 - (now - self.last_heard).div_duration_f32(4 * service)).max(0.0);
+            others *= (1.0 - (now - self.last_heard).div_duration_f32(4 * turn)).max(0.0);
         }
-        (others + self.flights.len() as f32 + 1.0) / f32::from(self.lanes)
+        (others + self.flights.len() as f32) / f32::from(self.lanes)
+    }
+
+    /// How long one more job would queue, or `None` if we have lost track of its batches.
+    pub fn wait(&self, fullness: f32, turn: Duration, now: Time) -> Option<Duration> {
+        if self.runs_batches() {
+            // Some batch ends every turn, so a longer silence means that this one is not ending.
+            let owed =
+                self.flights.first().map_or(now, |oldest| oldest.sent_at.max(self.last_heard));
+            if now > owed + turn {
+                return Some((now - owed) / 2);
+            }
+            let opens = self.queue.at(self.lanes, turn, now).opens();
+            return (now <= opens + turn / 10).then(|| opens - now);
+        }
+        let excess = fullness + 1.0 / f32::from(self.lanes) - 1.0;
+        if excess < 1e-3 {
+            return Some(Duration::ZERO);
+        }
+        if self.load.opening.is_none() {
+            return Some(turn.mul_f32(excess));
+        }
+        // If a lane should have come free and we have not heard so, it is not about to.
+        let opens = self.queue.opens();
+        Some((opens - now).max((now - opens).min(turn.mul_f32(excess))))
     }
 }

@@ -2,6 +2,7 @@
 
 mod health;
 mod link;
+mod queue;
 mod ring;
 mod routing;
 
@@ -37,20 +38,25 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(800);
 /// A link is reopened when a job is this far past its deadline. After a partition heals, that is
 /// quicker than waiting for TCP's backed-off retransmission.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// A server's report that is older than this means that it has been too quiet to matter.
-const REPORT_LIFE: Duration = Duration::from_secs(1);
+/// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
+const LEAST_STALL_RISK: f32 = 0.003;
+/// The share that does is measured over about this many jobs.
+const STALL_WINDOW: f32 = 8192.0;
 
 /// Links to a subset of the ring: as many servers as this frontend's load needs.
 pub struct Servers {
     frontend: Arc<str>,
     links: Vec<Link>,
     ring: Arc<Ring>,
+    /// What each of the ring's pools has dealt us, as far as we have needed to know.
+    hands: Vec<Vec<ServerInfo>>,
     /// The names of the racks that links have used; a rack's number is its place here.
     racks: Vec<Arc<str>>,
     peak_flights: f32,
     last_link: u64,
     next_upkeep: Time,
     suspicions: u64,
+    stall_risk: f32,
 }
 
 /// What [`Servers::upkeep`] wants done to a link.
@@ -61,11 +67,15 @@ pub enum Chore {
 }
 
 /// The recent shares of the healthy servers' lane time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub busy: f32,
     /// On redundant jobs.
     pub extra: f32,
+    /// By what share a query slows for each share of lanes in use.
+    pub crowding: f32,
+    /// The jobs in a batch, where servers run one at a time.
+    pub batch_rows: f32,
 }
 
 /// Choosing servers, and keeping links to them open.
@@ -75,23 +85,26 @@ impl Servers {
             frontend,
             links: Vec::new(),
             ring: Arc::default(),
+            hands: Vec::new(),
             racks: Vec::new(),
             peak_flights: 0.0,
             last_link: 0,
             next_upkeep: Time::ZERO,
             suspicions: 0,
+            stall_risk: 0.0,
         }
     }
 
     /// It takes effect at the next upkeep.
     pub fn set_ring(&mut self, ring: Arc<Ring>) {
         self.ring = ring;
+        self.hands.clear();
     }
 
     /// An idle frontend whose links are all up never wakes.
     pub fn next_upkeep(&self) -> Option<Time> {
         let settled =
-            |link: &Link| link.wanted && link.state == State::Up && link.flights.is_empty();
+            |link: &Link| link.wanted && link.state == State::Up && link.flights().is_empty();
         (!self.links.iter().all(settled)).then_some(self.next_upkeep)
     }
 
@@ -111,7 +124,7 @@ impl Servers {
             State::Connecting { give_up_at } if now >= give_up_at => {
                 Some(Chore::Close(link.id, Disconnect::NoGreeting))
             }
-            State::Up if link.flights.iter().any(|job| now >= job.expires + STUCK_AFTER) => {
+            State::Up if link.flights().iter().any(|job| now >= job.expires + STUCK_AFTER) => {
                 Some(Chore::Close(link.id, Disconnect::Stuck))
             }
             _ => None,
@@ -126,7 +139,7 @@ impl Servers {
         if self.links.iter().any(opening) {
             return Vec::new();
         }
-        let unwanted = self.links.extract_if(.., |link| !link.wanted && link.flights.is_empty());
+        let unwanted = self.links.extract_if(.., |link| !link.wanted && link.flights().is_empty());
         let open = unwanted.filter(|link| !matches!(link.state, State::Down { .. }));
         open.map(|link| link.id).collect()
     }
@@ -141,25 +154,30 @@ impl Servers {
         link.id = LinkId(self.last_link);
         link.state = State::Down { retry_at: now + wait };
         link.failures = link.failures.saturating_add(1);
-        std::mem::take(&mut link.flights)
+        link.lose_flights()
     }
 
     fn size_needed(&mut self) -> usize {
-        let flights: usize = self.links.iter().map(|link| link.flights.len()).sum();
+        let flights: usize = self.links.iter().map(|link| link.flights().len()).sum();
         self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
         let for_load = (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize;
         for_load.max(SMALLEST)
     }
 
-    /// Marks the nearest servers as wanted, passing over those that are out.
+    /// Marks the first servers that it is dealt as wanted, passing over those that are out.
     fn choose_servers(&mut self, now: Time) {
-        let (ring, frontend) = (self.ring.clone(), self.frontend.clone());
-        let size = self.size_needed();
+        let (ring, size) = (self.ring.clone(), self.size_needed());
+        let mut hands = std::mem::take(&mut self.hands);
+        hands.resize(ring.pools().len(), Vec::new());
         self.links.iter_mut().for_each(|link| link.wanted = false);
-        for pool in ring.pools() {
+        for (pool, hand) in ring.pools().iter().zip(&mut hands) {
             let mut needed = size.max(pool.covering_size());
-            for server in pool.nearest(&frontend).take(needed + MOST_STAND_INS) {
+            let most = needed + MOST_STAND_INS;
+            if hand.len() < most.min(pool.size()) {
+                *hand = pool.dealt_to(&self.frontend, most);
+            }
+            for server in hand.iter().take(most) {
                 let link = self.link_to(server, now);
                 link.wanted = true;
                 needed -= usize::from(!link.is_out());
@@ -168,6 +186,7 @@ impl Servers {
                 }
             }
         }
+        self.hands = hands;
     }
 
     fn link_to(&mut self, server: &ServerInfo, now: Time) -> &mut Link {
@@ -200,10 +219,8 @@ impl Servers {
         routing::route(&self.links, needs, rng, now)
     }
 
-    /// A job on a server that is under suspicion is never counted on.
-    pub fn launch(&mut self, id: LinkId, flight: Flight) {
-        let link = self.link_mut(id).expect("a route is used at once");
-        link.flights.push(Flight { written_off: link.condition.is_suspect(), ..flight });
+    pub fn launch(&mut self, id: LinkId, flight: Flight, turn: Duration) {
+        self.link_mut(id).expect("a route is used at once").launch(flight, turn);
     }
 
     pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {
@@ -213,15 +230,14 @@ impl Servers {
 
     /// The server has ended the job.
     pub fn land(&mut self, id: LinkId, job: JobId) -> Option<Flight> {
-        self.link_mut(id)?.land(job)
+        let flight = self.link_mut(id)?.land(job)?;
+        self.stall_risk += (f32::from(flight.stalled) - self.stall_risk) / STALL_WINDOW;
+        Some(flight)
     }
 
     /// Notes any message. Returns false if its link has since been closed.
     pub fn heard(&mut self, id: LinkId, load: Load, now: Time) -> bool {
-        let Some(link) = self.link_mut(id) else { return false };
-        (link.last_heard, link.load) = (now, load);
-        link.condition.spoke();
-        true
+        self.link_mut(id).map(|link| link.heard(load, now)).is_some()
     }
 
     /// Notes what a server can run. Returns whether another should stand in for it.
@@ -244,27 +260,15 @@ impl Servers {
     }
 
     pub fn next_alarm(&self) -> Option<Time> {
-        let alarms = self.links.iter().filter_map(|link| link.alarms());
-        alarms.map(|(silent_at, overdue_at)| silent_at.min(overdue_at)).min()
+        self.links.iter().filter_map(Link::alarm).min()
     }
 
-    /// Returns the jobs that can no longer be counted on. One bad sign writes off all of a server's
-    /// jobs, as most of them still have time to be saved.
+    /// Returns the jobs that can no longer be counted on.
     pub fn check_alarms(&mut self, now: Time) -> Vec<JobId> {
         let mut in_trouble = Vec::new();
-        for link in &mut self.links {
-            match link.alarms() {
-                Some((silent_at, _)) if now >= silent_at => link.condition.missed_heartbeat(),
-                Some((_, overdue_at)) if now >= overdue_at => {
-                    link.condition.let_job_go_overdue(now);
-                }
-                _ => continue,
-            }
-            self.suspicions += 1;
-            for flight in link.flights.iter_mut().filter(|flight| !flight.written_off) {
-                flight.written_off = true;
-                in_trouble.push(flight.job);
-            }
+        for link in self.links.iter_mut().filter(|link| link.alarm().is_some_and(|at| now >= at)) {
+            link.check_alarm(now, &mut in_trouble);
+            self.suspicions += u64::from(link.condition.is_suspect());
         }
         in_trouble
     }
@@ -272,7 +276,7 @@ impl Servers {
     /// A slow server gets no queries, so without a probe we would never see it recover.
     pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<Route> {
         let link = self.links.iter().find(|link| {
-            link.condition.is_due_a_probe(now) && link.flights.is_empty() && link.serves(bundle)
+            link.condition.is_due_a_probe(now) && link.flights().is_empty() && link.serves(bundle)
         })?;
         Some(Route { place: link.place(), wait: Duration::ZERO })
     }
@@ -297,8 +301,11 @@ impl Servers {
     /// Whether it showed signs of life until lately, and so was not frozen or cut off.
     pub fn was_alive(&self, id: LinkId, now: Time) -> bool {
         self.link(id).is_some_and(|link| {
-            let asked = link.flights.first().map_or(now, |oldest| oldest.sent_at);
-            let is_heard = now - asked.max(link.last_heard) < STUCK_AFTER / 2;
+            let asked = link.flights().first().map_or(now, |oldest| oldest.sent_at);
+            // Its alarms are off once its jobs are written off, but its heartbeats are still owed.
+            let owed = link.flights().iter().filter_map(|job| Some(job.watch?.longest_silence));
+            let is_heard =
+                now - asked.max(link.last_heard()) <= owed.fold(STUCK_AFTER / 2, Ord::min);
             link.state == State::Up && !link.condition.is_silent() && is_heard
         })
     }
@@ -316,7 +323,7 @@ impl Servers {
     }
 
     pub fn jobs_on(&self, id: LinkId) -> Vec<JobId> {
-        self.link(id).into_iter().flat_map(|link| &link.flights).map(|flight| flight.job).collect()
+        self.link(id).into_iter().flat_map(Link::flights).map(|flight| flight.job).collect()
     }
 
     pub fn named(&self, name: &str) -> Option<LinkId> {
@@ -329,7 +336,7 @@ impl Servers {
 
     /// The jobs that servers still hold past their deadlines.
     pub fn late_jobs(&self, now: Time) -> impl Iterator<Item = JobId> {
-        let flights = self.links.iter().flat_map(|link| &link.flights);
+        let flights = self.links.iter().flat_map(Link::flights);
         flights.filter(move |flight| now > flight.expires).map(|flight| flight.job)
     }
 
@@ -348,9 +355,9 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).count()
     }
 
-    /// How many have a job of ours.
-    pub fn working_for_us(&self) -> usize {
-        self.links.iter().filter(|link| !link.flights.is_empty()).count()
+    /// The chance that a job's server stalls under it.
+    pub fn stall_risk(&self) -> f32 {
+        self.stall_risk.max(LEAST_STALL_RISK)
     }
 
     /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
@@ -361,17 +368,21 @@ impl Servers {
             || suspects.count() * 2 > self.holding(bundle)
     }
 
-    /// `None` while no server is healthy.
-    pub fn usage(&self, now: Time) -> Option<Usage> {
-        let (mut count, mut busy, mut extra) = (0.0, 0.0, 0.0);
-        for link in self.links.iter().filter(|link| link.health() == Health::Healthy) {
-            count += 1.0;
-            if now - link.last_heard < REPORT_LIFE {
-                busy += f32::from(link.load.busy_percent) / 100.0;
-                extra += f32::from(link.load.extra_percent) / 100.0;
-            }
+    pub fn usage(&self, bundle: Digest, now: Time) -> Usage {
+        let healthy =
+            || self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy);
+        let count = healthy().count().max(1) as f32;
+        let mean = |percent: fn(Load) -> f32| {
+            healthy().filter_map(|link| link.recent_load(now)).map(percent).sum::<f32>()
+                / count
+                / 100.0
+        };
+        Usage {
+            busy: mean(|load| load.busy_percent.into()),
+            extra: mean(|load| load.extra_percent.into()),
+            batch_rows: healthy().map(|link| link.batch_rows(now)).sum::<f32>() / count,
+            crowding: mean(|load| load.crowding_percent.into()),
         }
-        (count > 0.0).then(|| Usage { busy: busy / count, extra: extra / count })
     }
 
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {

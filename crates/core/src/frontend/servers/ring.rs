@@ -1,11 +1,19 @@
 //! Which servers a frontend talks to.
 //!
 //! With a full mesh, each link carries too little traffic to show a server's load or notice its
-//! stall. So servers stand on a ring, frontends are spaced evenly around it, and each keeps to the
-//! servers nearest to it. No coordination is needed, as every frontend derives the same ring.
+//! stall. So servers stand on a ring, which is dealt out to the frontends in equal stretches, lap
+//! after lap. A frontend takes as many laps as its load needs. The frontends are shuffled for each
+//! lap, so each shares its servers with many others, and no set of hot frontends has one stretch to
+//! itself. No coordination is needed, as every frontend derives the same ring.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use rand::{RngCore, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+/// The first stretch is at least this long, so that every frontend has this many racks if there are.
+const FIRST_STRETCH: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ServerInfo {
@@ -52,7 +60,7 @@ impl Ring {
         Self { pools: pools.collect(), ..self }
     }
 
-    /// A frontend keeps to the nearest servers of each, so it reaches every model.
+    /// A frontend takes servers from each, so it reaches every model.
     pub(super) fn pools(&self) -> &[Ring] {
         if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools }
     }
@@ -61,21 +69,52 @@ impl Ring {
         self.servers.iter().map(|server| &server.address)
     }
 
+    pub(super) fn size(&self) -> usize {
+        self.servers.len()
+    }
+
     /// How many servers each frontend must use for every server to have two frontends.
     pub(super) fn covering_size(&self) -> usize {
         (2 * self.servers.len()).div_ceil(self.frontends.len().max(1))
     }
 
-    /// Every server once, starting with those nearest to `frontend`, which need not be listed yet.
-    pub(super) fn nearest(&self, frontend: &str) -> impl Iterator<Item = &ServerInfo> {
-        let count = self.servers.len();
-        let rank = self.frontends.partition_point(|name| &**name < frontend);
-        let centre = rank * count / self.frontends.len().max(1);
-        (0..count).map(move |step| {
-            let offset = if step % 2 == 0 { step / 2 } else { count - step.div_ceil(2) };
-            &self.servers[(centre + offset) % count]
-        })
+    /// The first `count` servers that `frontend` should use, in order. It need not be listed yet.
+    pub(super) fn dealt_to(&self, frontend: &str, count: usize) -> Vec<ServerInfo> {
+        let (servers, frontends) = (self.servers.len(), self.frontends.len().max(1));
+        let (own, others) =
+            (hash(frontend), Vec::from_iter(self.frontends.iter().map(|it| hash(it))));
+        let mut is_dealt = vec![false; servers];
+        let mut dealt = Vec::new();
+        for lap in 0.. {
+            let is_before = |&&other: &&u64| shuffle(other, lap) < shuffle(own, lap);
+            let (rank, least) =
+                (others.iter().filter(is_before).count(), if lap == 0 { FIRST_STRETCH } else { 1 });
+            let (from, to) = (rank * servers / frontends, (rank + 1) * servers / frontends);
+            // In place of one that it has already, it takes the next along.
+            let onwards = (from..from + servers).map(|place| place % servers);
+            let wanted = (to - from).max(least).min(count - dealt.len());
+            let stretch = Vec::from_iter(onwards.filter(|&place| !is_dealt[place]).take(wanted));
+            if stretch.is_empty() {
+                break;
+            }
+            for place in stretch {
+                is_dealt[place] = true;
+                dealt.push(self.servers[place].clone());
+            }
+        }
+        dealt
     }
+}
+
+/// FNV-1a. Unlike a library's default, it is the same in every process and every release.
+fn hash(name: &str) -> u64 {
+    name.bytes().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+    })
+}
+
+fn shuffle(name: u64, lap: u64) -> u64 {
+    Pcg64Mcg::seed_from_u64(name ^ lap.rotate_right(8)).next_u64()
 }
 
 #[cfg(test)]
@@ -93,27 +132,36 @@ mod tests {
         Ring::new(servers.map(server).collect(), (0..200).map(|i| format!("f{i}").into()).collect())
     }
 
-    fn subsets(ring: &Ring) -> Vec<Vec<&ServerInfo>> {
-        ring.frontends.iter().map(|name| ring.nearest(name).take(16).collect()).collect()
+    fn subsets(ring: &Ring) -> Vec<Vec<ServerInfo>> {
+        ring.frontends.iter().map(|name| ring.dealt_to(name, 16)).collect()
     }
 
     #[test]
     fn subsets_share_the_servers_evenly_and_span_racks() {
-        let ring = kestrel(0..750);
         let mut users = BTreeMap::new();
-        for subset in subsets(&ring) {
-            assert_eq!(subset.iter().map(|server| &server.rack).collect::<BTreeSet<_>>().len(), 16);
-            subset.iter().for_each(|server| *users.entry(&server.name).or_insert(0) += 1);
+        for subset in subsets(&kestrel(0..750)) {
+            assert!(subset.iter().map(|server| &server.rack).collect::<BTreeSet<_>>().len() >= 8);
+            subset.into_iter().for_each(|server| *users.entry(server.name).or_insert(0) += 1);
         }
         assert_eq!(users.len(), 750);
-        assert!(users.values().all(|count| (4..=5).contains(count)));
+        assert!(users.values().all(|count| (3..=7).contains(count)), "{users:?}");
+    }
+
+    #[test]
+    fn any_set_of_frontends_reaches_far_more_than_its_share_of_the_servers() {
+        let subsets = subsets(&kestrel(0..750));
+        for stride in [1, 2, 7] {
+            // A tenth of the frontends. Side by side on one lap, they would have an eighth.
+            let hot = subsets.iter().step_by(stride).take(20).flatten();
+            assert!(hot.map(|server| &server.name).collect::<BTreeSet<_>>().len() > 750 / 3);
+        }
     }
 
     #[test]
     fn a_server_leaving_changes_each_subset_little() {
         let (before, after) = (kestrel(0..750), kestrel((0..750).filter(|&index| index != 77)));
         for (old, new) in subsets(&before).iter().zip(subsets(&after)) {
-            assert!(new.iter().filter(|server| !old.contains(server)).count() <= 2);
+            assert!(new.iter().filter(|server| !old.contains(server)).count() <= 5);
         }
     }
 }

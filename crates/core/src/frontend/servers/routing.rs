@@ -8,9 +8,9 @@ use super::link::{Link, Place};
 use crate::frontend::LinkId;
 use crate::{Digest, Time};
 
-/// Our own jobs count this much more than a server's report of others'. They are never out of date,
-/// and they pile up on a server that has stalled.
-const OWN_JOBS_WEIGHT: f32 = 3.0;
+/// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
+/// It may well be idle, and if it is not, it says so at once.
+const UNKNOWN_WAIT: f32 = 0.2;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -41,37 +41,35 @@ struct Cost {
     suspect: bool,
     leaving: bool,
     too_full: bool,
+    has_overdue_job: bool,
     rack_mates: usize,
-    /// The expected wait, in inferences.
-    queued: f32,
+    wait: Duration,
     load: f32,
 }
 
 /// The best server that runs no other part of the job's group.
 pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
     let Needs { turn, blind, .. } = *needs;
-    let longest_queue = needs.safe_wait.div_duration_f32(turn);
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
-        let own = if blind { 0.0 } else { link.flights.len() as f32 / f32::from(link.lanes) };
-        // As it stands, without this job: otherwise an idle fleet would never use a smaller server.
-        let in_use = if blind { 0.0 } else { fullness - 1.0 / f32::from(link.lanes) };
-        let queued = (fullness - 1.0).max(0.0);
-        Cost {
+        // Our own jobs count twice. They are never out of date, and pile up on a stalled server.
+        let own = if blind { 0.0 } else { link.flights().len() as f32 / f32::from(link.lanes) };
+        let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
+        let cost = Cost {
             suspect: link.condition.is_suspect(),
             leaving: !link.wanted,
-            too_full: queued > longest_queue,
+            too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
+            has_overdue_job: link.has_overdue_job(),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            queued,
+            wait: wait.unwrap_or(turn.mul_f32(UNKNOWN_WAIT)),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            load: in_use + OWN_JOBS_WEIGHT * own + rng.random::<f32>() * 1e-3,
-        }
+            load: fullness + own + rng.random::<f32>() * 1e-3,
+        };
+        (cost, Route { place: link.place(), wait: wait.unwrap_or_default() })
     };
     let taken =
         |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
-    let (link, cost) = (links.iter())
-        .filter(|link| link.serves(needs.bundle) && !taken(link.id))
-        .map(|link| (link, cost(link)))
-        .reduce(|best, next| if next.1 < best.1 { next } else { best })?;
-    Some(Route { place: link.place(), wait: turn.mul_f32(cost.queued) })
+    let rated =
+        links.iter().filter(|link| link.serves(needs.bundle) && !taken(link.id)).map(&mut cost);
+    Some(rated.reduce(|best, next| if next.0 < best.0 { next } else { best })?.1)
 }

@@ -1,0 +1,295 @@
+//! How long each kind of a version's jobs takes, learned from its answers.
+//!
+//! A short window of samples gives the median, so that it follows a model whose speed drifts. A long
+//! one gives the [`Shape`] around it. Parity queries are timed as multiples of a query, since some
+//! sizes run too rarely to follow the drift by themselves.
+
+mod schedule;
+mod shape;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub use schedule::{Schedule, Timing};
+use shape::{EXPECTED, Shape};
+
+use crate::{ParitySize, Role, SizeId};
+
+/// The samples that a median is taken from.
+const WINDOW: usize = 64;
+/// Fewer samples than this say too little to refuse a query on, or to call a job overdue.
+const ENOUGH: u64 = 16;
+/// How many samples the expected shape is worth.
+const EXPECTED_WEIGHT: f32 = 2.0;
+/// A size's shape is that of the queries until it has about this many samples of its own.
+const QUERY_SHAPE_WEIGHT: f32 = 128.0;
+/// A deadline says little about the model, and no query should be refused on so weak a guess. Until
+/// we have measured, every queue is taken to be short.
+const GUESSED_TURN: Duration = Duration::from_micros(1);
+/// What we allow for the scheduler and the network on top of what has been measured.
+const LEAST_GRACE: Duration = Duration::from_millis(2);
+
+/// One job's times.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    /// From sending it to holding its output.
+    pub total: Duration,
+    pub queued: Duration,
+    pub ran: Duration,
+}
+
+impl Sample {
+    pub fn service(&self) -> Duration {
+        self.total.saturating_sub(self.queued)
+    }
+}
+
+/// The latest values of something.
+#[derive(Default)]
+struct Window(VecDeque<f32>);
+
+impl Window {
+    fn push(&mut self, value: f32) {
+        if self.0.len() == WINDOW {
+            self.0.pop_front();
+        }
+        self.0.push_back(value);
+    }
+
+    /// Of two values the lower is the median, since only a high one can be an accident.
+    fn quantile(&self, share: f32) -> f32 {
+        let mut values = Vec::from_iter(self.0.iter().copied());
+        let place = ((values.len() - 1) as f32 * share) as usize;
+        *values.select_nth_unstable_by(place, f32::total_cmp).1
+    }
+}
+
+/// The median and the shape of one series of times.
+#[derive(Default)]
+struct Gauge {
+    window: Window,
+    median: f32,
+    shape: Shape,
+    samples: u64,
+}
+
+impl Gauge {
+    /// Returns whether the figures have been brought up to date, which is done in batches.
+    fn record(&mut self, value: f32) -> bool {
+        let value = value.max(1e-6);
+        self.window.push(value);
+        self.samples += 1;
+        let due = self.samples <= ENOUGH || self.samples.is_multiple_of(ENOUGH);
+        if due {
+            self.median = self.window.quantile(0.5);
+        }
+        self.shape.record(value / self.median);
+        if due {
+            self.shape.refresh();
+        }
+        due
+    }
+
+    fn beyond(&self, place: f32) -> f32 {
+        self.shape.beyond_with(place, EXPECTED.beyond(place), EXPECTED_WEIGHT)
+    }
+}
+
+pub struct Latency {
+    /// Queries' times in seconds, without their queueing and with it.
+    service: Gauge,
+    response: Gauge,
+    network: Window,
+    timing: Option<Timing>,
+    /// For each size, what its bundle expects, and its jobs' times with queueing. Both are multiples
+    /// of a query's median time without.
+    sizes: Vec<(f32, Gauge)>,
+}
+
+/// The chance that one kind of job is unfinished some time after it was sent, on a healthy server.
+#[derive(Clone, Copy)]
+pub struct Curve<'a> {
+    /// In seconds, with queueing.
+    pub median: f32,
+    queries: &'a Gauge,
+    own: Option<&'a Shape>,
+}
+
+impl Curve<'_> {
+    pub fn unfinished(&self, seconds: f32) -> f32 {
+        if seconds > 0.0 { self.beyond(Shape::place_of(seconds / self.median)) } else { 1.0 }
+    }
+
+    /// The time by which only this share is unfinished.
+    pub fn time_leaving(&self, share: f32) -> f32 {
+        self.median * Shape::ratio_where(share, |place| self.beyond(place))
+    }
+
+    fn beyond(&self, place: f32) -> f32 {
+        let queries = self.queries.beyond(place);
+        self.own.map_or(queries, |own| own.beyond_with(place, queries, QUERY_SHAPE_WEIGHT))
+    }
+}
+
+impl Latency {
+    pub fn new(sizes: &[ParitySize]) -> Self {
+        Self {
+            service: Gauge::default(),
+            response: Gauge::default(),
+            network: Window::default(),
+            timing: None,
+            sizes: sizes.iter().map(|size| (size.time, Gauge::default())).collect(),
+        }
+    }
+
+    pub fn record(&mut self, role: Role, sample: Sample) {
+        let total = sample.total.as_secs_f32();
+        if let Role::Parity(size) = role {
+            if self.timing.is_some() {
+                self.sizes[size.index()].1.record(total / self.service.median);
+            }
+            return;
+        }
+        self.network.push(sample.service().saturating_sub(sample.ran).as_secs_f32());
+        self.response.record(total);
+        if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
+            let grace = LEAST_GRACE + Duration::from_secs_f32(2.0 * self.network.quantile(0.9));
+            self.timing = Some(Self::fit(&self.service, self.service.median, grace));
+        }
+    }
+
+    /// A job whose server turned out to be slow. It is part of a query's risk, but not of what is usual.
+    pub fn record_mishap(&mut self, role: Role, sample: Sample) {
+        if role == Role::Model && self.timing.is_some() {
+            self.response.shape.record(sample.total.as_secs_f32() / self.response.median);
+        }
+    }
+
+    fn fit(service: &Gauge, median: f32, grace: Duration) -> Timing {
+        let curve = Curve { median, queries: service, own: None };
+        let leaving = |share| Duration::from_secs_f32(curve.time_leaving(share));
+        let median = Duration::from_micros((median * 1e6).round() as u64).max(GUESSED_TURN);
+        Timing {
+            measured: true,
+            quick: leaving(0.99),
+            median,
+            nearly_all: leaving(0.005),
+            // Not from deeper in the tail, where the slow servers that we must recognise would be.
+            overdue: median + 2 * leaving(0.05).saturating_sub(median).max(median / 20),
+            turn: median,
+            grace,
+        }
+    }
+
+    /// Whether enough has been seen to tell one plan's odds from another's.
+    pub fn knows_its_shape(&self) -> bool {
+        self.service.samples >= WINDOW as u64
+    }
+
+    /// `None` until there are enough samples.
+    pub fn measured(&self, role: Role) -> Option<Timing> {
+        let query = self.timing?;
+        let Role::Parity(size) = role else { return Some(query) };
+        let scaled = |time: Duration| time.mul_f32(self.cost(size));
+        let is_known = self.sizes[size.index()].1.samples > 0;
+        Some(Timing {
+            quick: scaled(query.quick),
+            median: scaled(query.median),
+            nearly_all: scaled(query.nearly_all),
+            // The bundle's word for it may come from other hardware, which is no fault of a server's.
+            overdue: if is_known { scaled(query.overdue) } else { 2 * query.overdue },
+            ..query
+        })
+    }
+
+    /// Until there are samples, we guess that any job takes half of the time allowed.
+    pub fn timing(&self, role: Role, allowed: Duration) -> Timing {
+        self.measured(role).unwrap_or_else(|| Timing {
+            measured: false,
+            quick: allowed.mul_f32(0.41),
+            median: allowed / 2,
+            nearly_all: allowed.mul_f32(0.74),
+            overdue: allowed.mul_f32(0.83),
+            turn: GUESSED_TURN,
+            grace: LEAST_GRACE,
+        })
+    }
+
+    /// A parity query's time over a query's. A size that has never run here takes what its bundle
+    /// says, but no less than a smaller one did.
+    pub fn cost(&self, size: SizeId) -> f32 {
+        let (expected, gauge) = &self.sizes[size.index()];
+        if gauge.samples > 0 {
+            return gauge.median;
+        }
+        let smaller = self.sizes.iter().filter(|(other, _)| other <= expected);
+        smaller.map(|(_, gauge)| gauge.median).fold(*expected, f32::max)
+    }
+
+    /// `None` until there are enough samples.
+    pub fn curve(&self, role: Role) -> Option<Curve<'_>> {
+        let queries = &self.response;
+        self.timing.map(|_| match role {
+            Role::Model => Curve { median: queries.median, queries, own: None },
+            Role::Parity(size) => Curve {
+                median: self.cost(size) * self.service.median,
+                queries,
+                own: Some(&self.sizes[size.index()].1.shape),
+            },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMALL: Role = Role::Parity(SizeId(0));
+
+    fn latency() -> Latency {
+        Latency::new(&[0.3, 1.2].map(|time| ParitySize { members: 1, time, agreement: 0.9 }))
+    }
+
+    fn record(latency: &mut Latency, role: Role, times_ms: impl IntoIterator<Item = f32>) {
+        for total in times_ms.into_iter().map(|ms| Duration::from_secs_f32(ms / 1e3)) {
+            latency.record(role, Sample { total, queued: Duration::ZERO, ran: total });
+        }
+    }
+
+    fn median_ms(latency: &Latency, role: Role) -> u32 {
+        (latency.curve(role).unwrap().median * 1e3).round() as u32
+    }
+
+    #[test]
+    fn a_model_with_two_speeds_is_seen_as_it_is() {
+        let mut latency = latency();
+        record(
+            &mut latency,
+            Role::Model,
+            (0..5000).map(|n| if n % 50 == 49 { 64.0 } else { 32.0 }),
+        );
+        let curve = latency.curve(Role::Model).unwrap();
+        for (ms, share) in [(30.0, 1.0), (35.0, 0.02), (60.0, 0.02), (70.0, 0.0)] {
+            assert!((curve.unfinished(ms / 1e3) - share).abs() < 0.002, "at {ms} ms");
+        }
+    }
+
+    #[test]
+    fn drift_moves_every_kind_of_job_and_leaves_the_shape_alone() {
+        let mut latency = latency();
+        record(&mut latency, Role::Model, [10.0; 100]);
+        record(&mut latency, SMALL, [5.0]);
+        record(&mut latency, Role::Model, (0..4000).map(|n| 10.0 + n as f32 / 400.0));
+        assert_eq!((median_ms(&latency, Role::Model), median_ms(&latency, SMALL)), (20, 10));
+        assert!(latency.curve(Role::Model).unwrap().unfinished(0.021) < 0.002);
+    }
+
+    #[test]
+    fn hardware_on_which_a_small_job_is_no_quicker_is_found_out_by_one_job() {
+        let mut latency = latency();
+        record(&mut latency, Role::Model, [20.0; 100]);
+        assert_eq!(median_ms(&latency, SMALL), 6);
+        record(&mut latency, SMALL, [30.0]);
+        assert_eq!(median_ms(&latency, Role::Parity(SizeId(1))), 30);
+    }
+}

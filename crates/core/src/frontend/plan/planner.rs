@@ -1,0 +1,325 @@
+//! Works out each plan's odds, and picks one. Times here are in seconds, from a query's admission.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::tools::{Tool, Tools};
+use super::{Plan, Seat};
+use crate::frontend::budget::Room;
+use crate::frontend::latency::Schedule;
+
+/// One more inference for every query is worth it if it saves this share of them.
+const PRICE_OF_WORK: f32 = 1e-4;
+/// The same for one more heartbeat.
+const PRICE_OF_HEARTBEAT: f32 = 1e-5;
+/// The moments tried for sending a job: those at which this share of such jobs would be late.
+const LATE_SHARES: [f32; 7] = [0.0003, 0.002, 0.01, 0.03, 0.1, 0.25, 0.5];
+/// The waits tried for a group, as multiples of the mean time that it takes to fill.
+const FILL_TIMES: [f32; 3] = [1.0, 1.6, 2.5];
+/// The heartbeats tried, as shares of the slack.
+const HEARTBEATS: [f32; 4] = [1.0, 0.5, 0.25, 0.125];
+/// A stall is as likely to begin at any of these shares of an inference.
+const ONSETS: [f32; 5] = [0.1, 0.3, 0.5, 0.7, 0.9];
+
+/// How the queries that may share a group come.
+#[derive(Clone, Copy)]
+pub struct Arrivals {
+    /// In a second.
+    pub rate: f32,
+    /// How many more come at once with each, as in an album.
+    pub companions: f32,
+}
+
+/// What a policy rules out.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub parity: bool,
+    /// Only stragglers are copied: no more than this share of queries.
+    pub most_copied: f32,
+    /// If set, every query joins a group of this many at once.
+    pub always_group: Option<usize>,
+    pub heartbeats: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Draft {
+    cover: Cover,
+    heartbeat: Option<f32>,
+}
+
+/// Never both a copy and a seat, since an input that may be poison must not reach three servers.
+#[derive(Clone, Copy)]
+enum Cover {
+    Bare,
+    Copy(f32),
+    Group(Grouping),
+}
+
+#[derive(Clone, Copy)]
+struct Grouping {
+    join: f32,
+    seal: f32,
+    members: usize,
+}
+
+pub struct Planner<'a> {
+    tools: Tools<'a>,
+    arrivals: Arrivals,
+    room: Room,
+    limits: Limits,
+    /// The chance that a job's server stalls under it.
+    stall_risk: f32,
+    /// From admission to expiry.
+    allowed: f32,
+    slack: f32,
+    overdue: f32,
+    grace: f32,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(
+        tools: Tools<'a>,
+        schedule: &Schedule,
+        arrivals: Arrivals,
+        room: Room,
+        stall_risk: f32,
+        limits: Limits,
+    ) -> Self {
+        Self {
+            tools,
+            arrivals,
+            room,
+            limits,
+            stall_risk,
+            allowed: (schedule.expires - schedule.began).as_secs_f32(),
+            slack: schedule.slack.as_secs_f32(),
+            overdue: schedule.overdue_after(schedule.patience()).as_secs_f32(),
+            grace: schedule.timing.grace.as_secs_f32(),
+        }
+    }
+
+    /// Chooses the cover and then the heartbeat, as trying every pair would take too long.
+    pub fn plan(&self) -> Plan {
+        let Self { slack, grace, overdue, limits, .. } = *self;
+        let heartbeats =
+            HEARTBEATS.map(|share| limits.heartbeats.then_some((slack * share).max(grace)));
+        let covers = self.covers();
+        let drafts = || covers.iter().map(|&cover| Draft { cover, heartbeat: heartbeats[0] });
+        // The first is the plan that does least, and so has the most to gain from heartbeats.
+        let finalists = [covers[0], self.best(drafts()).cover];
+        let draft = self.best(
+            finalists
+                .iter()
+                .flat_map(|&cover| heartbeats.map(|heartbeat| Draft { cover, heartbeat })),
+        );
+
+        let time = Duration::from_secs_f32;
+        let share = match draft.cover {
+            Cover::Bare => f32::from(!drafts().any(|other| self.is_clearly_better(other, draft))),
+            cover => (self.room.allowance / self.cost(cover)).min(1.0),
+        };
+        let saves = share
+            * (self.misses(Draft { cover: Cover::Bare, ..draft }, 1.0) - self.misses(draft, 1.0))
+                .max(0.0);
+        let plan = Plan { heartbeat: draft.heartbeat.map(time), cover: share, saves, ..Plan::NONE };
+        match draft.cover {
+            Cover::Bare => plan,
+            // With no other way to notice a stall, a copy does not wait longer than it must.
+            Cover::Copy(age) if !limits.heartbeats => {
+                Plan { copy_after: Some(time(age.min(2.0 * overdue))), ..plan }
+            }
+            Cover::Copy(age) => Plan { copy_after: Some(time(age)), ..plan },
+            Cover::Group(Grouping { join, seal, members }) => {
+                let seat =
+                    Seat { join_after: time(join), seal_after: time(seal), members, trial: None };
+                Plan { seat: Some(seat), ..plan }
+            }
+        }
+    }
+
+    /// Whether it would be, if the servers had room for it.
+    fn is_clearly_better(&self, draft: Draft, than: Draft) -> bool {
+        self.misses(draft, 1.0) + PRICE_OF_WORK * (1.0 + self.cost(draft.cover))
+            < self.misses(than, 1.0)
+    }
+
+    /// The first of those with the least regret.
+    fn best(&self, drafts: impl Iterator<Item = Draft>) -> Draft {
+        let rated = drafts.map(|draft| (self.regret(draft), draft));
+        let best = rated.reduce(|best, next| if next.0 < best.0 { next } else { best });
+        best.expect("there is always a plan").1
+    }
+
+    /// Larger groups come first and so win a tie: if their members do come, they cost less.
+    fn covers(&self) -> Vec<Cover> {
+        let mut groupings = self.groupings();
+        groupings.sort_by_key(|grouping| std::cmp::Reverse(grouping.members));
+        let groups = groupings.into_iter().map(Cover::Group);
+        if self.limits.always_group.is_some() && groups.len() > 0 {
+            return groups.collect();
+        }
+        let query = &self.tools.query;
+        let stragglers = [0.15, 0.05, 0.01].map(|share| query.time_leaving(share));
+        let ages = self.moments(self.tools.copy()).chain(stragglers);
+        let few_enough = |&age: &f32| query.unfinished(age) <= self.limits.most_copied;
+        [Cover::Bare]
+            .into_iter()
+            .chain(groups)
+            .chain(ages.filter(few_enough).map(Cover::Copy))
+            .collect()
+    }
+
+    /// The last moments at which a tool is more or less sure to be in time.
+    fn moments(&self, tool: &Tool) -> impl Iterator<Item = f32> + use<> {
+        let left = self.left(0.0, 1.0);
+        let mut moments =
+            SmallVec::from(LATE_SHARES.map(|it| (left - tool.curve.time_leaving(it)).max(0.0)));
+        moments.dedup();
+        moments.into_iter()
+    }
+
+    /// Timers are late too, and a job must be encoded.
+    fn margin(&self) -> f32 {
+        self.grace * 0.25
+    }
+
+    fn groupings(&self) -> Vec<Grouping> {
+        let (rate, limits) = (self.arrivals.rate, self.limits);
+        let is_allowed = |tool: &&Tool| limits.always_group.is_none_or(|k| tool.members == k);
+        let mut groupings = Vec::new();
+        for tool in self.tools.sizes().iter().filter(is_allowed) {
+            for seal in self.moments(tool) {
+                let members = tool.members;
+                let fill_time = (members - 1) as f32 / (rate * self.waiting(seal));
+                let mut joins =
+                    SmallVec::from(FILL_TIMES.map(|times| (seal - times * fill_time).max(0.0)));
+                // A query that joins at once can be sent apart from its group.
+                let is_early = |join| members > 1 && self.waiting(join) > 0.95;
+                for join in joins
+                    .iter_mut()
+                    .filter(|join| limits.always_group.is_some() || is_early(**join))
+                {
+                    *join = 0.0;
+                }
+                joins.dedup();
+                groupings.extend(joins.into_iter().map(|join| Grouping { join, seal, members }));
+            }
+        }
+        groupings
+    }
+
+    /// What the plan loses, as a share of queries: its misses and its price.
+    fn regret(&self, draft: Draft) -> f32 {
+        let Room { allowance, spent, crowding, scarcity, .. } = self.room;
+        let cost = self.cost(draft.cover);
+        let spend = cost.min(allowance);
+        let pace = (1.0 + crowding * (spend - spent) / (1.0 + spent)).max(0.5);
+        let mut misses = self.misses(draft, pace);
+        if spend < cost {
+            let bare = self.misses(Draft { cover: Cover::Bare, ..draft }, pace);
+            misses = bare + (misses - bare) * spend / cost;
+        }
+        let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
+        misses + PRICE_OF_WORK * scarcity * spend + PRICE_OF_HEARTBEAT * heartbeats
+    }
+
+    /// The share of queries that are unanswered at this age.
+    fn waiting(&self, age: f32) -> f32 {
+        (self.tools.query.unfinished(age) + self.stall_risk).min(1.0)
+    }
+
+    /// Extra inferences for each query.
+    fn cost(&self, cover: Cover) -> f32 {
+        match cover {
+            Cover::Bare => 0.0,
+            Cover::Copy(age) => self.waiting(age),
+            Cover::Group(group) => {
+                let left = self.left(group.seal, 1.0);
+                let cost = |members| {
+                    self.tools.best(members, left).map_or(0.0, |tool| {
+                        tool.cost
+                            * if tool.role.is_parity() { self.room.parity_weight } else { 1.0 }
+                    })
+                };
+                self.waiting(group.join) * self.per_member(group, |it| cost(it) / it as f32)
+            }
+        }
+    }
+
+    /// The mean over members of something that depends on the size of their group.
+    fn per_member(&self, group: Grouping, value: impl Fn(usize) -> f32) -> f32 {
+        let Arrivals { rate, companions } = self.arrivals;
+        let comers = self.waiting(group.join) * (companions + rate * (group.seal - group.join));
+        // The first member finds a Poisson number of others.
+        let (mut chance, mut rest, mut members, mut total) = ((-comers).exp(), 1.0f32, 0.0, 0.0);
+        for size in 1..=group.members {
+            let share = if size == group.members { rest.max(0.0) } else { chance } * size as f32;
+            if share > 1e-4 {
+                (members, total) = (members + share, total + share * value(size));
+            }
+            (rest, chance) = (rest - chance, chance * comers / size as f32);
+        }
+        total / members
+    }
+
+    /// The expected share of queries missed, if every job takes `pace` times as long as now.
+    fn misses(&self, draft: Draft, pace: f32) -> f32 {
+        let Self { allowed, overdue, grace, stall_risk, .. } = *self;
+        let too_slow = self.tools.query.unfinished(allowed / pace);
+        let resend = |age| self.failure(self.tools.copy(), age, pace);
+        let (begins, failure) = match draft.cover {
+            Cover::Bare => (f32::MAX, 1.0),
+            Cover::Copy(age) => (age, resend(age)),
+            Cover::Group(group) => {
+                (group.join, self.group_failure(group, too_slow + stall_risk, pace))
+            }
+        };
+        let Some(heartbeat) = draft.heartbeat else { return (too_slow + stall_risk) * failure };
+
+        // A query whose trouble is noticed before its cover begins gets the best that there is then.
+        let rescue = |age| {
+            self.tools.best(1, self.left(age, pace)).map_or(1.0, |it| self.failure(it, age, pace))
+        };
+        let if_slow = if begins <= overdue * pace { failure } else { rescue(overdue * pace) };
+        let if_stalled = ONSETS.map(|onset| {
+            let noticed = (onset * self.tools.query.median + heartbeat + grace).min(overdue) * pace;
+            match draft.cover {
+                _ if noticed < begins => rescue(noticed),
+                Cover::Group(_) => failure * resend(noticed),
+                _ => failure,
+            }
+        });
+        too_slow * if_slow + stall_risk * if_stalled.iter().sum::<f32>() / ONSETS.len() as f32
+    }
+
+    /// The time that a job has if it is sent at this age, by the clock of its curve.
+    fn left(&self, age: f32, pace: f32) -> f32 {
+        (self.allowed - self.margin() - age) / pace
+    }
+
+    fn failure(&self, tool: &Tool, age: f32, pace: f32) -> f32 {
+        let unplaced = if tool.role.is_parity() { self.room.unplaced } else { 0.0 };
+        (tool.failure(self.left(age, pace)) + self.stall_risk + unplaced).min(1.0)
+    }
+
+    /// The chance that a lost member is not rebuilt, where this share of all queries is `lost`.
+    fn group_failure(&self, group: Grouping, lost: f32, pace: f32) -> f32 {
+        let waiting = self.waiting(group.join);
+        self.per_member(group, |members| {
+            let Some(tool) = self.tools.best(members, self.left(group.seal, pace)) else {
+                return 1.0;
+            };
+            // A full group is sealed early, and most of any group's members are not its oldest.
+            let mut wait = group.seal - group.join;
+            if members == group.members {
+                wait = (0.75 * wait).min((members - 1) as f32 / (self.arrivals.rate * waiting));
+            }
+            let late = |wait| self.failure(tool, group.join + wait, pace);
+            let late =
+                if members == 1 { late(wait) } else { late(wait).midpoint(late(wait / 3.0)) };
+            let too_many = members.saturating_sub(self.tools.losses_covered) as f32;
+            (late + too_many * lost / waiting).min(1.0)
+        })
+    }
+}

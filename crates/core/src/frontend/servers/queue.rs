@@ -1,0 +1,50 @@
+//! Our guess at a server's queue: its last report, and what we have sent since.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::protocol::Opening;
+
+/// When one more job would start, and how many could start with it.
+#[derive(Clone, Copy, Default)]
+pub struct Queue {
+    opens: Time,
+    room: u16,
+    /// The jobs that wait for the batch that opens then.
+    booked: u16,
+}
+
+impl Queue {
+    pub fn reported(Opening { wait, room, .. }: Opening, lanes: u16, now: Time) -> Self {
+        Self { opens: now + wait, room, booked: lanes.saturating_sub(room) }
+    }
+
+    pub fn opens(&self) -> Time {
+        self.opens
+    }
+
+    /// On a server whose lanes work apart, one comes free every so often.
+    pub fn add_to_lane(&mut self, lanes: u16, turn: Duration, now: Time) {
+        self.room = self.room.saturating_sub(1);
+        if self.room == 0 {
+            self.opens = self.opens.max(now) + turn / lanes.into();
+        }
+    }
+
+    /// A server that runs one batch at a time starts the next as soon as any job waits for it.
+    pub fn at(self, lanes: u16, turn: Duration, now: Time) -> Self {
+        if now < self.opens || self.booked == 0 {
+            return self;
+        }
+        Self { opens: self.opens + turn, room: lanes, booked: 0 }
+    }
+
+    pub fn add_to_batch(&mut self, lanes: u16, turn: Duration, now: Time) {
+        let Self { opens, room, booked } = self.at(lanes, turn, now);
+        *self = if now >= opens || room <= 1 {
+            Self { opens: opens.max(now) + turn, room: lanes, booked: 0 }
+        } else {
+            Self { opens, room: room - 1, booked: booked + 1 }
+        };
+    }
+}

@@ -1,0 +1,114 @@
+//! One rule, and what it makes of different hardware.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailcut_core::Role;
+use tailcut_core::frontend::{LinkId, Policy};
+use tailcut_core::protocol::Load;
+
+use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent, sizes};
+
+/// A frontend with a steady stream of queries, whose servers take known times.
+struct Stream {
+    h: Harness,
+    query_ms: f32,
+    parity_time: fn(usize) -> f32,
+    next_input: i64,
+    frozen: Vec<LinkId>,
+    running: Vec<Sent>,
+    started: Vec<Sent>,
+}
+
+const CPU: fn(usize) -> f32 = |members| 0.1 + 0.25 * members as f32;
+const ACCELERATOR: fn(usize) -> f32 = |_| 1.1;
+
+impl Stream {
+    /// The bundle was always measured on a CPU.
+    fn new(query_ms: f32, parity_time: fn(usize) -> f32, load: Load) -> Self {
+        let mut h = Harness::new(Policy::Auto, 16, 8);
+        (h.versions[0], h.load) =
+            (Arc::new(Multiply { sizes: sizes(CPU), ..Multiply::new(1) }), load);
+        let (frozen, running, started) = (Vec::new(), Vec::new(), Vec::new());
+        let mut stream = Self { h, query_ms, parity_time, next_input: 1, frozen, running, started };
+        stream.play(3000);
+        stream.started.clear();
+        stream
+    }
+
+    fn play(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.h.query(self.next_input);
+            self.next_input += 1;
+            self.h.run_until(self.h.now_ms() + 1, &self.frozen);
+            self.started.extend(self.h.sent.iter().cloned());
+            self.running.append(&mut self.h.sent);
+            let has_ended = |sent: &mut Sent| {
+                let time = match sent.job.role {
+                    Role::Model => 1.0,
+                    Role::Parity(size) => (self.parity_time)(size.index() + 1),
+                };
+                let end = sent.job.sent_at + Duration::from_secs_f32(time * self.query_ms / 1e3);
+                end.as_nanos() / 1_000_000 <= self.h.now_ms() && !self.frozen.contains(&sent.link)
+            };
+            let ended: Vec<Sent> = self.running.extract_if(.., has_ended).collect();
+            ended.iter().for_each(|sent| self.h.complete(sent));
+        }
+    }
+
+    /// Extra jobs for each of a thousand queries.
+    fn extra_work(&mut self) -> f32 {
+        self.play(1000);
+        self.started.len() as f32 / 1000.0 - 1.0
+    }
+
+    /// Freezes the server of the next query once that is `age_ms` old, and returns its outcome.
+    fn stall(&mut self, age_ms: u64) -> &Outcome {
+        let input = self.next_input;
+        self.play(age_ms);
+        let job =
+            self.running.iter().find(|it| it.job.input == input && it.job.role == Role::Model);
+        self.frozen.push(job.expect("it is still running").link);
+        self.play(DEADLINE_MS);
+        self.h.outcome(input).expect("its deadline has passed")
+    }
+}
+
+fn half_busy() -> Load {
+    Load { busy_percent: 50, ..Load::default() }
+}
+
+#[test]
+fn where_a_small_job_is_quick_only_a_late_query_gets_parity() {
+    let mut stream = Stream::new(32.0, CPU, half_busy());
+    assert!(stream.extra_work() < 0.01);
+    assert!(matches!(stream.stall(30), Outcome::Rebuilt(_)));
+}
+
+#[test]
+fn where_it_is_not_groups_fill_at_once_whatever_the_bundle_says() {
+    let mut stream = Stream::new(32.0, ACCELERATOR, half_busy());
+    assert!((0.24..0.28).contains(&stream.extra_work()));
+    assert!(matches!(stream.stall(30), Outcome::Rebuilt(_)));
+}
+
+#[test]
+fn where_there_is_time_to_ask_twice_the_answer_is_exact() {
+    let mut stream = Stream::new(10.0, ACCELERATOR, half_busy());
+    assert!(stream.extra_work() < 0.01);
+    assert!(matches!(stream.stall(8), Outcome::Exact(_)));
+}
+
+#[test]
+fn parity_stops_where_it_would_slow_the_queries_past_their_deadline() {
+    let crowded = Load { crowding_percent: 75, ..half_busy() };
+    assert!(Stream::new(36.0, ACCELERATOR, crowded).extra_work() < 0.01);
+}
+
+#[test]
+fn a_query_with_too_little_time_for_the_model_gets_a_small_job() {
+    let mut stream = Stream::new(32.0, CPU, half_busy());
+    stream.h.query_with(0, |query| query.deadline = query.deadline - Duration::from_millis(40));
+    stream.play(20);
+    assert_eq!(stream.h.outcome(0), Some(&Outcome::Rebuilt(0)));
+}
