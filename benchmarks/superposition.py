@@ -117,22 +117,20 @@ def lite0(folder: Path, steps: int = 300) -> None:
     channels = mean.shape[1]
     binding = Binding(torch.cat([torch.eye(channels)[None], rotations(channels, channels)[1:]]) / 2)
     weights, bias = (torch.tensor(graph.value(name)) for name in head.input[1:])
-    heads = nn.Parameter(weights.repeat(K, 1))
-    trained = {
-        name: x.clone() for name, x in rest.constants.items() if x.ndim == 4 and x.shape[1] > 1
-    }
-    groups = [
-        {"params": [x.requires_grad_()], "scale": x.std().item()}
-        for x in (heads, *trained.values(), binding.matrices)
-    ]
-    adam = torch.optim.Adam(groups)
+    # As in fine-tuning, each weight moves in units of its own channel's.
+    start = {name: x for name, x in rest.constants.items() if x.ndim == 4 and x.shape[1] > 1}
+    start["heads"] = weights.repeat(K, 1)
+    scales = {name: x.square().mean([*range(1, x.ndim)], True).sqrt() for name, x in start.items()}
+    changes = {name: torch.zeros_like(x, requires_grad=True) for name, x in start.items()}
+    adam = torch.optim.Adam([*changes.values(), binding.matrices])
 
     def network(pixels: Tensor) -> Tensor:
+        trained = {name: x + changes[name] * scales[name] for name, x in start.items()}
         with torch.autocast("cpu"):
             with torch.no_grad():
                 early = first(pixels, {})["logits"] - mean
             features = rest(binding(early) + mean, trained)["logits"]
-        return (features.float() @ heads.T).view(-1, len(bias)) + bias
+        return (features.float() @ trained["heads"].T).view(-1, len(bias)) + bias
 
     random = np.random.default_rng(0)
     for step in range(steps + 1):
@@ -142,8 +140,7 @@ def lite0(folder: Path, steps: int = 300) -> None:
         exact = torch.from_numpy(model.run(pixels))
         adam.zero_grad()
         model.form.loss(network(torch.from_numpy(pixels)), exact, 1.0).backward()
-        for group in adam.param_groups:
-            group["lr"] = 0.005 * group["scale"] * min((step + 1) / 20, 1 - step / steps)
+        adam.param_groups[0]["lr"] = 0.002 * min((step + 1) / 20, 1 - step / steps)
         adam.step()
 
 

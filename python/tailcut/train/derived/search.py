@@ -23,6 +23,7 @@ MOST_BYTES = 2.75
 TILES_TRIED = 3
 """The largest tile that fits is not always the best, since it may suit the strides less."""
 
+CHANCES = 4
 FINALISTS = 3
 TEMPERATURES = 2 ** np.linspace(-0.5, 1.25, 15, dtype=np.float32)
 
@@ -66,13 +67,19 @@ class Search:
             raise Cannot("it does not run")
         alone = stopwatch.ratios([query(1, tile) for tile in tiles], seconds=1.5)
         self.times = {tile: (time, time) for tile, time in zip(tiles, alone, strict=True)}
-        # Members are a little cheaper together. Whether a full group fits matters most of all, so
-        # the close calls are then timed again, with more turns each.
-        for low, high in ((0, 1.5 * MOST_TIME), (0.9 * MOST_TIME, 1.1 * MOST_TIME)):
+
+        def time_groups(low: float, high: float) -> dict[Sides, float]:
             near = [tile for tile in tiles if low < self.time(k, tile) < high]
-            together = stopwatch.ratios([query(k, tile) for tile in near], seconds=2.5 * bool(near))
-            for tile, time in zip(near, together, strict=True):
-                self.times[tile] = self.times[tile][0], time / k
+            times = stopwatch.ratios([query(k, tile) for tile in near], seconds=1.5 * bool(near))
+            return {tile: time / k for tile, time in zip(near, times, strict=True)}
+
+        for tile, each in time_groups(0, 1.6 * MOST_TIME).items():
+            self.times[tile] = self.times[tile][0], each
+        # A busy machine slows small tiles most, and one step down can cost ten points of
+        # agreement. So a tile that just fails gets more chances, and its best time counts.
+        for _ in range(CHANCES):
+            for tile, each in time_groups(MARGIN * MOST_TIME, 1.2 * MOST_TIME).items():
+                self.times[tile] = self.times[tile][0], min(each, self.times[tile][1])
 
     def time(self, members: int, tile: Sides) -> float:
         alone, together = self.times[tile]
