@@ -41,8 +41,8 @@ def multiply_adds(model: onnx.ModelProto, feed: Feed) -> int:
 
 
 class Stopwatch:
-    """Times other models against the user's. They take turns, so a busy machine slows all alike,
-    and the fastest tenth leaves out the runs that were disturbed."""
+    """Times other models against the user's. Each run is compared with the one just before it,
+    which a busy machine slowed alike, and a median leaves out those that were disturbed."""
 
     FEWEST_ROUNDS, MOST_ROUNDS = 8, 300
 
@@ -60,11 +60,12 @@ class Stopwatch:
         rounds, end = [], time.perf_counter() + seconds
         while len(rounds) < (self.MOST_ROUNDS if time.perf_counter() < end else self.FEWEST_ROUNDS):
             rounds.append([_time(*run) for run in turns])
-        rounds = np.array(rounds)
+        model, others = np.array(rounds)[:, ::2], np.array(rounds)[:, 1::2]
         # A server does not pay for Python, which is a fifth of a tiny model's time.
-        overhead, *others = np.quantile(rounds[:, 1::2], 0.1, axis=0).tolist()
-        self.model_seconds = max(float(np.quantile(rounds[:, ::2], 0.1)) - overhead, 1e-6)
-        return [max(other - overhead, 1e-6) / self.model_seconds for other in others]
+        overhead = np.median(others[:, 0])
+        model, others = (np.maximum(times - overhead, 1e-6) for times in (model, others))
+        self.model_seconds = float(np.median(model))
+        return np.median(others / model, axis=0)[1:].tolist()
 
 
 def _time(session: ort.InferenceSession, feed: Feed) -> float:

@@ -25,7 +25,7 @@ TILES_TRIED = 3
 
 CHANCES = 4
 FINALISTS = 3
-TEMPERATURES = 2 ** np.linspace(-0.5, 1.25, 15, dtype=np.float32)
+TEMPERATURES = 2 ** np.linspace(-0.5, 1.5, 17, dtype=np.float32)
 
 
 @dataclass(frozen=True)
