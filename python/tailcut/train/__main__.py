@@ -9,7 +9,7 @@ from .codes import CODES, GRIDS
 from .forms import FORMS
 from .images import RESIZES
 from .outputs import EMBEDDING
-from .run import MINUTES, MINUTES_IN_INT8, STEPS, WEIGHTS
+from .run import MINUTES, MINUTES_IN_INT8, PARITY_COST, STEPS, WEIGHTS
 
 
 def numbers(text: str) -> list[float]:
@@ -41,6 +41,7 @@ add("--out", required=True, metavar="BUNDLE", help="the folder to write")
 add("--code", choices=CODES, help="see docs/training.md (default: parity)")
 add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
 add("--weights", choices=WEIGHTS, help="the model's own, a new network's, or the better (default)")
+add("--parity-cost", type=float, help=f"a full group's time, in queries (default: {PARITY_COST})")
 add("--no-quantise", dest="quantise", action="store_false", help="keep the model's own precision")
 
 add = parser.add_argument_group("what the ONNX file does not say").add_argument

@@ -13,9 +13,6 @@ from .held_out import Sample
 from .images import Images
 from .model import Feed, Model
 
-MOST_TIME = 1.2
-"""A parity query's time over the model's."""
-
 
 @dataclass(frozen=True)
 class Job:
@@ -28,6 +25,8 @@ class Job:
     out: Path
     settings: dict
     """All that must be the same for a run to be resumed."""
+    most_time: float
+    """A parity query's time over the model's."""
     seed: int
     steps: int
     threads: int

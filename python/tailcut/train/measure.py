@@ -7,13 +7,13 @@ import onnxruntime as ort
 
 from .confidence import Curve, calibrate
 from .cost import Stopwatch
-from .job import MOST_TIME, Candidate, Job, Size
+from .job import Candidate, Job, Size
 from .model import open_session
 
 AGREEMENT_FLOOR = 0.6
 """A frontend's default `--agreement-floor`."""
 
-NOISE = 1.1
+NOISE = 1.15
 """How far a second measurement of a time may exceed the first."""
 
 
@@ -46,6 +46,7 @@ class Measured:
     sizes: list[Rebuilt]
     """Those worth offering: full groups first, and for each number of members the best first."""
     one_class: Rebuilt | None
+    is_in_time: bool
 
     def best(self, members: int) -> Rebuilt:
         return next(rebuilt for rebuilt in self.sizes if rebuilt.size.members == members)
@@ -53,10 +54,6 @@ class Measured:
     @property
     def full(self) -> Rebuilt:
         return self.sizes[0]
-
-    @property
-    def is_in_time(self) -> bool:
-        return self.full.time <= NOISE * MOST_TIME
 
     @property
     def merit(self) -> tuple:
@@ -104,10 +101,10 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
             offered.append(rebuilt)
 
     full, albums = offered[0], held_out.one_class_groups(job.code.k)
-    if not len(albums):
-        return Measured(candidate, offered, None)
-    one_class = _rebuild(job, session, full.size, full.time, albums, (full.discount,))
-    return Measured(candidate, offered, one_class)
+    one_class = None
+    if len(albums):
+        one_class = _rebuild(job, session, full.size, full.time, albums, (full.discount,))
+    return Measured(candidate, offered, one_class, full.time <= NOISE * job.most_time)
 
 
 def _rebuild(

@@ -9,8 +9,8 @@ from matplotlib.figure import Figure, SubFigure
 
 from .codes import GRIDS
 from .confidence import Curve, confidence
-from .job import MOST_TIME, Job
-from .measure import AGREEMENT_FLOOR, NOISE, Measured, Rebuilt
+from .job import Job
+from .measure import AGREEMENT_FLOOR, Measured, Rebuilt
 
 PICTURE_FILE = "report.png"
 BLUE, RED, GREY = "#2a6fb0", "#c23b22", "#555555"
@@ -52,7 +52,7 @@ class Report:
     notes: list[str]
     """What else was tried, and what could not be done."""
     doubts: list[str]
-    """Warnings about what the run was given."""
+    """Warnings about what the run was given, or was asked for."""
 
     def __str__(self) -> str:
         shares = {
@@ -85,11 +85,6 @@ class Report:
                 f"{AGREEMENT_FLOOR:.0%}, so this version will serve exact answers only and spend "
                 "nothing on parity",
                 "hint: check `--mean`, `--std` and `--form`; try a smaller `--k`, or more time",
-            ]
-        if self.parity_cost > NOISE * MOST_TIME:
-            warnings += [
-                f"warning: nothing useful fits a full group in {MOST_TIME} times the model's time",
-                "hint: a smaller `--k` is quicker",
             ]
         return warnings
 

@@ -22,6 +22,7 @@ from .measure import Measured, measure
 from .model import Model
 from .report import ExactOnly, Report
 
+PARITY_COST = 1.2
 STEPS = 12_000
 MINUTES = 15.0
 MINUTES_IN_INT8 = 4.5
@@ -50,6 +51,7 @@ def train(
     labels: Sequence[str] | None = None,
     weights: str = "best",
     quantise: bool = True,
+    parity_cost: float = PARITY_COST,
     minutes: float | None = None,
     steps: int = STEPS,
     threads: int | None = None,
@@ -65,7 +67,7 @@ def train(
     threads = len(os.sched_getaffinity(0)) if threads is None else threads
     limit = MINUTES if minutes is None else minutes
     _check_settings(code, k, weights, seed=seed, steps=steps)
-    _check_positive(minutes=limit, threads=threads)
+    _check_positive(minutes=limit, threads=threads, parity_cost=parity_cost)
     bundle.check_name("--name", name)
     bundle.check_name("--version", version)
     bundle.check_free(out)
@@ -96,6 +98,7 @@ def train(
         "code": code,
         "k": k,
         "quantise": quantise,
+        "parity cost": parity_cost,
         "seed": seed,
     }
     job = Job(
@@ -106,6 +109,7 @@ def train(
         held_out=held_out,
         out=out,
         settings=settings,
+        most_time=parity_cost,
         seed=seed,
         steps=steps,
         threads=threads,
@@ -123,6 +127,11 @@ def train(
     if weights != "own":
         contest.try_new_weights()
     winner = contest.winner()
+    if not winner.is_in_time:
+        doubts.append(
+            f"warning: nothing useful fits a full group in {parity_cost} times the model's time\n"
+            "hint: a smaller `--k` is quicker, and a busy machine measures longer times"
+        )
     if images.unreadable:
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
@@ -212,7 +221,7 @@ def _check_settings(code: str, k: int, weights: str, **counts: int) -> None:
 def _check_positive(**values: float) -> None:
     for flag, value in values.items():
         if not value > 0:
-            raise Unusable(f"`--{flag}` is {value}", "pass a number above 0")
+            raise Unusable(f"`--{flag.replace('_', '-')}` is {value}", "pass a number above 0")
 
 
 def _check_fit(model: Model, k: int, labels: Sequence[str] | None) -> None:

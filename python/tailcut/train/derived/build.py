@@ -12,7 +12,7 @@ from ..console import say
 from ..cost import Stopwatch, multiply_adds
 from ..errors import Unusable
 from ..held_out import Sample
-from ..job import MOST_TIME, Candidate, Job, Size
+from ..job import Candidate, Job, Size
 from . import network as networks
 from . import quantising
 from .network import Cannot
@@ -20,10 +20,10 @@ from .resizing import resizable
 from .search import Search, Trial
 from .views import View, Views
 
-LIMITS = (MOST_TIME, 0.55, 0.38)
-"""For each number of members we offer the best size within each of these times."""
+HURRIES = (0.55, 0.38)
+"""For each number of members we also offer the best size within each of these times."""
 
-LIMITS_ALONE = (MOST_TIME, 0.55, 0.46, 0.38, 0.3)
+HURRIES_ALONE = (0.55, 0.46, 0.38, 0.3)
 """Parity that is sent late is mostly for one member, and has the least time to spare."""
 
 SEARCH_PHOTOS = 384
@@ -129,15 +129,16 @@ class Derived:
     def _shortfall(self, search: Search) -> tuple:
         """Lower is better: first a full group in time, and failing that a quick one."""
         k = self.job.code.k
-        if trial := search.best(k, MOST_TIME):
+        if trial := search.best(k, self.job.most_time):
             return 0, trial.divergence
         return 1, search.time(k, search.quickest().view.tile)
 
     def _plan(self) -> list[tuple[int, Trial]]:
         """Members and their view, for each size. The first is a full group's best."""
-        plan = []
+        plan, most = [], self.job.most_time
         for members in range(self.job.code.k, 0, -1):
-            limits = LIMITS_ALONE if members == 1 else LIMITS
+            hurries = HURRIES_ALONE if members == 1 else HURRIES
+            limits = [most, *(limit for limit in hurries if limit < most)]
             trials = [trial for limit in limits if (trial := self.search.best(members, limit))]
             plan += [(members, x) for x in dict.fromkeys(trials) or [self.search.quickest()]]
         return plan

@@ -9,7 +9,7 @@ import onnx
 
 from ..cost import Stopwatch
 from ..held_out import Sample
-from ..job import MOST_TIME, Job
+from ..job import Job
 from ..model import open_session
 from .network import Cannot
 from .views import Sides, View, Views
@@ -73,12 +73,12 @@ class Search:
             times = stopwatch.ratios([query(k, tile) for tile in near], seconds=1.5 * bool(near))
             return {tile: time / k for tile, time in zip(near, times, strict=True)}
 
-        for tile, each in time_groups(0, 1.6 * MOST_TIME).items():
+        for tile, each in time_groups(0, 1.6 * job.most_time).items():
             self.times[tile] = self.times[tile][0], each
         # A busy machine slows small tiles most, and one step down can cost ten points of
         # agreement. So a tile that just fails gets more chances, and its best time counts.
         for _ in range(CHANCES):
-            for tile, each in time_groups(MARGIN * MOST_TIME, 1.2 * MOST_TIME).items():
+            for tile, each in time_groups(MARGIN * job.most_time, 1.2 * job.most_time).items():
                 self.times[tile] = self.times[tile][0], min(each, self.times[tile][1])
 
     def time(self, members: int, tile: Sides) -> float:

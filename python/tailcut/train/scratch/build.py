@@ -21,7 +21,7 @@ def from_scratch(job: Job, stopwatch: Stopwatch, seconds: float) -> Candidate:
     torch.set_flush_denormal(True)
     task = Task(job.code, model.image_shape, model.form.temperature(job.held_out.exact))
     checkpoint = Checkpoint(job.out / "checkpoint.pt", job.settings)
-    layers = checkpoint.plan or choose_layers(model, kind, task, stopwatch)
+    layers = checkpoint.plan or choose_layers(model, kind, task, stopwatch, job.most_time)
     torch.manual_seed(job.seed)
     student = kind(task, layers)
 

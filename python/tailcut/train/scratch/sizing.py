@@ -7,7 +7,6 @@ import numpy as np
 import onnx
 
 from ..cost import Stopwatch, multiply_adds
-from ..job import MOST_TIME
 from ..model import Model, open_session
 from .networks import Layers, classifier_multiply_adds
 from .students import Student, Task
@@ -15,14 +14,16 @@ from .students import Student, Task
 MOST_WORK = 1.25
 """The parity model's multiply-adds, over the model's."""
 
-AIM = 0.94 * MOST_TIME
-"""Its time over the model's. A few microseconds are hard to measure, so this leaves room."""
+MARGIN = 0.94
+"""Of its time limit. A few microseconds are hard to measure, so this leaves room."""
 
 WIDEST_UNIT = 48
 """A wider network could not be trained in any reasonable time, however large the model."""
 
 
-def choose_layers(model: Model, student: type[Student], task: Task, stopwatch: Stopwatch) -> Layers:
+def choose_layers(
+    model: Model, student: type[Student], task: Task, stopwatch: Stopwatch, most_time: float
+) -> Layers:
     """The largest network within both limits, or else the smallest there is."""
     images, shape = student.view(task, task.code.k)
     budget = (
@@ -37,9 +38,9 @@ def choose_layers(model: Model, student: type[Student], task: Task, stopwatch: S
             continue
         trial = student(task, layers)
         [ratio] = stopwatch.ratios([(open_session(trial.onnx()), trial.encode(group))], seconds=1)
-        if ratio <= AIM:
+        if ratio <= MARGIN * most_time:
             return layers
-        too_slow = work * min(0.97, 1.1 * AIM / ratio)
+        too_slow = work * min(0.97, 1.1 * MARGIN * most_time / ratio)
     return candidates[-1]
 
 
