@@ -19,6 +19,9 @@ If you read only three, take 01, 22 and 26.
 - [30](30-a-code-of-pairs.md) Why the default code adds probabilities in pairs
 - [31](31-sizing-and-training-a-parity-model.md) Sizing and training a parity model, for a model we have never seen
 - [32](32-accuracy-and-confidence-measured.md) What the codes achieve, and what confidence means
+- [105](105-the-models-own-weights.md) A parity model made of the model's own weights
+- [107](107-members-that-share-computation.md) Members that really share computation lose
+- [108](108-a-cost-that-follows-the-members.md) A parity query's cost follows its members
 - [50](50-catching-a-shift.md) Catching a shift in the inputs
 - [90](90-taggers.md) Taggers: what it means to agree, and why their logits need a level
 - [91](91-outputs-that-cannot-be-rebuilt.md) Outputs that cannot be rebuilt, and models with no parity
