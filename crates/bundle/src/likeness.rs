@@ -3,8 +3,8 @@
 use std::hash::Hasher;
 
 use rustc_hash::FxHasher;
-use sha2::{Digest as _, Sha256};
 use tailcut_core::Digest;
+use twox_hash::XxHash3_128;
 
 use crate::{Bundle, Output};
 
@@ -21,8 +21,10 @@ pub fn sample(bundle: Digest, input: &[u8]) -> u64 {
     hasher.finish()
 }
 
-pub fn hash(bundle: Digest, input: &[u8]) -> Digest {
-    Digest(Sha256::new().chain_update(bundle.0).chain_update(input).finalize().into())
+/// A popular photo is hashed each time that it comes, which SHA-256 is ten times too slow for.
+pub fn hash(mut bundle: Digest, input: &[u8]) -> Digest {
+    bundle.0[..16].copy_from_slice(&XxHash3_128::oneshot(input).to_le_bytes());
+    bundle
 }
 
 /// Whole numbers, text and shapes are left out, since rounding can flip any of them in a near tie.

@@ -50,7 +50,7 @@ pub trait Code {
     /// A hash of a few parts of a query and of this bundle, cheap enough to take of every one.
     fn sample(&self, input: &Self::Input) -> u64;
 
-    /// A hash of the whole query and of this bundle, which nobody can make another query share.
+    /// A hash of the whole query and of this bundle, which no other query shares by chance.
     fn hash(&self, input: &Self::Input) -> Digest;
 
     /// The parity query of as many members as `size` is for, in slot order.

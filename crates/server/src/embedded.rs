@@ -9,7 +9,7 @@ use tailcut_bundle::{Bundle, Device, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
-use crate::watchdog::{self, Hung, Watch};
+use crate::watchdog::{self, Hung, Watchdog};
 use crate::{batch, probes};
 
 const TIMED_RUNS: usize = 5;
@@ -31,7 +31,7 @@ pub struct Embedded {
     bundle: Arc<Bundle>,
     /// One for each thread that may run this model, so no lock is ever contended.
     runtimes: Vec<Mutex<Runtime>>,
-    watches: Arc<[Watch]>,
+    watchdog: Watchdog,
     /// The largest batch of each kind of job, if it runs on the serving loop.
     inline: Option<HashMap<Role, usize>>,
     /// An input that had a sound output when the model was loaded.
@@ -66,7 +66,10 @@ impl Embedded {
         }
         let timeout = options.timeout.max(cost * LEAST_TIMEOUT_IN_RUNS);
         Ok(Self {
-            watches: Watch::start(runtimes.iter().map(Runtime::interrupter).collect(), timeout)?,
+            watchdog: Watchdog::start(
+                runtimes.iter().map(Runtime::interrupter).collect(),
+                timeout,
+            )?,
             runtimes: runtimes.into_iter().map(Mutex::new).collect(),
             known_good: known_good.filter(|_| !bundle.is_random(Role::Model)),
             bundle: Arc::clone(bundle),
@@ -87,7 +90,7 @@ impl Embedded {
     ) -> Result<Vec<Output>, DropReason> {
         let mut runtime = self.runtimes[thread].lock().or(Err(DropReason::NotServing))?;
         let is_plausible = |output| self.bundle.is_plausible(role, output);
-        let (why, problem) = match self.watches[thread].over(|| runtime.run_batch(role, inputs)) {
+        let (why, problem) = match self.watchdog.over(thread, || runtime.run_batch(role, inputs)) {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(Ok(outputs)) if outputs.iter().all(is_plausible) => return Ok(outputs),
             Ok(Ok(_)) => (DropReason::Failed, "its output is NaN or infinite".into()),

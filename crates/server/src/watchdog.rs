@@ -1,16 +1,22 @@
 //! Stops an inference that hangs, or failing that the whole server.
 
-use std::sync::{Arc, Mutex, Weak};
-use std::thread;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{io, thread};
 
 use tailcut_bundle::Interrupter;
 
 /// Time is counted in the watchdog's own ticks, so that a freeze of the whole process is no hang.
 const TICKS_TO_LIMIT: u32 = 4;
 
-/// The watch on one runtime.
-pub struct Watch {
+/// Its thread sleeps while nothing runs, and ends once it is dropped.
+pub struct Watchdog {
+    watches: Arc<[Watch]>,
+    started: SyncSender<()>,
+}
+
+struct Watch {
     interrupter: Interrupter,
     /// The ticks that the inference under way has seen.
     ticks: Mutex<Option<u32>>,
@@ -19,40 +25,49 @@ pub struct Watch {
 /// The inference was interrupted.
 pub struct Hung;
 
-impl Watch {
-    /// One for each interrupter. Their thread ends once they are dropped.
-    pub fn start(interrupters: Vec<Interrupter>, limit: Duration) -> std::io::Result<Arc<[Self]>> {
-        let watch = |interrupter| Self { interrupter, ticks: Mutex::new(None) };
-        let watches: Arc<[Self]> = interrupters.into_iter().map(watch).collect();
-        let watched = Arc::downgrade(&watches);
-        thread::Builder::new().name("watchdog".into()).spawn(move || patrol(&watched, limit))?;
-        Ok(watches)
+impl Watchdog {
+    pub fn start(runtimes: Vec<Interrupter>, limit: Duration) -> io::Result<Self> {
+        let watch = |interrupter| Watch { interrupter, ticks: Mutex::new(None) };
+        let watches: Arc<[Watch]> = runtimes.into_iter().map(watch).collect();
+        let ((started, starts), watched) = (mpsc::sync_channel(1), watches.clone());
+        thread::Builder::new()
+            .name("watchdog".into())
+            .spawn(move || patrol(&watched, &starts, limit))?;
+        Ok(Self { watches, started })
     }
 
-    pub fn over<T>(&self, inference: impl FnOnce() -> T) -> Result<T, Hung> {
-        *self.ticks.lock().unwrap() = Some(0);
+    pub fn over<T>(&self, runtime: usize, inference: impl FnOnce() -> T) -> Result<T, Hung> {
+        let watch = &self.watches[runtime];
+        *watch.ticks.lock().unwrap() = Some(0);
+        let _ = self.started.try_send(());
         let result = inference();
-        if self.ticks.lock().unwrap().take() <= Some(TICKS_TO_LIMIT) {
+        if watch.ticks.lock().unwrap().take() <= Some(TICKS_TO_LIMIT) {
             return Ok(result);
         }
-        self.interrupter.reset();
+        watch.interrupter.reset();
         Err(Hung)
     }
 }
 
-fn patrol(watches: &Weak<[Watch]>, limit: Duration) {
-    while let Some(watches) = watches.upgrade() {
-        for watch in watches.iter() {
-            let Some(ticks) = &mut *watch.ticks.lock().unwrap() else { continue };
-            *ticks += 1;
-            if *ticks > 2 * TICKS_TO_LIMIT {
-                give_up("an inference hangs inside one operator, where it cannot be interrupted");
-            } else if *ticks > TICKS_TO_LIMIT {
-                watch.interrupter.interrupt();
-            }
-        }
-        drop(watches);
+fn patrol(watches: &[Watch], starts: &Receiver<()>, limit: Duration) {
+    let mut is_busy = false;
+    while is_busy || starts.recv().is_ok() {
+        is_busy = watches.iter().filter(|watch| watch.tick()).count() > 0;
         thread::sleep(limit / TICKS_TO_LIMIT);
+    }
+}
+
+impl Watch {
+    /// Returns whether an inference is under way.
+    fn tick(&self) -> bool {
+        let Some(ticks) = &mut *self.ticks.lock().unwrap() else { return false };
+        *ticks += 1;
+        if *ticks > 2 * TICKS_TO_LIMIT {
+            give_up("an inference hangs inside one operator, where it cannot be interrupted");
+        } else if *ticks > TICKS_TO_LIMIT {
+            self.interrupter.interrupt();
+        }
+        true
     }
 }
 

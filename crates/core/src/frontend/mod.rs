@@ -808,7 +808,8 @@ impl<C: Code, T> Frontend<C, T> {
 impl<C: Code, T> Frontend<C, T> {
     /// Where a query goes in place of `route`, if its input is already known to a server.
     fn confine(&mut self, id: JobId, route: Route, now: Time) -> Option<Route> {
-        let (task, reached) = (self.tasks.get(id)?, self.quarantine.reached(id, &self.servers));
+        let (task, reached) =
+            (self.tasks.get(id)?, self.quarantine.reached(id, &self.servers, now));
         if !reached.is_empty() {
             let tried = &self.servers.all_but(&reached);
             let needs = Needs { tried, ..self.needs(task.code.digest(), &task.schedule) };

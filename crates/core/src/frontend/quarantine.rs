@@ -397,12 +397,14 @@ impl<C: Code> Quarantine<C> {
 
     /// The servers that a query can go to without its input reaching another: those that are running
     /// it now, or else those that died with it and are back.
-    pub fn reached(&self, task: JobId, servers: &Servers) -> SmallVec<[LinkId; 2]> {
+    pub fn reached(&self, task: JobId, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
         let Some(record) = self.query(task).filter(|it| !it.answered) else {
             return SmallVec::new();
         };
         if record.lost.is_empty() {
-            record.live(servers).map(|job| job.place.link).collect()
+            // Once it looks like hanging, each repeat would hang one more of their lanes.
+            let is_late = record.live(servers).any(|job| now > job.expires);
+            record.live(servers).filter(|_| !is_late).map(|job| job.place.link).collect()
         } else if record.lost.len() == MOST_SERVERS
             && record.running.is_empty()
             && !self.is_poison(record)
