@@ -46,7 +46,7 @@ test: lint build $(if $(filter previous,$(WITHOUT)),,previous) $(if $(filter bac
 	cargo test --workspace --locked
 	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS)
 
-audit: build .venv/test.installed ## Check the promises from outside: 10 million queries, 500 faults
+audit: build previous .venv/test.installed ## Check the promises from outside: 10 million queries, 500 faults
 	$(BIN)/python -m audit
 
 lint: .venv/test.installed ## Run only the formatting checks and lints

@@ -15,10 +15,17 @@ from .verdict import describe, judge
 
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
-    parser.add_argument("--short", action="store_true", help="under a minute, in place of ten")
+    parser.add_argument("--short", action="store_true", help="two minutes, in place of fifteen")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     parser.add_argument("--out", type=Path, help="a new folder for the record and the logs")
     parser.add_argument("--check", type=Path, metavar="DIR", help="only check a record again")
+    parser.add_argument(
+        "--also",
+        nargs=2,
+        type=Path,
+        metavar=("BUNDLE", "PHOTOS"),
+        help="a classifier's bundle of your own to serve too, and a folder of JPEGs for it",
+    )
     arguments = parser.parse_args()
 
     folder = arguments.check or arguments.out or Path(time.strftime("runs/audit-%Y%m%d-%H%M%S"))
@@ -29,7 +36,8 @@ def main() -> bool:
         tailcut = Path(
             os.environ.get("TAILCUT") or shutil.which("tailcut", path=f"{sys.prefix}/bin")
         )
-        play(SHORT if arguments.short else FULL, tailcut, folder.resolve(), arguments.seed)
+        plan = SHORT if arguments.short else FULL
+        play(plan, tailcut, folder.resolve(), arguments.seed, arguments.also)
     found = judge(folder)
     print(describe(found))
     return not found.breaches

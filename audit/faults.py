@@ -5,23 +5,29 @@ import shutil
 import signal
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from .fleet import Fleet, Frontend
+from .fleet import Fleet, Frontend, Proxy
 from .plan import DRAIN_MS, PATIENCE_S, Plan
-from .record import Span
+from .record import Allowance, Span
 
 LONGER_THAN_A_LEASE_S = 14
 CUTS = ("cut", "deafen", "mute", "lag")
 KILLS = ("kill", "kill_and_empty", "kill_and_age", "kill_and_damage")
+VICES = ("cross", "misname", "shorten", "nan")
 # For each target: how many times each of its faults is in the deck, and the faults.
 DECK = {
     "server": (5, ("pause", "slow", "drain", "empty_while_running", *CUTS, *KILLS)),
+    "server's backend": (2, ("pause_backend", "kill_backend", *VICES)),
+    "certificate": (3, ("renew", "damage_certificate")),
     "three servers": (2, ("pause", "slow", "mute", *KILLS)),
     "rack": (2, ("pause", "slow", *CUTS, *KILLS)),
     "two racks": (2, ("pause", "mute", "kill")),
     "frontend": (2, ("pause", "drain", "drain_frozen", *CUTS, *KILLS)),
+    "every frontend": (1, ("pause",)),
+    "proxy": (1, ("pause", "kill")),
     "etcd member": (1, ("pause", "kill", "replace", *CUTS)),
     "all of etcd": (1, ("pause", "kill", "cut")),
 }
@@ -31,24 +37,36 @@ class Faults:
     def __init__(self, fleet: Fleet, plan: Plan, seed: int):
         self.fleet, self.plan, self.history = fleet, plan, fleet.history
         self.random = random.Random(seed)
-        self.busy = set()
+        self.busy, self.backend_in_trouble = set(), None
         self.lock = threading.Lock()
         self.old_disks = fleet.folder / "old-disks"
         for node in fleet.servers + fleet.frontends:
             shutil.copytree(node.disk, self.old_disks / node.name)
 
-    def run_until(self, enough):
+    @contextmanager
+    def stalls(self):
+        """Only the brief stalls of servers, for scenes that must know what each node can see."""
+        over = threading.Event()
+        with ThreadPoolExecutor(1) as thread:
+            stalling = thread.submit(self.run_until, over.is_set, only_stalls=True)
+            try:
+                yield
+            finally:
+                over.set()
+        stalling.result()
+
+    def run_until(self, enough, only_stalls=False):
         """Deals faults from a shuffled deck. They overlap, but never on one node."""
         deck, dealt = [], []
         with ThreadPoolExecutor(64) as pool:
             while not enough():
                 deck = deck or self._shuffled_deck()
                 # A fault whose nodes are busy waits for its turn, so that every kind has one.
-                for target, harm in deck[:5]:
+                for target, harm in [] if only_stalls else deck[:5]:
                     if nodes := self._take(target):
                         deck.remove((target, harm))
                         names = [node.name for node in nodes]
-                        self.history.faults.append((time.monotonic(), f"{harm}: {target}", names))
+                        self.note(f"{harm}: {target}", names)
                         dealt.append(pool.submit(self._play, harm, nodes, self._length(target)))
                         break
                 # Brief stalls go on in the background, and do not count as faults.
@@ -59,10 +77,13 @@ class Faults:
         for fault in dealt:
             fault.result()
 
+    def note(self, fault: str, names=()):
+        self.history.faults.append((time.monotonic(), fault, list(names)))
+
     def kill_everything(self):
         fleet = self.fleet
         fleet.note_crashes(fleet.nodes)
-        self.history.faults.append((time.monotonic(), "kill: everything", []))
+        self.note("kill: everything")
         with self._spans(fleet.frontends, "down"):
             for node in fleet.nodes:
                 node.signal(signal.SIGKILL)
@@ -73,12 +94,28 @@ class Faults:
             # etcd comes last, so that the others must wait for it.
             self._start(fleet.nodes[::-1])
 
-    def lose_etcd_data(self):
-        self.history.faults.append((time.monotonic(), "kill_and_empty: all of etcd", []))
+    def lose_etcd_data(self, snapshot=None):
+        self.note(f"{'restore' if snapshot else 'kill_and_empty'}: all of etcd")
         for member in self.fleet.etcd:
             member.kill()
             shutil.rmtree(member.disk)
+        for member in self.fleet.etcd if snapshot else []:
+            self.fleet.restore(member, snapshot)
         self._start(self.fleet.etcd)
+        if not snapshot:
+            self.fleet.set_up_roles()
+
+    def change_release(self, nodes, to_old: bool):
+        while True:
+            with self.lock:
+                if self.busy.isdisjoint(nodes):
+                    self.busy.update(nodes)
+                    break
+            time.sleep(0.05)
+        self.note(f"{'downgrade' if to_old else 'upgrade'}: a release", (n.name for n in nodes))
+        for node in nodes:
+            node.is_old = to_old
+        self._play("drain", nodes, 0)
 
     def _shuffled_deck(self):
         deck = [
@@ -103,30 +140,46 @@ class Faults:
             frontends = [node for node in fleet.frontends if node not in self.busy]
             etcd = fleet.etcd if self.busy.isdisjoint(fleet.etcd) else []
             racks = [[node for node in rack if node in servers] for rack in fleet.racks]
+            with_backend = [node for node in servers if node.backend]
+            proxies = [node for node in fleet.proxies if node not in self.busy]
+            # One backend at a time, since two that agree on a wrong answer cannot be caught.
+            if self.backend_in_trouble:
+                with_backend = []
             nodes = {
                 "server": draw.sample(servers, min(1, len(servers))),
                 "three servers": draw.sample(servers, min(3, len(servers))),
                 "rack": draw.choice(racks),
                 "two racks": sum(draw.sample(racks, 2), []),
                 "frontend": [draw.choice(frontends)] if len(frontends) > 1 else [],
+                "server's backend": draw.sample(with_backend, min(1, len(with_backend))),
+                "certificate": draw.sample(servers + frontends[1:], min(1, len(servers))),
+                "every frontend": frontends,
+                "proxy": draw.sample(proxies, min(1, len(proxies))),
                 "etcd member": etcd and [draw.choice(etcd)],
                 "all of etcd": etcd,
             }[target]
             self.busy.update(nodes)
+            if target == "server's backend" and nodes:
+                self.backend_in_trouble = nodes
             return nodes
 
     def _play(self, harm, nodes, seconds):
         self.fleet.note_crashes(nodes)
-        getattr(self, harm)(nodes, seconds)
+        if harm in VICES:
+            self.misbehave(nodes, seconds, harm)
+        else:
+            getattr(self, harm)(nodes, seconds)
         with self.lock:
+            if nodes is self.backend_in_trouble:
+                self.backend_in_trouble = None
             self.busy.difference_update(nodes)
 
     @contextmanager
     def _spans(self, nodes, state):
-        frontends = [node for node in nodes if isinstance(node, Frontend)]
+        frontends = [node for node in nodes if isinstance(node, Proxy)]
         for frontend in frontends:
-            if state != "frozen":
-                frontend.count_multiple_losses()
+            if state != "frozen" and isinstance(frontend, Frontend):
+                frontend.read_metrics()
         spans = [Span(frontend.name, state, time.monotonic()) for frontend in frontends]
         self.history.spans += spans
         for frontend in frontends:
@@ -173,15 +226,16 @@ class Faults:
         _with_cables(nodes, seconds, delay_s=0.1)
 
     def drain(self, nodes, _seconds):
-        [node] = nodes
         with self._spans(nodes, "draining"):
-            node.signal(signal.SIGTERM)
-            self._restart_once_drained(node)
+            for node in nodes:
+                node.signal(signal.SIGTERM)
+            for node in nodes:
+                self._restart_once_drained(node)
 
     def drain_frozen(self, nodes, _seconds):
         """Its drain runs out while it is frozen, with requests waiting unread. They are owed."""
         [node] = nodes
-        node.count_multiple_losses()
+        node.read_metrics()
         node.signal(signal.SIGTERM)
         time.sleep(0.3)
         frozen = Span(node.name, "frozen", time.monotonic())
@@ -226,6 +280,35 @@ class Faults:
 
     def empty_while_running(self, nodes, _seconds):
         _empty(nodes[0])
+
+    def pause_backend(self, nodes, seconds):
+        self.pause([nodes[0].backend], seconds)
+
+    def kill_backend(self, nodes, seconds):
+        self.kill([nodes[0].backend], seconds)
+
+    def misbehave(self, nodes, seconds, vice):
+        """A server that has caught its backend out may keep it out, so it is started again."""
+        start = time.monotonic()
+        for each, for_s in ((vice, seconds), ("none", 0)):
+            urllib.request.urlopen(f"{nodes[0].backend.url}/misbehave/{each}", b"").close()
+            time.sleep(for_s)
+        self.kill(nodes, 0)
+        # By docs/trust.md, one server's NaN is believed if there is no time to ask another.
+        if vice == "nan":
+            self.history.allowances.append(Allowance(("model_failed",), start, time.monotonic()))
+
+    def renew(self, nodes, seconds):
+        """The two files change one after the other, so for a moment they do not match."""
+        self.fleet.keys.certify(nodes[0].name, nodes[0].name.partition("-")[0])
+        time.sleep(seconds)
+
+    def damage_certificate(self, nodes, seconds):
+        file = nodes[0].certificates / "tls.crt"
+        good = file.read_bytes()
+        file.write_bytes(good[: len(good) // 2])
+        self.cut(nodes, seconds + 1)
+        file.write_bytes(good)
 
     def replace(self, nodes, _seconds):
         self.fleet.wait_for_etcd()

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from .responses import TOLERANCE, Findings
+from .responses import TOLERANCE, UNSEEN, Findings
 
 GROUPS_AT_ONCE = 256
 
@@ -19,7 +19,7 @@ def check(found: Findings, log: list[dict], versions: dict) -> list[tuple[str, s
         lines[line["group"]] = None if problems else line
 
     alike = defaultdict(list)
-    for request, row, group, confidence, scores in found.reconstructions:
+    for request, row, digest, group, confidence, scores in found.reconstructions:
         if group not in lines:
             breaches.append(("logged", f"{request} names group {group}, which no audit log has"))
         elif line := lines[group]:
@@ -27,53 +27,84 @@ def check(found: Findings, log: list[dict], versions: dict) -> list[tuple[str, s
             if members[line["slot"]] != (request, row):
                 breaches.append(("own group", f"group {group} did not rebuild {request} row {row}"))
                 continue
-            images = [found.requests[member][1][at] for member, at in members]
-            key = line["version"], len(members), line["slot"]
+            if digest != line["digest"]:
+                breaches.append(("one version", f"{request} is not of group {group}'s version"))
+                continue
+            images = [found.requests[member].images[at] for member, at in members]
+            key = line["digest"], _size(line), line["slot"]
             alike[key].append((group, images, confidence, scores))
 
-    for (version, _, slot), claims in alike.items():
+    for (digest, size, slot), claims in alike.items():
         for start in range(0, len(claims), GROUPS_AT_ONCE):
             some = claims[start : start + GROUPS_AT_ONCE]
-            breaches += _compute_again(versions[version], slot, some, found.counts)
+            breaches += _compute_again(versions[digest], size, slot, some, found.counts)
     return breaches
 
 
+def _size(line) -> int:
+    """Release 0.1 logs none, and has one for each count of members."""
+    return line.get("size", 4 - len(line["members"]))
+
+
 def _check_line(line, requests, versions, seats):
-    version, members = versions.get(line["version"]), line["members"]
-    if not version or version.digest != line["digest"]:
+    version, members = versions.get(line["digest"]), line["members"]
+    if not version or version.name != line["version"] or not version.code:
         yield "one version", f"digest {line['digest']} is not version {line['version']}'s"
         return
-    if not line["slot"] < len(members) <= version.code["k"]:
-        yield "own group", f"has slot {line['slot']} of {len(members)}"
+    sizes = dict(enumerate(size["members"] for size in version.sizes))
+    if not line["slot"] < len(members) == sizes.get(_size(line)):
+        yield "own group", f"has slot {line['slot']} of {len(members)}, at size {_size(line)}"
     lost = {slot for slot, member in enumerate(members) if not member["arrived"]} | {line["slot"]}
     if len(lost) > version.code["losses_covered"]:
         yield "never a guess", f"was decoded with {len(lost)} members lost"
 
+    frontend, tenants = "-".join(line["group"].split("-")[:2]), set()
     for member in members:
-        query = member["id"], member["row"]
-        if query in seats:
-            yield "own group", f"{query} also has a seat in {seats[query]}"
-        seats[query] = line["group"]
-        frontend, images, its_version, exact_only = requests.get(member["id"], ("", (), "", False))
-        if member["row"] >= len(images) or not line["group"].startswith(f"{frontend}-"):
+        query, asked = (member["id"], member["row"]), requests.get(member["id"])
+        # A query that a proxy moved can be in a group on each frontend that it reached.
+        moved = asked and asked.door.startswith("proxy")
+        if not asked or member["row"] >= len(asked.images) or not (moved or asked.door == frontend):
             yield "own group", f"{query} is no good query that was sent to this frontend"
-        if its_version not in ("", line["version"]):
-            yield "one version", f"is of version {line['version']}, and {query} of {its_version}"
-        if exact_only:
+            continue
+        if (earlier := seats.setdefault((frontend, query), line["group"])) != line["group"]:
+            yield "own group", f"{query} also has a seat in {earlier}"
+        answered_otherwise = not moved and asked.digest not in (None, line["digest"])
+        if asked.model != version.model or asked.pinned not in ("", version.name):
+            yield "one version", f"is of version {line['version']}, and {query} asked for another"
+        elif answered_otherwise:
+            yield "one version", f"is of version {line['version']}, and {query} got another"
+        if asked.exact_only:
             yield "declines", f"{query} was exact_only, and joined it"
+        tenants.add(asked.tenant)
+    if len(tenants) > 1:
+        yield "tenants apart", f"has members of {sorted(tenants)}"
 
 
-def _compute_again(version, slot, claims, counts):
-    names, images, confidences, scores = map(np.array, zip(*claims, strict=True))
-    right = version.rebuild(images, slot)
-    errors = np.abs(np.exp(scores) - right).max(1)
-    for name, error in zip(names, errors, strict=True):
-        if not error <= TOLERANCE:
-            yield "own group", f"group {name}: a probability is off by {error:.5f}"
+def _leeway(version, images, slot, size, right) -> np.ndarray:
+    """A window that was shrunk is known only to a grey level. This is what that can change."""
+    if "window" not in size or size["window"][2:] == size["tile"]:
+        return np.zeros(len(right))
+    noise = np.random.default_rng(0).choice((-1, 1), (2, *size["tile"]))
+    nearby = [version.rebuild(images, slot, size, nudge) for nudge in (-1, 1, *noise)]
+    return np.abs(np.array(nearby) - right).max((0, 2))
+
+
+def _compute_again(version, size, slot, claims, counts):
+    names, images, confidences, probabilities = map(np.array, zip(*claims, strict=True))
+    size = version.sizes[size]
+    right = version.rebuild(images, slot, size)
+    leeway = _leeway(version, images, slot, size, right)
+    # A photo's answer has only its top classes.
+    errors = np.where(probabilities == UNSEEN, 0, np.abs(probabilities - right)).max(1)
+    for name, error, allowed in zip(names, errors, TOLERANCE + leeway, strict=True):
+        if not error <= allowed:
+            yield "own group", f"group {name} of {version.model}: a score is off by {error:.5f}"
     # The curve from gap to confidence rises up to about twice as fast as the gap.
-    errors = np.abs(confidences - version.confidence(right, images.shape[1]))
-    for name in names[~(errors <= 10 * TOLERANCE)]:
-        yield "confidence", f"group {name}: its confidence is not the manifest's"
-    own_labels = version.scores[images[:, slot]].argmax(1)
+    errors = np.abs(confidences - version.confidence(right, size))
+    for name in names[~(errors <= 10 * (TOLERANCE + leeway))]:
+        yield "confidence", f"group {name} of {version.model}: its confidence is not the manifest's"
+    agreeing = version.agree(probabilities, version.scores[images[:, slot]])
     counts["reconstructions computed again"] += len(names)
-    counts["reconstructions with the model's label"] += int((scores.argmax(1) == own_labels).sum())
+    counts[f"reconstructions computed again: {version.model}"] += len(names)
+    counts[f"reconstructions computed again: groups of {size['members']}"] += len(names)
+    counts["reconstructions with the model's label"] += int(agreeing.sum())

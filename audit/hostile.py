@@ -16,11 +16,13 @@ import numpy as np
 import tritonclient.grpc as grpc
 from tritonclient.utils import InferenceServerException
 
-from .load import GIVE_UP_S
+from .load import GIVE_UP_S, Venue
+from .models import DEMO
+from .plan import TENANTS
 from .record import Exchange
-from .reference import DEMO
 
 INFER = "/v2/models/fashion/infer"
+CLASSIFY = "/v2/models/fashion/classify"
 GZIP = {"Content-Encoding": "gzip"}
 
 
@@ -64,15 +66,23 @@ def _http_cases() -> dict:
     return {name: ("bad_input", INFER, body, {}) for name, body in bad_bodies.items()} | {
         "head past the end": ("bad_input", INFER, _body(), long_head),
         "not gzip": ("bad_input", INFER, _body(), GZIP),
-        "cut photo": ("bad_input", "/classify", photo[: len(photo) // 2], {}),
-        "not a photo": ("bad_input", "/classify", b"GIF89a" * 50, {}),
-        "photo's flag": ("bad_input", "/classify?colour=blue", photo, {}),
-        "huge photo": ("too_large", "/classify", _png_claiming(9_000, 9_000), {}),
+        "cut photo": ("bad_input", CLASSIFY, photo[: len(photo) // 2], {}),
+        "not a photo": ("bad_input", CLASSIFY, b"GIF89a" * 50, {}),
+        "photo's flag": ("bad_input", f"{CLASSIFY}?colour=blue", photo, {}),
+        "huge photo": ("too_large", CLASSIFY, _png_claiming(9_000, 9_000), {}),
         "many rows": ("too_large", INFER, _body(shape=[257, 1, 28, 28], data=[0] * 257 * 784), {}),
         "gzip bomb": ("too_large", INFER, gzip.compress(b" " * (40 << 20)), GZIP),
         "encoding": ("unknown_encoding", INFER, _body(), {"Content-Encoding": "rot13"}),
         "model": ("unknown_model", "/v2/models/nobody/infer", _body(), {}),
         "version": ("unknown_version", "/v2/models/fashion/versions/0/infer", _body(), {}),
+        "no token": ("unauthenticated", INFER, _body(), {}),
+        "wrong token": (
+            "unauthenticated",
+            CLASSIFY,
+            photo,
+            {"authorization": "Bearer " + "0" * 48},
+        ),
+        "empty token": ("unauthenticated", INFER, _body(), {"authorization": "Bearer "}),
         "path": ("unknown_path", "/../etc/passwd", b"", {}),
         "method": ("wrong_method", "/v2/health/live", b"", {}),
     }
@@ -83,19 +93,21 @@ GRPC_CASES = {
     "nan": ("bad_input", "fashion", np.full((1, 1, 28, 28), np.nan, np.float32)),
     "many rows": ("too_large", "fashion", np.zeros((257, 1, 28, 28), np.uint8)),
     "model": ("unknown_model", "nobody", np.zeros((1, 1, 28, 28), np.uint8)),
+    "no token": ("unauthenticated", "fashion", np.zeros((1, 1, 28, 28), np.uint8)),
 }
 
 
-def run(doors, server_addresses, seed, path, stop):
-    draw = random.Random(seed)
+def run(venue: Venue, server_addresses, seed):
+    draw, doors = random.Random(seed), venue.doors
+    token = {"authorization": f"Bearer {venue.tokens[TENANTS[0]]}"}
     cases = [("http", *case) for case in _http_cases().items()]
     cases += [("grpc", *case) for case in GRPC_CASES.items()]
     ports = server_addresses + [
         tuple(address.split(":")) for door in doors for address in (door.http, door.grpc)
     ]
-    with path.open("wb") as file:
+    with (venue.folder / "exchanges/hostile").open("wb") as file:
         for transport, name, (deserves, *request) in itertools.cycle(cases):
-            if stop.value:
+            if venue.stop.value:
                 return
             door = draw.choice([door for door in doors if door.open.value] or doors)
             exchange = Exchange(
@@ -104,7 +116,9 @@ def run(doors, server_addresses, seed, path, stop):
             exchange.sent = time.monotonic()
             try:
                 send = _over_http if transport == "http" else _over_grpc
-                exchange.status, exchange.error = send(door, *request)
+                exchange.status, exchange.error = send(
+                    door, {} if name == "no token" else token, *request
+                )
             except (OSError, http.client.HTTPException) as error:
                 exchange.error = repr(error)
             exchange.ended = time.monotonic()
@@ -113,14 +127,14 @@ def run(doors, server_addresses, seed, path, stop):
             time.sleep(0.05)
 
 
-def _over_http(door, path, body, headers):
+def _over_http(door, token, path, body, headers):
     connection = (
-        http.client.HTTPSConnection(door.http, timeout=GIVE_UP_S, context=door.tls)
+        http.client.HTTPSConnection(door.http, timeout=GIVE_UP_S, context=door.tls())
         if door.certificate
         else http.client.HTTPConnection(door.http, timeout=GIVE_UP_S)
     )
     try:
-        connection.request("POST", path, body, headers)
+        connection.request("POST", path, body, token | headers)
         response = connection.getresponse()
         answer = json.loads(response.read())
     finally:
@@ -129,12 +143,14 @@ def _over_http(door, path, body, headers):
     return str(response.status), answer["error"] if agrees else str(answer)
 
 
-def _over_grpc(door, model, array):
+def _over_grpc(door, token, model, array):
     tensor = grpc.InferInput("image", array.shape, "UINT8" if array.dtype == np.uint8 else "FP32")
     tensor.set_data_from_numpy(array)
     with grpc.InferenceServerClient(door.grpc, **door.grpc_options) as client:
         try:
-            client.infer(model, [tensor], request_id="hostile", client_timeout=GIVE_UP_S)
+            client.infer(
+                model, [tensor], headers=token, request_id="hostile", client_timeout=GIVE_UP_S
+            )
         except InferenceServerException as error:
             return error.status(), error.message()
     return "StatusCode.OK", "it was answered"

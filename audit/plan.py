@@ -7,8 +7,15 @@ from dataclasses import dataclass
 MEDIAN_MS = 160
 DEADLINE_MS = 300
 DRAIN_MS = 3000
+# The part of the injected delay that a small parity query does not save. This low, it is sent late.
+FIXED_SHARE = 0.25
+# A response may be this late by the kernel's clock, beyond the pauses that were recorded.
+LATE_MS = 5
+TENANTS = ("north", "south")
 # A frontend takes the next at each restart, and they begin at different ones.
 GATHER_US = (0, 500, 2000)
+# The same. 2.5 is the default.
+MARGINS_MS = (12.5, 2.5)
 # How long anything may take that has no deadline of its own, such as a node's start.
 PATIENCE_S = 90
 
@@ -17,13 +24,18 @@ PATIENCE_S = 90
 class Plan:
     servers: int
     racks: int
+    # How many of the servers pass their inferences to a backend.
+    backends: int
     # One frontend for each. With several policies, it takes the next at each restart.
     policies: tuple[tuple[str, ...], ...]
     # The frontends that clients reach over TLS.
     with_tls: tuple[int, ...]
+    proxies: int
     clients: int
     queries_per_s: int
+    # These come on top: photos, and tensors for the models that are not the demo's.
     photos_per_s: int
+    other_queries_per_s: int
     fault_gap_s: float
     # The audit goes on until it has had this many.
     queries: int
@@ -31,11 +43,10 @@ class Plan:
     # With fewer than these, it has not tested enough to pass.
     reconstructions: int
     multiple_losses: int
-    photos_of_each_form: int
-    # Any process can be kept off its core for a while, the client too. A response that is later
-    # than this, from a frontend that was not frozen, breaks the first promise.
+    of_each_kind: int
+    # For exchanges without the kernel's timestamps, whose times hold the client's own delays.
     grace_s: float
-    # Adds what takes long: outages that outlast a lease, and the loss of etcd's data.
+    # Adds what takes long: outages that outlast a lease, an upgrade, and the loss of etcd's data.
     thorough: bool
 
     @property
@@ -49,17 +60,20 @@ RIVALS = ("hedge", "resend", "plain", "replicate")
 FULL = Plan(
     servers=24,
     racks=6,
+    backends=6,
     policies=(("auto",), ("auto",), ("auto",), ("coded",), ("parm",), RIVALS),
     with_tls=(0, 1),
-    clients=6,
+    proxies=2,
+    clients=8,
     queries_per_s=22_000,
     photos_per_s=200,
+    other_queries_per_s=500,
     fault_gap_s=0.8,
     queries=10_000_000,
     faults=500,
     reconstructions=10_000,
     multiple_losses=1_000,
-    photos_of_each_form=300,
+    of_each_kind=300,
     grace_s=1,
     thorough=True,
 )
@@ -67,17 +81,20 @@ FULL = Plan(
 SHORT = Plan(
     servers=6,
     racks=6,
+    backends=4,
     policies=(("auto",), ("parm",)),
     with_tls=(0,),
+    proxies=1,
     clients=1,
     queries_per_s=600,
     photos_per_s=20,
+    other_queries_per_s=60,
     fault_gap_s=0.7,
     queries=10_000,
     faults=20,
     reconstructions=20,
     multiple_losses=0,
-    photos_of_each_form=0,
+    of_each_kind=0,
     grace_s=20,
     thorough=False,
 )

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .plan import PATIENCE_S
 
 CONTEXT = multiprocessing.get_context("spawn")
+PIPES = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
 PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
 # The kernel sends that signal when the parent *thread* ends, so one lasting thread starts them all.

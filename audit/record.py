@@ -8,13 +8,16 @@ from pathlib import Path
 
 import numpy as np
 
+from .plan import TENANTS
+
 
 @dataclass(slots=True)
 class Exchange:
     """One request, and what came back."""
 
     id: str
-    frontend: str
+    # The frontend or the proxy that it was sent to.
+    door: str
     transport: str
     images: list[int]
     pinned: str
@@ -22,13 +25,20 @@ class Exchange:
     options: dict
     # For hostile input: the reason that it must be turned away with.
     deserves: str | None = None
+    model: str = "fashion"
+    tenant: str = TENANTS[0]
+    # Whether it asks for the model's other outputs too.
+    wants_others: bool = False
     sent: float = 0.0
     ended: float = 0.0
+    # When the kernel passed on the request's last byte, and the response's.
+    stamps: tuple[float, float] | None = None
     # An answer has these,
     echoed_id: str | None = None
     version: str | None = None
     marks: dict | None = None
     scores: np.ndarray | None = None
+    others: np.ndarray | None = None
     # and anything else these. There is no status if the connection failed.
     status: str | None = None
     error: str | None = None
@@ -36,9 +46,9 @@ class Exchange:
 
 @dataclass
 class Span:
-    """A time during which a frontend was `down`, `draining` or `frozen`."""
+    """A time during which a door was `down`, `draining` or `frozen`."""
 
-    frontend: str
+    door: str
     state: str
     start: float
     end: float = float("inf")
@@ -55,13 +65,47 @@ class Sighting:
 
 
 @dataclass
+class Life:
+    """One process of a frontend or a proxy."""
+
+    start: float
+    pid: int
+    # How long before a deadline it means to respond.
+    margin_s: float
+    # Of the release before this one.
+    is_old: bool = False
+
+
+@dataclass
+class Absence:
+    """A time during which no request may be answered from this bundle, and the promise why."""
+
+    digest: str
+    promise: str
+    start: float
+    end: float = float("inf")
+    unless_pinned: bool = False
+
+
+@dataclass
+class Allowance:
+    """A time during which the documents let good input be refused for these reasons too."""
+
+    reasons: tuple[str, ...]
+    start: float
+    end: float = float("inf")
+    model: str | None = None
+
+
+@dataclass
 class History:
     """What was done to the fleet, and what its commands said."""
 
     faults: list[tuple[float, str, list[str]]] = field(default_factory=list)
     spans: list[Span] = field(default_factory=list)
-    # When each of a frontend's processes began.
-    starts: dict[str, list[float]] = field(default_factory=dict)
+    lives: dict[str, list[Life]] = field(default_factory=dict)
+    absences: list[Absence] = field(default_factory=list)
+    allowances: list[Allowance] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
     # The digest of each version that `tailcut deploy` confirmed.
     confirmed: dict[str, str] = field(default_factory=dict)

@@ -1,6 +1,5 @@
 """The right answers: Python's onnxruntime, and the `parity` code as docs/bundles.md has it."""
 
-import gzip
 import hashlib
 import json
 from functools import cache, cached_property
@@ -9,14 +8,7 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 
-DEMO = Path(__file__).parent.parent / "demo"
 LEAST_PROBABILITY = 1e-6
-
-
-@cache
-def images() -> np.ndarray:
-    data = gzip.decompress((DEMO / "images/t10k-images-idx3-ubyte.gz").read_bytes())
-    return np.frombuffer(data, np.uint8, offset=16).reshape(-1, 1, 28, 28)
 
 
 def softmax(logits):
@@ -24,6 +16,7 @@ def softmax(logits):
     return powers / powers.sum(-1, keepdims=True)
 
 
+@cache
 def _session(model: bytes):
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
@@ -31,81 +24,162 @@ def _session(model: bytes):
 
 
 @cache
-def _run_directly(model: bytes) -> np.ndarray:
-    return _session(model).run(None, {"image": images()})[0]
-
-
-@cache
-def _run_nearby(model: bytes, pixels: bytes) -> tuple[np.ndarray, float]:
-    image = np.frombuffer(pixels, np.uint8).reshape(1, 1, 28, 28)
-    nudges = np.random.default_rng(0).choice((-1, 1), (64, 1, 28, 28))
-    nudges[0], nudges[1], nudges[2] = 0, -1, 1
-    nearby = np.clip(image + nudges, 0, 255).astype(np.uint8)
-    logs = np.log(softmax(_session(model).run(None, {"image": nearby})[0]))
-    return logs[0], np.abs(logs - logs[0]).max()
+def album(folder: Path, model: str) -> np.ndarray:
+    return np.load(folder / f"albums/{model}.npy")
 
 
 class Version:
-    def __init__(self, folder: Path):
-        self.folder = folder
-        manifest = (folder / "manifest.json").read_bytes()
-        self.digest = hashlib.sha256(manifest).hexdigest()
-        self.labels = json.loads(manifest)["output"]["labels"]
-        self.code = json.loads(manifest)["code"]
-        assert (self.code["name"], self.code["k"]) == ("parity", 4), "the only code written here"
+    # Versions with the same weights share their outputs.
+    _outputs = {}
+
+    def __init__(self, bundle: Path):
+        self.bundle = bundle
+        text = (bundle / "manifest.json").read_bytes()
+        self.digest, self.manifest = hashlib.sha256(text).hexdigest(), json.loads(text)
+        self.model, self.name = self.manifest["model"], self.manifest["version"]
+        self.input, self.output = self.manifest["input"], self.manifest["output"]
+        self.code = self.manifest.get("code")
+        self.other_names = [each["name"] for each in self.manifest.get("other_outputs", [])]
+        self.is_tagger = self.output["form"] == "tag-probabilities"
+        assert self.is_tagger or self.output["form"] == "logits", "the only forms written here"
+        assert not self.code or (self.code["name"], self.code["k"]) == ("parity", 4)
+
+    @property
+    def images(self) -> np.ndarray:
+        return album(self.bundle.parent.parent, self.model)
+
+    def tensor(self, pixels: np.ndarray) -> np.ndarray:
+        if self.input["datatype"] == "UINT8":
+            return pixels
+        mean, std = (np.float32(self.input[key]).reshape(-1, 1, 1) for key in ("mean", "std"))
+        return (pixels.astype(np.float32) - mean) / std
+
+    def run(self, pixels: np.ndarray) -> list[np.ndarray]:
+        """The scores and then any other outputs, with each image run alone."""
+        session, names = _session(self._weights), [self.output["name"], *self.other_names]
+        rows = [session.run(names, {self.input["name"]: self.tensor(row[None])}) for row in pixels]
+        return [np.concatenate(output) for output in zip(*rows, strict=True)]
 
     @cached_property
+    def outputs(self) -> list[np.ndarray]:
+        key = self.model, self._weights
+        if key not in self._outputs:
+            self._outputs[key] = self.run(self.images)
+        return self._outputs[key]
+
+    @property
     def scores(self) -> np.ndarray:
         """The exact output for each image."""
-        return _run_directly(self._model)
+        return self.outputs[0]
 
-    def near(self, pixels: bytes) -> tuple[np.ndarray, float]:
+    def probabilities(self, scores: np.ndarray) -> np.ndarray:
+        return scores if self.is_tagger else softmax(scores)
+
+    def agree(self, ours: np.ndarray, theirs: np.ndarray) -> np.ndarray:
+        """For each row, whether two outputs have the same label, or the same set of tags."""
+        if self.is_tagger:
+            threshold = self.output["threshold"]
+            return ((ours >= threshold) == (theirs >= threshold)).all(1)
+        return ours.argmax(1) == theirs.argmax(1)
+
+    def near(self, pixels: np.ndarray) -> tuple[np.ndarray, float]:
         """An image's log probabilities, and how far one grey level in every pixel moves them."""
-        return _run_nearby(self._model, pixels)
+        key = self.model, self._weights, pixels.tobytes()
+        if key not in self._outputs:
+            nudges = np.random.default_rng(0).choice((-1, 1), (64, *pixels.shape))
+            nudges[0], nudges[1], nudges[2] = 0, -1, 1
+            [scores, *_] = self.run(np.clip(pixels + nudges, 0, 255).astype(np.uint8))
+            logs = np.log(self.probabilities(scores))
+            self._outputs[key] = logs[0], np.abs(logs - logs[0]).max()
+        return self._outputs[key]
 
     @cached_property
-    def _model(self) -> bytes:
-        return (self.folder / "model.onnx").read_bytes()
+    def _weights(self) -> bytes:
+        return (self.bundle / "model.onnx").read_bytes()
 
     @cached_property
-    def _parity_model(self):
-        return _session((self.folder / "parity.onnx").read_bytes())
+    def sizes(self) -> list[dict]:
+        """A bundle of format 1 has one for each count of members, the fullest first."""
+        if "sizes" in self.code:
+            return self.code["sizes"]
+        curves = list(enumerate(self.code["confidence"], 1))[::-1]
+        return [{"members": count, "confidence": curve} for count, curve in curves]
 
-    @cached_property
-    def _tiles(self) -> np.ndarray:
-        weights = np.reshape(self.code["filter"]["weights"], (4, 4))
-        padded = np.pad(images()[:, 0].astype(np.int64), ((0, 0), (1, 1), (1, 1)))
-        windows = np.lib.stride_tricks.sliding_window_view(padded, (4, 4), (1, 2))[:, ::2, ::2]
-        sums = (windows * weights).sum((-1, -2)) + self.code["filter"]["bias"][0]
-        return np.clip((sums + 512) // 1024, 0, 255).astype(np.uint8)
-
-    def rebuild(self, groups: np.ndarray, slot: int) -> np.ndarray:
+    def rebuild(self, groups: np.ndarray, slot: int, size: dict, nudge=0) -> np.ndarray:
         """The probabilities of the member in `slot`, for each row of image numbers."""
-        size = groups.shape[1]
-        [pairs] = self._parity_model.run(["pairs"], {"parity": self._tiles[groups][:, :, None]})
-        known = np.zeros_like(pairs)
-        for member in set(range(size)) - {slot}:
-            known[:, _values_of(member)] += softmax(self.scores[groups[:, member]])
-        rest = (pairs - known) / (1 + self._size(size)["discount"] * known)
-        rebuilt = np.maximum(rest[:, _values_of(slot)], LEAST_PROBABILITY)
+        tiles = self._tiles(self.images[groups.ravel()], size)
+        tiles = np.uint8(np.clip(tiles + nudge, 0, 255))
+        pairs = self._run_parity(tiles.reshape(*groups.shape, *tiles.shape[1:]))
+        known, classes = np.zeros_like(pairs), self.output["classes"]
+        for member in set(range(groups.shape[1])) - {slot}:
+            theirs = self.probabilities(self.scores[groups[:, member]])
+            known[:, _values_of(member, classes)] += theirs
+        rest = ((pairs - known) / (1 + size.get("discount", 0) * known))[
+            :, _values_of(slot, classes)
+        ]
+        if self.is_tagger:
+            return rest.clip(LEAST_PROBABILITY, 1 - LEAST_PROBABILITY)
+        rebuilt = np.maximum(rest, LEAST_PROBABILITY)
         return rebuilt / rebuilt.sum(1, keepdims=True)
 
-    def confidence(self, probabilities: np.ndarray, size: int) -> np.ndarray:
-        ranked = np.sort(probabilities)
-        gaps, confidences = np.transpose(self._size(size)["confidence"])
-        return np.interp(ranked[:, -1] - ranked[:, -2], gaps, confidences)
+    def confidence(self, probabilities: np.ndarray, size: dict) -> np.ndarray:
+        if self.is_tagger:
+            above = probabilities - (threshold := self.output["threshold"])
+            gap = np.maximum(above / (1 - threshold), -above / threshold).min(1)
+        else:
+            gap = np.diff(np.sort(probabilities)[:, -2:])[:, 0]
+        if not size.get("confidence"):
+            return np.full(len(gap), size["agreement"])
+        return np.interp(gap, *np.transpose(size["confidence"]))
 
-    def _size(self, members: int) -> dict:
-        [only] = (size for size in self.code["sizes"] if size["members"] == members)
-        return only
+    def _tiles(self, images: np.ndarray, size: dict) -> np.ndarray:
+        images = images.astype(np.int64)
+        if "window" not in size:
+            weights = np.reshape(self.code["filter"]["weights"], (4, 4))
+            padded = np.pad(images, ((0, 0), (0, 0), (1, 1), (1, 1)))
+            windows = np.lib.stride_tricks.sliding_window_view(padded, (4, 4), (2, 3))
+            sums = (windows[:, :, ::2, ::2] * weights).sum((-1, -2))
+            return np.clip((sums + self.code["filter"]["bias"][0] + 512) // 1024, 0, 255)
+        top, left, height, width = size["window"]
+        down = _catmull_rom(images.shape[2], top, height, size["tile"][0])
+        across = _catmull_rom(images.shape[3], left, width, size["tile"][1])
+        return np.rint(np.rint(down @ images).clip(0, 255) @ across.T).clip(0, 255)
+
+    def _run_parity(self, tiles: np.ndarray) -> np.ndarray:
+        session = _session((self.bundle / "parity.onnx").read_bytes())
+        if self.manifest["format"] > 1:
+            return np.concatenate([session.run(None, {"parity": each[None]})[0] for each in tiles])
+        count, members = tiles.shape[:2]
+        grid, present = np.zeros((count, 4, 14, 14), np.uint8), np.zeros((count, 4), np.uint8)
+        grid[:, :members], present[:, :members] = tiles[:, :, 0], 1
+        mosaic = grid.reshape(count, 2, 2, 14, 14).swapaxes(2, 3).reshape(count, 1, 28, 28)
+        return session.run(["pairs"], {"parity": mosaic, "present": present})[0]
 
 
-def _values_of(slot: int, k=4, half=5) -> list[int]:
+def _catmull_rom(pixels: int, start: int, length: int, count: int) -> np.ndarray:
+    """Each new pixel's weights along one axis. With `length` equal to `count`, a plain crop."""
+    places = start + (np.arange(count)[:, None] + 0.5) * length / count - 0.5
+    far = np.abs(np.arange(pixels) - places)
+    inner, outer = (1.5 * far - 2.5) * far**2 + 1, ((-0.5 * far + 2.5) * far - 4) * far + 2
+    weights = np.select([far < 1, far < 2], [inner, outer])
+    return weights / weights.sum(1, keepdims=True)
+
+
+def _values_of(slot: int, classes: int, k=4) -> list[int]:
     """Where in `pairs` a member's probability for each class goes."""
+    half = -(-classes // 2)
     own = [slot * half + column for column in range(half)]
-    return own + [(slot + 1 + column % (k - 1)) % k * half + column for column in range(half)]
+    other = [(slot + 1 + column % (k - 1)) % k * half + column for column in range(classes - half)]
+    return own + other
 
 
 @cache
 def versions(folder: Path) -> dict[str, Version]:
-    return {bundle.name: Version(bundle) for bundle in (folder / "bundles").iterdir()}
+    """By digest, since a name may be given to other weights once the store has lost it."""
+    return {each.digest: each for each in map(Version, (folder / "bundles").iterdir())}
+
+
+@cache
+def any_version(folder: Path, model: str) -> Version:
+    """For what all of a model's versions have in common."""
+    return Version(folder / "bundles" / ("2" if model == "fashion" else model))

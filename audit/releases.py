@@ -5,12 +5,16 @@ import itertools
 import json
 import random
 import shutil
+import subprocess
 import time
 
 from .fleet import Fleet
+from .models import DEFAULT_MIN_CONFIDENCE, DEMO
 from .processes import CONTEXT, wait_for
-from .record import Sighting
-from .reference import DEMO
+from .record import Absence, Sighting
+
+# Release 0.1, whose demo bundle is of the only format that it can load.
+PREVIOUS = "bc3ff6e"
 
 
 class Operator:
@@ -24,7 +28,8 @@ class Operator:
             self._write_version()
 
     def run_until(self, enough):
-        stories = (self.promote, self.undo, self.abandon, self.walk_away, self.mend, self.misdeploy)
+        stories = [self.promote, self.undo, self.abandon, self.walk_away, self.mend, self.misdeploy]
+        stories += [self.retire, self.mirror, self.move]
         for story in itertools.cycle(stories):
             if enough():
                 return
@@ -91,10 +96,90 @@ class Operator:
         if self.fleet.run("deploy", wrong)[0]:
             self.breach("verifies bundles", "a bundle with another's parity model was deployed")
 
+    def retire(self):
+        """Undeploys the serving version, whose traffic must go back to the one before."""
+        old, version = self.model()["current"], self.deploy_next()
+        self.order(version, "start", "--hold-s", 0)
+        if self.settle() != version:
+            return
+        if self.fleet.run("undeploy", f"fashion/{version}")[0]:
+            self.breach("undeploys", f"{version} was serving, and went without --force")
+
+        def gone():
+            self.expect(old)
+            self.fleet.run("undeploy", f"fashion/{version}", "--force")
+            return version not in self.model()["versions"]
+
+        wait_for(gone, f"version {version} to be undeployed")
+        del self.history.confirmed[version]
+        if (serving := self.settle()) != old:
+            self.breach("undeploys", f"{serving} took over from {version}, in place of {old}")
+
+    def mirror(self):
+        old, version = self.model()["current"], self.deploy_next()
+        self.history.absences.append(
+            Absence(self.digest(version), "mirrors", 0, unless_pinned=True)
+        )
+        self.order(version, "start", "--mirror", 0.2, "--detach")
+        time.sleep(5)
+        while self.model()["rollout"]:
+            self.order(old, "rollback")
+
+    def move(self):
+        racks = self.random.sample(range(len(self.fleet.racks)), 5)
+        for places in (",".join(f"rack-{rack}" for rack in racks), "all"):
+            self.fleet.run("configure", "quantised", "--place-on", places, "--load-timeout-s", 10)
+
     def deploy(self, version: str):
-        words = ("deploy", self.bundles / version, "--bundle-store", self.bundle_store)
-        wait_for(lambda: self.fleet.run(*words)[0], f"version {version} to be deployed")
-        self.history.confirmed[version] = _sha256(self.bundles / version / "manifest.json")
+        self.insist("deploy", self.bundles / version, "--bundle-store", self.bundle_store)
+        self.history.confirmed[version] = self.digest(version)
+
+    def deploy_others(self, models: list[str]):
+        """The tagger runs on the backends alone, where a poison input can crash it."""
+        floor = ("--default-min-confidence", DEFAULT_MIN_CONFIDENCE["tagger"])
+        self.insist("configure", "tagger", "--before-deploy", "--place-on", "backend", *floor)
+        for model in models:
+            if model == "bare":
+                self.deploy_bare()
+            else:
+                self.insist("deploy", self.bundles / model, "--bundle-store", self.bundle_store)
+
+    def deploy_bare(self):
+        self.insist("deploy", *bare_model(1), "--bundle-store", self.bundle_store)
+
+    def expect(self, version: str):
+        """Notes that what is about to be done may make this version live."""
+        self.history.sightings.append(Sighting(time.monotonic(), time.monotonic(), {version}))
+
+    def insist(self, *words):
+        wait_for(lambda: self.fleet.run(*words)[0], f"tailcut {words[0]} {words[1]}")
+
+    def digest(self, bundle: str) -> str:
+        return _sha256(self.bundles / bundle / "manifest.json")
+
+    def reuse_name(self, version: str):
+        """Gives a name that the store has lost to other weights."""
+        folder = f"{version}-again"
+        mine = self.bundles / version / "model.onnx"
+        demos = (DEMO / "bundles" / each for each in "12")
+        other = next(each for each in demos if _sha256(each / "model.onnx") != _sha256(mine))
+        _copy_as(other, self.bundles / folder, version)
+        self.insist("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
+
+    def begin_with_the_old_format(self):
+        for file in ("manifest.json", "model.onnx", "parity.onnx"):
+            command = ["git", "show", f"{PREVIOUS}:demo/bundles/1/{file}"]
+            (self.bundles / "1" / file).write_bytes(subprocess.check_output(command, cwd=DEMO))
+
+    def learn_bare_manifest(self):
+        """`deploy` writes a bare model's manifest, so it is asked for one in a store of its own."""
+        store = self.fleet.folder / "scratch-store"
+        command = [self.fleet.tailcut, "deploy", *bare_model(1), "--store", store]
+        subprocess.run(command, check=True, capture_output=True)
+        [manifest] = store.rglob("manifest.json")
+        (self.bundles / "bare").mkdir()
+        shutil.copy(manifest, self.bundles / "bare")
+        shutil.copy(DEMO / "bundles/1/model.onnx", self.bundles / "bare")
 
     def deploy_next(self) -> str:
         version = self._write_next()
@@ -107,9 +192,7 @@ class Operator:
         if version:
             self.pins[1] = int(version)
         named = [version] if verb == "start" else []
-        succeeded, said = self.fleet.run("rollout", verb, *named, *flags)
-        with (self.fleet.folder / "logs/operator.log").open("a") as log:
-            print(f"{start:.3f} rollout", verb, *named, *flags, f"\n{said}", file=log)
+        succeeded, _ = self.fleet.run("rollout", verb, *named, *flags, "--model", "fashion")
         if version:
             self.history.sightings.append(Sighting(start, time.monotonic(), {version}))
         self.model()
@@ -124,7 +207,7 @@ class Operator:
 
     def model(self) -> dict:
         start = time.monotonic()
-        [model] = self.status()["models"]
+        [model] = (each for each in self.status()["models"] if each["name"] == "fashion")
         current, rollout = model["current"], model["rollout"]
         live = {current, rollout["to"]} if rollout else {current}
         self.history.sightings.append(Sighting(start, time.monotonic(), live, current))
@@ -182,10 +265,16 @@ class Operator:
         return version
 
 
+def bare_model(weights: int) -> list:
+    return [DEMO / f"bundles/{weights}/model.onnx", "--name", "bare", "--form", "logits"]
+
+
 def _copy_as(source, folder, version):
     shutil.copytree(source, folder, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.png"))
     manifest = json.loads((source / "manifest.json").read_text()) | {"version": version}
-    (folder / "manifest.json").write_text(json.dumps(manifest))
+    # A backend may be reading the folder.
+    (folder / "manifest.new").write_text(json.dumps(manifest))
+    (folder / "manifest.new").replace(folder / "manifest.json")
 
 
 def _sha256(file) -> str:

@@ -2,22 +2,28 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from . import photos
-from .plan import DEADLINE_MS
-from .record import Exchange, History
-from .reference import softmax
+from .models import DEFAULT_MIN_CONFIDENCE, GIVES_NAN, SHADES
+from .record import Exchange, History, Life
+from .reference import versions
+from .timing import Deadlines, Pauses
 
 TOLERANCE = 1e-4
-# What a photo without a `timeout` may spend on its upload and decoding.
-PHOTO_EXTRA_S = 2
+# Stands for a probability that an answer did not give.
+UNSEEN = -1.0
 REFUSALS = ("overloaded", "unavailable", "deadline")
 STATUSES = {
     "overloaded": ("429", "RESOURCE_EXHAUSTED"),
     "unavailable": ("503", "UNAVAILABLE"),
     "deadline": ("504", "DEADLINE_EXCEEDED"),
+    "model_failed": ("422", "FAILED_PRECONDITION"),
+    "poison": ("422", "FAILED_PRECONDITION"),
+    "unauthenticated": ("401", "UNAUTHENTICATED"),
     "bad_input": ("400", "INVALID_ARGUMENT"),
     "too_large": ("413", "OUT_OF_RANGE"),
     "unknown_model": ("404", "NOT_FOUND"),
@@ -28,14 +34,25 @@ STATUSES = {
 }
 
 
+class Asked(NamedTuple):
+    """What checking a group needs to know of a request."""
+
+    door: str
+    tenant: str
+    model: str
+    images: list[int]
+    pinned: str
+    digest: str | None
+    exact_only: bool
+
+
 @dataclass
 class Findings:
     counts: Counter = field(default_factory=Counter)
     breaches: list[tuple[str, str]] = field(default_factory=list)
-    # Each reconstruction that a client got, as (id, row, group, confidence, scores).
+    # Each reconstruction that a client got, as (id, row, digest, group, confidence, probabilities).
     reconstructions: list[tuple] = field(default_factory=list)
-    # By id, what checking a group needs: (frontend, images, version if known, exact_only).
-    requests: dict[str, tuple] = field(default_factory=dict)
+    requests: dict[str, Asked] = field(default_factory=dict)
 
     def add(self, other: "Findings"):
         self.counts.update(other.counts)
@@ -44,46 +61,46 @@ class Findings:
         self.requests |= other.requests
 
 
-def check(exchanges, history: History, versions: dict, grace_s: float) -> Findings:
-    checker = Checker(history, versions, grace_s)
+def check(exchanges, history: History, folder: Path, grace_s: float) -> Findings:
+    checker = Checker(history, folder, grace_s)
     for exchange in exchanges:
         for promise, what in checker.breaches(exchange):
-            about = f"{exchange.id} to {exchange.frontend} by {exchange.transport}"
+            about = f"{exchange.id} for {exchange.model} to {exchange.door} by {exchange.transport}"
             checker.found.breaches.append((promise, f"{about} at {exchange.sent:.3f}: {what}"))
     return checker.found
 
 
 class Checker:
-    def __init__(self, history: History, versions: dict, grace_s: float):
-        self.history, self.versions, self.grace_s = history, versions, grace_s
+    def __init__(self, history: History, folder: Path, grace_s: float):
+        self.history, self.folder, self.versions = history, folder, versions(folder)
         self.found = Findings()
         self.counts = self.found.counts
+        self.deadlines = Deadlines(Pauses(folder), grace_s, self.counts)
         self.spans = {
-            name: [span for span in history.spans if span.frontend == name]
-            for name in history.starts
+            name: [span for span in history.spans if span.door == name] for name in history.lives
         }
         self.maybe_live = _when_maybe_live(history.sightings)
+        self.first = next(v for v in self.versions.values() if v.bundle.name == "1")
 
     def breaches(self, exchange: Exchange):
         rows = len(exchange.images)
         self.counts[_unit(exchange)] += rows
         self.counts["hostile requests" if exchange.deserves else "requests"] += 1
         if not exchange.deserves:
-            version, exact_only = (
-                exchange.version or exchange.pinned,
-                "exact_only" in exchange.options,
-            )
-            self.found.requests[exchange.id] = (
-                exchange.frontend,
+            self.found.requests[exchange.id] = Asked(
+                exchange.door,
+                exchange.tenant,
+                exchange.model,
                 exchange.images,
-                version,
-                exact_only,
+                exchange.pinned,
+                (exchange.marks or {}).get("digest"),
+                "exact_only" in exchange.options or exchange.wants_others,
             )
 
         reason = (exchange.error or "").partition(": ")[0]
         spans = [
             span
-            for span in self.spans[exchange.frontend]
+            for span in self.spans[exchange.door]
             if span.start <= exchange.ended and exchange.sent <= span.end
         ]
         if exchange.marks is not None:
@@ -91,7 +108,7 @@ class Checker:
         elif reason in STATUSES:
             yield from self._refusal(exchange, reason, spans)
         else:
-            self.counts[f"{_unit(exchange)} to a frontend that was down"] += rows
+            self.counts[f"{_unit(exchange)} to a door that was down"] += rows
             # A draining frontend owes a response to whatever was sent before it was told to.
             lost_connection = exchange.status in (None, "StatusCode.UNAVAILABLE")
             excused = any(
@@ -104,20 +121,7 @@ class Checker:
                     f"neither answer nor reason: {exchange.status} {exchange.error}",
                 )
         if not exchange.deserves:
-            yield from self._timing(exchange, spans)
-
-    def _timing(self, exchange, spans):
-        # A frozen frontend's clock starts, at the latest, when it wakes.
-        woke = [span.end for span in spans if span.state == "frozen"]
-        allowed_s = (exchange.timeout_us or DEADLINE_MS * 1000) / 1e6
-        if exchange.transport in photos.FORMS and not exchange.timeout_us:
-            allowed_s += PHOTO_EXTRA_S
-        late_s = exchange.ended - max([exchange.sent, *woke]) - allowed_s
-        for limit_ms in (0, 20, 100):
-            if late_s * 1000 > limit_ms:
-                self.counts[f"requests late by over {limit_ms} ms"] += 1
-        if late_s > self.grace_s:
-            yield "in time", f"ended {late_s:.3f} s after its deadline"
+            yield from self.deadlines.breaches(exchange, self._life(exchange), spans)
 
     def _refusal(self, exchange, reason, spans):
         if not exchange.deserves:
@@ -125,62 +129,103 @@ class Checker:
         if exchange.status.removeprefix("StatusCode.") not in STATUSES[reason]:
             yield "clear errors", f"{reason} came with status {exchange.status}"
         if exchange.deserves:
-            catching_up = reason == "unavailable" and spans
+            catching_up = reason == "unavailable" and bool(spans)
+            # A proxy refuses what it cannot get any frontend to look at.
+            catching_up |= exchange.door.startswith("proxy") and reason in REFUSALS[1:]
             if reason != exchange.deserves and not catching_up:
                 yield "clear errors", f"deserved {exchange.deserves}, and got {exchange.error}"
-        elif reason == "unknown_version" and exchange.pinned:
+        elif reason == "unknown_version" and exchange.pinned and exchange.model == "fashion":
             if self._served_throughout(exchange):
                 yield "pins", f"{exchange.pinned} was serving, but: {exchange.error}"
         elif reason not in REFUSALS:
-            yield "one response", f"good input got {exchange.error}"
+            yield from self._blamed(exchange, reason)
+
+    def _blamed(self, exchange, reason):
+        if reason not in self._its_own_reasons(exchange):
+            yield "one response", f"good input was refused as {reason}"
+        elif exchange.images[0] not in SHADES:
+            self.counts[f"good input refused as the documents allow: {reason}"] += 1
+
+    def _its_own_reasons(self, exchange) -> tuple[str, ...]:
+        if exchange.model == "tagger" and exchange.images[0] in SHADES:
+            return ("model_failed",) if exchange.images[0] == GIVES_NAN else ("poison",)
+        return tuple(
+            reason
+            for each in self.history.allowances
+            if each.model in (None, exchange.model)
+            and each.start <= exchange.ended
+            and exchange.sent <= each.end
+            for reason in each.reasons
+        )
 
     def _answer(self, exchange):
-        marks, version = exchange.marks, exchange.version
+        marks, name = exchange.marks, exchange.version
         is_photo = exchange.transport in photos.FORMS
         if exchange.echoed_id != exchange.id:
             yield "one response", f"got the response to {exchange.echoed_id}"
-        if version not in self.versions or not (is_photo or marks.get("version") == version):
-            yield "marked", f"has version {version} and {marks}"
+        # Release 0.1 gives no digest, and serves only the first version.
+        digest = self.first.digest if self._life(exchange).is_old else marks.get("digest")
+        version = self.versions.get(digest)
+        if (
+            not version
+            or (version.model, version.name) != (exchange.model, name)
+            or not (is_photo or marks.get("version") == name)
+        ):
+            yield "marked", f"has version {name} and {marks}"
             return
-        if exchange.pinned not in ("", version):
-            yield "pins", f"pinned {exchange.pinned}, and got {version}"
-        began = self._frontend_began(exchange)
-        windows = self.maybe_live.get(version, ())
-        if not any(start <= exchange.ended and began <= end for start, end in windows):
-            yield "catches up", f"{version} has not been live since this frontend began"
-        yield from self._photo(exchange) if is_photo else self._tensor(exchange)
+        if exchange.pinned not in ("", name):
+            yield "pins", f"pinned {exchange.pinned}, and got {name}"
+        began, windows = self._frontend_began(exchange), self.maybe_live.get(name, ())
+        was_live = any(start <= exchange.ended and began <= end for start, end in windows)
+        if exchange.model == "fashion" and not was_live:
+            yield "catches up", f"{name} has not been live since this frontend began"
+        for absence in self.history.absences:
+            during = absence.start <= exchange.sent and exchange.ended <= absence.end
+            if (
+                absence.digest == digest
+                and during
+                and not (absence.unless_pinned and exchange.pinned)
+            ):
+                yield absence.promise, f"came from {version.bundle.name}, which was not to serve"
+        if exchange.door.startswith("proxy"):
+            self.counts["requests answered through a proxy"] += 1
+        yield from (self._photo if is_photo else self._tensor)(exchange, version)
 
-    def _photo(self, exchange):
-        marks, version = exchange.marks, self.versions[exchange.version]
-        form, [image], kind = exchange.transport, exchange.images, marks.get("kind")
-        classes, ranked = marks.get("classes", []), marks.get("scores", [])
+    def _photo(self, exchange, version):
+        marks, form, [image] = exchange.marks, exchange.transport, exchange.images
+        kind, classes, ranked = marks.get("kind"), marks.get("classes", []), marks.get("scores", [])
+        count, labels = version.output["classes"], version.output.get("labels")
         if (
             kind not in ("exact", "reconstructed")
             or (kind == "reconstructed") != ("group" in marks and "confidence" in marks)
-            or (sorted(classes), len(ranked)) != (list(range(10)), 10)
-            or marks.get("labels") != [version.labels[each] for each in classes]
+            or not len(set(classes) & set(range(count))) == len(ranked) == min(count, photos.TOP)
+            or (labels and marks.get("labels") != [labels[each] for each in classes])
             or ranked != sorted(ranked, reverse=True)
+            or (version.is_tagger and not _has_its_tags(marks, version.output["threshold"]))
         ):
             yield "marked", f"its kind, labels, scores and classes do not add up: {marks}"
             return
-        got = np.log(ranked)[np.argsort(classes)]
         self.counts[f"photos {kind}: {form}"] += 1
+        self.counts[f"photos {kind}: {version.model}"] += 1
         if kind == "reconstructed":
             yield from self._declines(exchange, marks["confidence"])
-            claim = exchange.id, 0, marks["group"], marks["confidence"], got.tolist()
+            got = np.full(count, UNSEEN)
+            got[classes] = ranked
+            claim = exchange.id, 0, version.digest, marks["group"], marks["confidence"], got
             self.found.reconstructions.append(claim)
         elif form == photos.LOSSLESS:
-            # Scores that are each within the tolerance give logarithms within twice that.
-            right = np.log(softmax(version.scores[image]))
-            error = np.abs(got - right).max()
-            if not error <= 2 * TOLERANCE or classes[0] != right.argmax():
+            right = version.probabilities(version.scores[image])
+            # Logits that are each within the tolerance give logarithms within twice that.
+            scale = (lambda each: 2 * np.array(each)) if version.is_tagger else np.log
+            error = np.abs(scale(ranked) - scale(right[classes])).max()
+            if not error <= 2 * TOLERANCE or right[classes[0]] != right.max():
                 yield "exact", f"is off by {error} from version {exchange.version}"
         else:
-            right, leeway = version.near(photos.pixels(form, image))
-            if not (error := np.abs(got - right).max()) <= leeway:
+            right, leeway = version.near(photos.pixels(self.folder, version.model, form, image))
+            if not (error := np.abs(np.log(ranked) - right[classes]).max()) <= leeway:
                 yield "like Pillow", f"is off by {error}, and a grey level explains {leeway}"
 
-    def _tensor(self, exchange):
+    def _tensor(self, exchange, version):
         marks, rows = exchange.marks, len(exchange.images)
         kinds = marks.get("row_kinds", "exact").split(",")
         weakest = max(kinds, key=lambda kind: {"exact": 0, "reconstructed": 1}.get(kind, 2))
@@ -188,25 +233,31 @@ class Checker:
             marks.get("kind") != {"refused": "partial"}.get(weakest, weakest)
             or not {"exact", "reconstructed", "refused"}.issuperset(kinds)
             or len(kinds) != rows
-            or np.shape(exchange.scores) != (rows, 10)
+            or np.shape(exchange.scores) != (rows, version.output["classes"])
         ):
             yield "marked", f"{rows} rows came back as {np.shape(exchange.scores)} with {marks}"
             return
         kinds = np.array(kinds)
-        yield from self._exact_rows(exchange, kinds == "exact")
+        yield from self._exact_rows(exchange, version, kinds == "exact")
         if weakest != "exact":
-            yield from self._reconstructed_rows(exchange, np.flatnonzero(kinds == "reconstructed"))
+            yield from self._reconstructed_rows(
+                exchange, version, np.flatnonzero(kinds == "reconstructed")
+            )
         if weakest == "refused":
             yield from self._refused_rows(exchange, np.flatnonzero(kinds == "refused"))
 
-    def _exact_rows(self, exchange, rows):
-        got = exchange.scores[rows]
-        right = self.versions[exchange.version].scores[exchange.images][rows]
+    def _exact_rows(self, exchange, version, rows):
+        got, right = exchange.scores[rows], version.scores[exchange.images][rows]
         self.counts["queries exact"] += len(got)
-        if not (np.abs(got - right) <= TOLERANCE).all() or (got.argmax(1) != right.argmax(1)).any():
+        self.counts[f"queries exact: {version.model}"] += len(got)
+        if not (np.abs(got - right) <= TOLERANCE).all() or not version.agree(got, right).all():
             yield "exact", f"is off by {np.abs(got - right).max()} from version {exchange.version}"
+        if exchange.wants_others:
+            got, right = exchange.others, version.outputs[1][exchange.images]
+            if np.shape(got) != right.shape or not (np.abs(got - right)[rows] <= TOLERANCE).all():
+                yield "exact", "its other output is missing or wrong"
 
-    def _reconstructed_rows(self, exchange, rows):
+    def _reconstructed_rows(self, exchange, version, rows):
         if not len(rows):
             return
         marks = exchange.marks
@@ -222,13 +273,17 @@ class Checker:
             yield "marked", f"its groups and confidences do not add up: {marks}"
             return
         yield from self._declines(exchange, least)
+        # Rebuilt logits are the probabilities' logarithms.
+        shares = exchange.scores if version.is_tagger else np.exp(exchange.scores)
         self.found.reconstructions += [
-            (exchange.id, row, groups[row], float(texts[row]), exchange.scores[row].tolist())
+            (exchange.id, row, version.digest, groups[row], float(texts[row]), shares[row].copy())
             for row in rows.tolist()
         ]
 
     def _declines(self, exchange, least):
-        if "exact_only" in exchange.options or least < exchange.options.get("min_confidence", 0):
+        default = DEFAULT_MIN_CONFIDENCE.get(exchange.model, 0)
+        exact_only = "exact_only" in exchange.options or exchange.wants_others
+        if exact_only or least < exchange.options.get("min_confidence", default):
             yield "declines", f"asked for {exchange.options}, and got one of confidence {least}"
 
     def _refused_rows(self, exchange, rows):
@@ -238,11 +293,27 @@ class Checker:
             yield "never a guess", "had refused rows, and should have been a refusal"
         if not np.isnan(exchange.scores[rows]).all():
             yield "never a guess", "a refused row has scores"
-        if any(reasons.get(row) not in REFUSALS for row in rows):
-            yield "marked", f"a refused row has no reason: {exchange.marks}"
+        for reason in {reasons.get(row) for row in rows}.difference(REFUSALS):
+            if reason:
+                yield from self._blamed(exchange, reason)
+            else:
+                yield "marked", f"a refused row has no reason: {exchange.marks}"
+
+    def _life(self, exchange) -> Life:
+        """The process that responded: a request that waited for a new one cannot reach the old."""
+        at = exchange.stamps[0] if exchange.stamps else exchange.ended
+        return next(life for life in self.history.lives[exchange.door][::-1] if life.start <= at)
 
     def _frontend_began(self, exchange) -> float:
-        return max(at for at in self.history.starts[exchange.frontend] if at <= exchange.sent)
+        """Behind a proxy it may have been any of them."""
+        lives = self.history.lives
+        proxied = exchange.door.startswith("proxy")
+        doors = (
+            [name for name in lives if name.startswith("frontend")] if proxied else [exchange.door]
+        )
+        return min(
+            max(life.start for life in lives[door] if life.start <= exchange.sent) for door in doors
+        )
 
     def _served_throughout(self, exchange) -> bool:
         """Whether the pinned version was the serving one for all of this frontend's life."""
@@ -253,6 +324,11 @@ class Checker:
             if version != exchange.pinned
             for start, end in windows
         )
+
+
+def _has_its_tags(marks: dict, threshold: float) -> bool:
+    named = zip(marks["labels"], marks["scores"], strict=True)
+    return marks.get("tags") == [label for label, score in named if score >= threshold]
 
 
 def _unit(exchange) -> str:

@@ -8,30 +8,38 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import tritonclient.http as triton
-from tritonclient.utils import InferenceServerException
-
-from . import hostile, load
-from .faults import LONGER_THAN_A_LEASE_S, Faults
+from . import hostile, load, models
+from .faults import Faults
 from .fleet import Fleet
 from .photos import Photographer
 from .plan import PATIENCE_S, Plan
 from .processes import CONTEXT, Unmet, in_process, wait_for
-from .record import History, Sighting
-from .reference import images
+from .record import History, Span
 from .releases import Operator
+from .scenes import Scenes
 
 
-def play(plan: Plan, tailcut: Path, folder: Path, seed: int):
+def play(plan: Plan, tailcut: Path, folder: Path, seed: int, own: tuple[Path, Path] | None):
     random.seed(seed)
+    # Each process is one thread's work, and NumPy would start a thread for every core.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     history = History()
     (folder / "exchanges").mkdir(parents=True)
+    models.write(tailcut, folder, own)
     with Fleet(plan, tailcut, folder, history) as fleet:
         operator = Operator(fleet, seed)
+        operator.learn_bare_manifest()
+        if plan.thorough:
+            operator.begin_with_the_old_format()
         _start(fleet, operator)
-        faults = Faults(fleet, plan, seed)
-        stop, sent = CONTEXT.RawValue("b"), [CONTEXT.RawValue("q") for _ in range(plan.clients)]
-        clients = _start_clients(plan, fleet, operator.pins, sent, stop)
+        faults, venue = Faults(fleet, plan, seed), _venue(fleet, operator)
+        scenes = Scenes(fleet, faults, operator, venue)
+        scenes.wait_until_well()
+        # Proxies start after the upgrade, since release 0.1 takes no gRPC from them.
+        unborn = [Span(proxy.name, "down", 0) for proxy in fleet.proxies]
+        history.spans += unborn
+        sent = [CONTEXT.RawValue("q") for _ in range(plan.clients)]
+        clients = _start_clients(plan, fleet, venue, sent)
 
         def enough():
             queries = sum(each.value for each in sent)
@@ -40,100 +48,66 @@ def play(plan: Plan, tailcut: Path, folder: Path, seed: int):
 
         try:
             wait_for(lambda: all(each.value for each in sent), "the clients to start")
+            if plan.thorough:
+                scenes.go_back_a_release_and_upgrade()
+            for proxy, span in zip(fleet.proxies, unborn, strict=True):
+                proxy.start()
+                proxy.wait_ready()
+                span.end = time.monotonic()
+            scenes.add_the_other_models()
             with ThreadPoolExecutor(1) as thread:
                 releases = thread.submit(operator.run_until, enough)
                 faults.run_until(enough)
                 releases.result()
-            _finale(plan, fleet, faults, operator)
+            scenes.finale(plan.thorough)
         except Unmet as error:
             history.breaches.append(("recovers", str(error)))
         finally:
-            stop.value = True
+            venue.stop.value = True
             for client in clients:
                 client.join(PATIENCE_S)
+            (folder / "history").write_bytes(pickle.dumps((plan, history)))
         assert all(client.exitcode == 0 for client in clients), "a client failed"
-        fleet.note_crashes(fleet.nodes)
+        fleet.note_crashes(fleet.nodes + [proxy for proxy in fleet.proxies if proxy.process])
         for frontend in fleet.frontends:
-            frontend.count_multiple_losses()
+            frontend.read_metrics()
     (folder / "history").write_bytes(pickle.dumps((plan, history)))
     for name in ("disks", "old-disks"):
         shutil.rmtree(folder / name)
 
 
 def _start(fleet, operator):
-    for member in fleet.etcd:
-        member.start()
+    for node in fleet.etcd + fleet.backends:
+        node.start()
     fleet.wait_for_etcd()
-    fleet.history.sightings.append(Sighting(time.monotonic(), time.monotonic(), {"1"}))
+    fleet.set_up_roles()
+    operator.expect("1")
     operator.deploy("1")
     for node in fleet.servers + fleet.frontends:
         node.start()
-    for node in fleet.servers + fleet.frontends:
+    for node in fleet.backends + fleet.servers + fleet.frontends:
         node.wait_ready()
-    _wait_until_well(fleet, operator)
 
 
-def _start_clients(plan, fleet, pins, sent, stop) -> list:
-    # Each is one thread's work, and NumPy would start a thread for every core.
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    doors, folder = [frontend.door for frontend in fleet.frontends], fleet.folder / "exchanges"
-    rate, addresses = plan.queries_per_s / plan.clients, fleet.server_addresses
-    clients = [in_process(hostile.run, doors, addresses, random.random(), folder / "hostile", stop)]
+def _venue(fleet, operator) -> load.Venue:
+    albums = sorted(album.stem for album in fleet.folder.glob("albums/*"))
+    return load.Venue(
+        folder=fleet.folder,
+        doors=[node.door for node in fleet.frontends + fleet.proxies],
+        tokens=dict(fleet.keys.tokens),
+        pins=operator.pins,
+        models=[model for model in albums if model != "fashion"],
+        models_open=CONTEXT.RawValue("b"),
+        stop=CONTEXT.RawValue("b"),
+    )
+
+
+def _start_clients(plan, fleet, venue, sent) -> list:
+    clients = [in_process(hostile.run, venue, fleet.server_addresses, random.random())]
+    rate = plan.queries_per_s / plan.clients
     loads = [(load.Client, f"client{index}", rate, count) for index, count in enumerate(sent)]
-    # Photos come on top of the queries that the plan asks for.
     loads.append((Photographer, "photos", plan.photos_per_s, CONTEXT.RawValue("q")))
+    loads.append((load.OtherModels, "others", plan.other_queries_per_s, CONTEXT.RawValue("q")))
     for kind, name, per_s, count in loads:
-        traffic = doors, pins, per_s, random.random(), folder / name, count, stop
-        clients.append(in_process(load.run, kind, name, *traffic))
+        clients.append(in_process(load.run, kind, name, venue, per_s, random.random(), count))
     return clients
-
-
-def _finale(plan, fleet, faults, operator):
-    """Still under load: everything is killed the moment that a deployment is confirmed."""
-    serving = _wait_until_well(fleet, operator)
-    last = operator.deploy_next()
-    faults.kill_everything()
-    operator.check_nothing_was_lost(serving)
-    _wait_until_well(fleet, operator)
-    operator.order(last, "start", "--hold-s", 0)
-    if _wait_until_well(fleet, operator) != last:
-        operator.breach("nothing lost", f"version {last} could not be rolled out afterwards")
-
-    if plan.thorough:
-        faults.lose_etcd_data()
-        time.sleep(LONGER_THAN_A_LEASE_S)
-        if not all(_answers(frontend.door, last) for frontend in fleet.frontends):
-            operator.breach("serves on", "a frontend stopped answering when etcd lost its data")
-        operator.deploy(last)
-        _wait_until_well(fleet, operator)
-
-
-def _wait_until_well(fleet, operator) -> str:
-    """Until every node is registered, and every frontend answers with the serving version."""
-
-    def all_registered():
-        status = operator.status()
-        return (status["servers"], status["frontends"]) == (
-            len(fleet.servers),
-            len(fleet.frontends),
-        )
-
-    serving = operator.settle()
-    wait_for(all_registered, "every node to be registered")
-    for door in (frontend.door for frontend in fleet.frontends):
-        wait_for(lambda door=door: _answers(door, serving), f"{door.name} to serve {serving}")
-    return serving
-
-
-def _answers(door, version) -> bool:
-    tensor = triton.InferInput("image", [1, 1, 28, 28], "UINT8")
-    tensor.set_data_from_numpy(images()[:1])
-    tls = {"ssl": True, "ssl_context_factory": lambda **_: door.tls} if door.certificate else {}
-    with triton.InferenceServerClient(door.http, **tls) as client:
-        try:
-            result = client.infer(
-                "fashion", [tensor], timeout=10_000_000, parameters={"exact_only": True}
-            )
-        except InferenceServerException:
-            return False
-    return result.get_response()["model_version"] == version

@@ -12,10 +12,17 @@ from .reference import versions
 from .responses import Findings
 
 EXAMPLES = 5
+KINDS = [
+    "collected by receipt",
+    "requests answered through a proxy",
+    *(f"queries exact: {model}" for model in ("quantised", "tagger", "bare")),
+    *(f"reconstructions computed again: {model}" for model in ("quantised", "tagger")),
+    *(f"reconstructions computed again: groups of {members}" for members in (1, 2, 3, 4)),
+]
 
 
 def _check_client(path, history, grace_s) -> Findings:
-    return responses.check(read_pickles(path), history, versions(path.parent.parent), grace_s)
+    return responses.check(read_pickles(path), history, path.parent.parent, grace_s)
 
 
 def judge(folder: Path) -> Findings:
@@ -38,8 +45,10 @@ def judge(folder: Path) -> Findings:
         "queries exact": plan.queries // (2 if plan.thorough else 20),
         "reconstructions computed again": plan.reconstructions,
         "multiple losses": plan.multiple_losses,
-        **{f"photos exact: {form}": plan.photos_of_each_form for form in photos.FORMS},
-        f"photos reconstructed: {photos.LOSSLESS}": plan.photos_of_each_form,
+        **{f"photos exact: {form}": plan.of_each_kind for form in photos.FORMS},
+        **dict.fromkeys(KINDS, plan.of_each_kind),
+        "requests timed by the kernel": counts["requests"] // 2,
+        f"photos reconstructed: {photos.LOSSLESS}": plan.of_each_kind,
     }.items():
         if counts[name] < least:
             found.breaches.append(("tested enough", f"{name}: {counts[name]}, of {least} needed"))

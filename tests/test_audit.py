@@ -7,9 +7,10 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
+import onnxruntime
 
 from audit import groups, responses
-from audit.record import Exchange, History, Sighting, read_audit_logs, read_pickles
+from audit.record import Absence, Exchange, History, Sighting, read_audit_logs, read_pickles
 from audit.reference import versions
 
 
@@ -35,6 +36,9 @@ class Record:
     exchanges: list[Exchange]
     log: list[dict]
 
+    def __post_init__(self):
+        self.victim = self.rebuilt()[0].id
+
     @classmethod
     def read(cls, folder):
         _, history = pickle.loads((folder / "history").read_bytes())
@@ -42,19 +46,39 @@ class Record:
         return cls(folder, history, exchanges, read_audit_logs(folder))
 
     def broken_promises(self) -> set[str]:
-        found = responses.check(self.exchanges, self.history, versions(self.folder), grace_s=20)
+        found = responses.check(self.exchanges, self.history, self.folder, grace_s=20)
+        # Computing them all again for every plant would take a minute.
+        found.reconstructions = [each for each in found.reconstructions if each[0] == self.victim]
         breaches = found.breaches + groups.check(found, self.log, versions(self.folder))
         return {promise for promise, _ in breaches}
 
-    def answer(self, kind) -> Exchange:
-        return next(each for each in self.exchanges if (each.marks or {}).get("kind") == kind)
+    def answer(self, kind, model="fashion", **fields) -> Exchange:
+        """One to a tensor, straight from a frontend."""
+        return next(
+            each
+            for each in self._direct(model)
+            if each.marks["kind"] == kind
+            and all(getattr(each, name) == value for name, value in fields.items())
+        )
 
     def rebuilt(self) -> tuple[Exchange, dict, int]:
         """An answer that was rebuilt from others' outputs, its group's line, and its row."""
-        lines = {line["group"]: line for line in self.log if len(line["members"]) > 1}
-        answer = next(each for each in self.exchanges if (each.marks or {}).get("group") in lines)
+        direct = {each.id for each in self._direct("fashion")}
+        lines = {
+            line["group"]: line
+            for line in self.log
+            if len(line["members"]) > 1 and all(each["id"] in direct for each in line["members"])
+        }
+        answer = next(each for each in self._direct("fashion") if each.marks.get("group") in lines)
         line = lines[answer.marks["group"]]
         return answer, line, line["members"][line["slot"]]["row"]
+
+    def _direct(self, model):
+        return (
+            each
+            for each in self.exchanges
+            if each.model == model and each.scores is not None and each.door.startswith("frontend")
+        )
 
     def neighbour(self) -> tuple[Exchange, dict]:
         """Another member of that group: its request, and its entry in the line."""
@@ -84,7 +108,15 @@ def the_response_to_another_request(record):
 @breaks("in time")
 def a_late_response(record):
     record.history.spans.clear()
-    record.answer("exact").ended += 30
+    answer = record.answer("exact")
+    answer.stamps, answer.ended = None, answer.ended + 30
+
+
+@breaks("in time")
+def a_response_six_milliseconds_late(record):
+    """Long after the audit, so that no recorded pause explains it."""
+    answer = record.answer("exact", timeout_us=300_000)
+    answer.stamps = answer.ended + 1000, answer.ended + 1000.306
 
 
 @breaks("marked")
@@ -108,6 +140,51 @@ def a_reconstruction_marked_exact(record):
 def the_wrong_version_named(record):
     answer = record.answer("exact")
     answer.version = answer.marks["version"] = str(int(answer.version) % 2 + 1)
+    [answer.marks["digest"]] = (
+        digest
+        for digest, version in versions(record.folder).items()
+        if version.bundle.name == answer.version
+    )
+
+
+@breaks("marked")
+def the_digest_of_another_bundle(record):
+    record.answer("exact").marks["digest"] = record.answer("exact", "bare").marks["digest"]
+
+
+@breaks("exact")
+def a_quantised_row_that_shared_its_scale(record):
+    answer = record.answer("exact", "quantised")
+    version = versions(record.folder)[answer.marks["digest"]]
+    batch = version.tensor(version.images[answer.images + list(range(256))])
+    session = onnxruntime.InferenceSession(version.bundle / "model.onnx")
+    answer.scores = session.run(None, {"image": batch})[0][: len(answer.images)]
+
+
+@breaks("exact")
+def another_output_left_out(record):
+    record.answer("exact", "tagger", wants_others=True).others = None
+
+
+@breaks("one response")
+def a_good_input_called_poison(record):
+    answer = record.answer("exact")
+    answer.marks, answer.status, answer.error = None, "422", "poison: do not retry"
+
+
+@breaks("undeploys")
+def an_answer_from_what_was_undeployed(record):
+    digest = record.answer("exact", "bare").marks["digest"]
+    record.history.absences.append(Absence(digest, "undeploys", 0))
+
+
+@breaks("tenants apart")
+def a_member_of_another_tenant(record):
+    answer, line, _ = record.rebuilt()
+    stranger = replace(answer, id="stranger", tenant="another", marks=None, error="deadline: ")
+    stranger.status = "504"
+    record.exchanges.append(stranger)
+    line["members"][line["slot"] - 1] |= {"id": "stranger", "row": 0}
 
 
 @breaks("pins")

@@ -1,0 +1,258 @@
+"""Connections that carry one request at a time, and know from the kernel when it left and when its
+response came. However long the client waits for a core, those two times stay as they were.
+"""
+
+import asyncio
+import socket
+import ssl
+import struct
+import time
+from contextlib import suppress
+from urllib.parse import unquote
+
+import h2.config
+import h2.connection
+import h2.events
+import h2.exceptions
+import httptools
+
+# From Linux's networking/timestamping.rst.
+SO_TIMESTAMPING = 37
+TX_SOFTWARE, RX_SOFTWARE, SOFTWARE, OPT_TSONLY = 1 << 1, 1 << 3, 1 << 4, 1 << 11
+STAMP_THIS = [(socket.SOL_SOCKET, SO_TIMESTAMPING, struct.pack("I", TX_SOFTWARE))]
+
+
+def _wall_clock_offset() -> float:
+    """Stamps are on the wall clock. Of many readings, the quickest had no pause in it."""
+    readings = [(time.monotonic(), time.time(), time.monotonic()) for _ in range(100)]
+    before, wall, _ = min(readings, key=lambda reading: reading[2] - reading[0])
+    return wall - before
+
+
+OFFSET = _wall_clock_offset()
+
+
+class Unasked(Exception):
+    """A response came that no request was waiting for."""
+
+
+def _stamp(ancillary) -> float | None:
+    for level, kind, data in ancillary:
+        if (level, kind) == (socket.SOL_SOCKET, SO_TIMESTAMPING):
+            seconds, nanoseconds = struct.unpack_from("qq", data)
+            return seconds - OFFSET + nanoseconds / 1e9
+    return None
+
+
+class Line:
+    """A TCP connection, with or without TLS."""
+
+    def __init__(self):
+        self.socket = socket.socket()
+        self.socket.setblocking(False)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket.setsockopt(
+            socket.SOL_SOCKET, SO_TIMESTAMPING, RX_SOFTWARE | SOFTWARE | OPT_TSONLY
+        )
+        self.loop = asyncio.get_running_loop()
+        self.tls, self.incoming, self.outgoing = None, ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.unsent, self.ended = b"", False
+        self.left = self.came = None
+
+    async def connect(self, address: str, tls: ssl.SSLContext | None):
+        host, port = address.split(":")
+        await self.loop.sock_connect(self.socket, (host, int(port)))
+        if tls:
+            self.tls = tls.wrap_bio(self.incoming, self.outgoing, server_hostname=host)
+            while not self._shaken_hands():
+                await self._wait()
+                self.incoming.write(self._read())
+
+    def _shaken_hands(self) -> bool:
+        try:
+            self.tls.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        finally:
+            self._write(self.outgoing.read())
+        return True
+
+    def send(self, data: bytes, stamped=True):
+        """What does not fit goes while the response is awaited, since that may come early."""
+        if self.tls:
+            self.tls.write(data)
+            data = self.outgoing.read()
+        self._write(data, stamped)
+
+    async def receive(self) -> bytes:
+        while True:
+            await self._wait()
+            if data := self.pending():
+                return data
+
+    def pending(self) -> bytes:
+        data = self._read()
+        if not self.tls or not data:
+            return data
+        self.incoming.write(data)
+        data = b""
+        with suppress(ssl.SSLWantReadError):
+            while more := self.tls.read(1 << 16):
+                data += more
+            self.ended = True
+        return data
+
+    def stamps(self) -> tuple[float, float] | None:
+        """The kernel gives bytes that wait together the last one's time, even if it is a FIN's."""
+        self._read_send_times()
+        with suppress(BlockingIOError, ConnectionError):
+            self.socket.recv(1, socket.MSG_PEEK)
+            return None
+        return (self.left, self.came) if self.left and self.came and not self.ended else None
+
+    def _write(self, data: bytes, stamped=True):
+        self.unsent = bytes(self.unsent) + data if self.unsent and data else self.unsent or data
+        try:
+            while self.unsent:
+                sent = self.socket.sendmsg([self.unsent], STAMP_THIS if stamped else [])
+                self.unsent = memoryview(self.unsent)[sent:]
+        except BlockingIOError:
+            pass
+        except ConnectionError:
+            self.unsent = b""
+        self._read_send_times()
+
+    def _read_send_times(self):
+        with suppress(BlockingIOError):
+            while True:
+                self.left = _stamp(self.socket.recvmsg(0, 256, socket.MSG_ERRQUEUE)[1]) or self.left
+
+    def _read(self) -> bytes:
+        try:
+            data, ancillary, *_ = self.socket.recvmsg(1 << 16, 256)
+        except BlockingIOError:
+            self._read_send_times()
+            return b""
+        if not data:
+            raise ConnectionResetError("the connection was closed")
+        self.came = _stamp(ancillary)
+        return data
+
+    async def _wait(self):
+        ready, number = self.loop.create_future(), self.socket.fileno()
+
+        def wake():
+            if not ready.done():
+                ready.set_result(None)
+
+        self.loop.add_reader(number, wake)
+        if writing := bool(self.unsent):
+            self.loop.add_writer(number, wake)
+        try:
+            await ready
+        finally:
+            self.loop.remove_reader(number)
+            if writing:
+                self.loop.remove_writer(number)
+        if writing:
+            self._write(b"")
+
+
+class Http(Line):
+    alpn = "http/1.1"
+    reusable = False
+
+    def is_usable(self) -> bool:
+        with suppress(OSError):
+            if unasked := self.pending():
+                raise Unasked(unasked[:200])
+            return not self.ended
+        return False
+
+    async def post(self, path: str, headers: dict, body: bytes) -> tuple[int, dict, bytes]:
+        head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        head = f"POST {path} HTTP/1.1\r\nhost: audit\r\ncontent-length: {len(body)}\r\n{head}\r\n"
+        self.headers, self.body, self.responses, self.left = {}, b"", 0, None
+        self.parser = httptools.HttpResponseParser(self)
+        self.send(head.encode() + body)
+        while not self.responses:
+            self.parser.feed_data(await self.receive())
+        if self.responses > 1:
+            raise Unasked(self.body[-200:])
+        return self.parser.get_status_code(), self.headers, self.body
+
+    def on_header(self, name, value):
+        self.headers[name.decode().lower()] = value.decode()
+
+    def on_body(self, body):
+        self.body += body
+
+    def on_message_complete(self):
+        self.responses += 1
+        self.reusable = self.parser.should_keep_alive() and not self.unsent
+
+
+class Grpc(Line):
+    alpn = "h2"
+    reusable = True
+
+    async def connect(self, *arguments):
+        await super().connect(*arguments)
+        self.h2 = h2.connection.H2Connection(h2.config.H2Configuration(header_encoding="utf-8"))
+        self.h2.initiate_connection()
+        self.h2.increment_flow_control_window(1 << 30)
+
+    def is_usable(self) -> bool:
+        with suppress(OSError):
+            self._events(self.pending())
+            return self.reusable and not self.ended
+        return False
+
+    async def call(self, method: str, headers: dict, message: bytes) -> tuple[dict, bytes]:
+        """Returns the response's headers and trailers, and its message."""
+        stream = self.h2.get_next_available_stream_id()
+        head = {":method": "POST", ":scheme": "http", ":path": method, ":authority": "audit"}
+        head |= {"content-type": "application/grpc", "te": "trailers", **headers}
+        self.h2.send_headers(stream, head.items())
+        rest, self.left = struct.pack(">BI", 0, len(message)) + message, None
+        fields, body, done = {}, b"", False
+        while not done:
+            if rest:
+                rest = self._send_what_fits(stream, rest)
+            for event in self._events(await self.receive()):
+                if isinstance(event, h2.events.ResponseReceived | h2.events.TrailersReceived):
+                    fields |= dict(event.headers)
+                elif isinstance(event, h2.events.DataReceived):
+                    body += event.data
+                    self.h2.acknowledge_received_data(event.flow_controlled_length, stream)
+                elif isinstance(event, h2.events.StreamEnded):
+                    done = True
+                elif isinstance(event, h2.events.StreamReset) and not done:
+                    raise ConnectionResetError(f"the call was reset: {event.error_code!r}")
+        self.reusable &= not rest
+        fields["grpc-message"] = unquote(fields.get("grpc-message", ""))
+        return fields, body[5:]
+
+    def _send_what_fits(self, stream, rest: bytes) -> bytes:
+        frame = self.h2.max_outbound_frame_size
+        while size := min(len(rest), self.h2.local_flow_control_window(stream), frame):
+            self.h2.send_data(stream, rest[:size], end_stream=size == len(rest))
+            rest = rest[size:]
+        if data := self.h2.data_to_send():
+            self.send(data)
+        return rest
+
+    def _events(self, data: bytes) -> list:
+        state = self.h2.state_machine
+        events = []
+        # A frame at a time: after GOAWAY, h2 would refuse the response that is still owed.
+        self.frames = getattr(self, "frames", b"") + data
+        while len(self.frames) >= (end := 9 + int.from_bytes(self.frames[:3])):
+            frame, self.frames = self.frames[:end], self.frames[end:]
+            events += self.h2.receive_data(frame)
+            if state.state == h2.connection.ConnectionState.CLOSED:
+                state.state = h2.connection.ConnectionState.CLIENT_OPEN
+                self.reusable, self.ended = False, True
+        if replies := self.h2.data_to_send():
+            self.send(replies, stamped=False)
+        return events
