@@ -35,9 +35,14 @@ pub struct Args {
     start_at: Option<u64>,
     /// The name or address by which other hosts reach this one. Its servers then listen on every
     /// interface [default: loopback, for parts that share a machine].
-    #[arg(long, value_name = "HOST", requires_all = ["parts", "insecure"])]
+    #[arg(long, value_name = "HOST", requires = "parts")]
     host: Option<String>,
-    /// Lets them, though the run's traffic is not encrypted. Only for a network that you trust.
+    /// Uses mutual TLS between nodes and to etcd. The folder holds `server`, `frontend` and
+    /// `operator`, as step 1 of docs/security.md makes them.
+    #[arg(long, value_name = "DIR", requires = "parts")]
+    certificates: Option<PathBuf>,
+    /// Lets traffic cross the network unencrypted: all of it, or with `--certificates` only that
+    /// from proxies to frontends. Only for a network that you trust.
     #[arg(long, requires = "host")]
     insecure: bool,
     /// This host's servers take the ports from this one up [default: any].
@@ -59,15 +64,24 @@ pub struct Split {
     pub host: Option<String>,
     pub first_port: Option<u16>,
     pub bundle_store: PathBuf,
+    pub certificates: Option<PathBuf>,
 }
 
 impl Args {
     pub fn resolve(self, workload: &Workload, client: Client) -> Result<Option<Split>> {
-        let Self { parts, store, start_at, host, first_port, bundle_store, .. } = self;
+        let Self { parts, store, start_at, host, first_port, bundle_store, certificates, insecure } =
+            self;
         let Some((store, start_at)) = store.zip(start_at) else { return Ok(None) };
-        let Address::Etcd { endpoints, cluster, credentials } = store else {
+        let Address::Etcd { endpoints, cluster, mut credentials } = store else {
             bail!("hosts cannot share a folder\nhint: pass `--store etcd://HOST:PORT`");
         };
+        ensure!(
+            host.is_none() || insecure || (certificates.is_some() && client == Client::Stock),
+            "with `--host`, traffic would cross the network unencrypted\n\
+             hint: pass `--certificates DIR`, or `--insecure` on a network that you trust; proxies need that in any case"
+        );
+        let certificates = certificates.map(std::path::absolute).transpose()?;
+        credentials.cluster_tls = certificates.as_ref().map(|dir| dir.join("operator"));
         let store =
             Address::Etcd { endpoints, cluster: format!("{cluster}-{start_at}"), credentials };
         ensure!(
@@ -98,7 +112,16 @@ impl Args {
                 now.as_secs()
             )
         })?;
-        Ok(Some(Split { parts, store, start_at, start, host, first_port, bundle_store }))
+        Ok(Some(Split {
+            parts,
+            store,
+            start_at,
+            start,
+            host,
+            first_port,
+            bundle_store,
+            certificates,
+        }))
     }
 }
 

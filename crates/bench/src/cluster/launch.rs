@@ -84,6 +84,7 @@ pub struct Launcher {
     policy: Policy,
     dir: PathBuf,
     audited: bool,
+    certificates: Option<PathBuf>,
     /// Each server keeps its totals in a file, so that they survive SIGKILL. These are
     /// in memory, where no write waits for a disk. Each server has its own, as writers share a
     /// file's lock: one that lost its core while holding it would stall all the others.
@@ -102,6 +103,7 @@ impl Launcher {
             policy: setup.policy,
             dir: std::path::absolute(setup.dir)?,
             audited: setup.audited,
+            certificates: setup.split.and_then(|split| split.certificates.clone()),
             work_logs,
             launches: 0,
         };
@@ -132,7 +134,11 @@ impl Launcher {
         }
         command.args([format!("--name={node}"), format!("--store={}", home.store)]);
         command.arg(format!("--advertise={}", home.advertised()));
-        // `--host` is only taken together with the same flag.
+        if let Some(certificates) = &self.certificates {
+            let kind = if matches!(node, Node::Server(_)) { "server" } else { "frontend" };
+            command.arg("--cluster-tls").arg(certificates.join(kind));
+        }
+        // Whatever this leaves unprotected, `--host` was given with the same flag.
         command.args(home.host.as_ref().map(|_| "--insecure"));
         command.arg("--cache").arg(&home.disk);
         Process::spawn(command, &self.log(node)).with_context(|| format!("cannot start {node}"))
