@@ -25,6 +25,7 @@ TILES_TRIED = 3
 
 CHANCES = 4
 FINALISTS = 3
+CLEARLY = 0.93
 TEMPERATURES = 2 ** np.linspace(-0.5, 1.5, 17, dtype=np.float32)
 
 
@@ -104,13 +105,17 @@ class Search:
         """Tries every view on a quarter of the photos, and the best few on all."""
         few = max(len(self.sample) // 4, min(len(self.sample), 24))
         trials = {view: self.trial(view, few) for view in self.views.central(tile)}
+        finalists = sorted(trials, key=lambda view: trials[view].divergence)[:FINALISTS]
         # Subjects may lie to one side, so walk that way for as long as it helps.
         while new := [
             x for x in self.views.beside(_least(trials.values()).view) if x not in trials
         ]:
             trials |= {view: self.trial(view, few) for view in new}
-        finalists = sorted(trials, key=lambda view: trials[view].divergence)[:FINALISTS]
-        return _least(self.trial(view, len(self.sample)) for view in finalists)
+        walked = _least(trials.values()).view
+        best = _least(self.trial(view, len(self.sample)) for view in finalists)
+        # A walk among noisy figures always finds something.
+        other = self.trial(walked, len(self.sample))
+        return other if other.divergence < CLEARLY * best.divergence else best
 
     def trial(self, view: View, photos: int) -> Trial:
         logits, exact = self.logits(view, photos), self.sample.exact[:photos]
