@@ -81,7 +81,11 @@ def quantised(
             per_channel=True,
             activation_type=QuantType.QUInt8,
             weight_type=QuantType.QInt8,
-            extra_options={"MatMulConstBOnly": True},
+            extra_options={
+                "MatMulConstBOnly": True,
+                # Where floats follow anyway, rounding a product only costs time and exactness.
+                "OpTypesToExcludeOutputQuantization": ["MatMul"] * (operators == PRODUCTS),
+            },
         )
         graph = Graph(onnx.load(path))
     return finish(graph, _unrounded(graph, "logits"))

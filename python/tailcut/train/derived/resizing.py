@@ -34,7 +34,10 @@ def resizable(network: onnx.ModelProto, image: np.ndarray) -> onnx.ModelProto:
         elif node.op_type in ("Flatten", "Reshape") and _flattens_a_map(before, after):
             _stretch_map(graph, node, before)
             continue
-        if node.op_type == "Reshape":
+        if node.op_type == "Reshape" and _only_regroups_channels(before, after):
+            channels = graph.add("Slice", node.input[1], [0], [len(after) - 2])
+            node.input[1] = graph.concat(channels, graph.add("Shape", node.input[0], start=-2))
+        elif node.op_type == "Reshape":
             tokens = tokens or Tokens.starting_at(graph, node, before, after)
             if tokens:
                 tokens.follow(node, before, after)
@@ -60,6 +63,10 @@ def _pad_as_needed(node: onnx.NodeProto, before: tuple[int, ...], after: tuple[i
     is_same = after[2:] == tuple(-(-n // s) for n, s in zip(before[2:], strides, strict=True))
     if is_same and {pads[2] - pads[0], pads[3] - pads[1]} in ({1}, {0, 1}):
         set_attributes(node, values | {"auto_pad": "SAME_UPPER"})
+
+
+def _only_regroups_channels(before: tuple[int, ...], after: tuple[int, ...]) -> bool:
+    return min(len(before), len(after)) >= 4 and before[0] == after[0] and before[-2:] == after[-2:]
 
 
 def _flattens_a_map(before: tuple[int, ...], after: tuple[int, ...]) -> bool:
