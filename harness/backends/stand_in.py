@@ -25,6 +25,7 @@ class StandIn(ThreadingHTTPServer):
         self.sessions = {
             name: onnxruntime.InferenceSession(bundle / f"{name}.onnx", options)
             for name in ("model", "parity")
+            if (bundle / f"{name}.onnx").exists()
         }
         self.flags = [f"--backend=http://127.0.0.1:{self.server_port}", *FLAGS]
         self.connections, self.crashed = [], False
@@ -38,8 +39,13 @@ class StandIn(ThreadingHTTPServer):
             tensor["name"]: np.reshape(np.uint8(tensor["data"]), tensor["shape"])
             for tensor in request["inputs"]
         }
-        data = [None if np.isnan(it) else float(it) for it in self.scores(name, inputs).ravel()]
-        output = {"name": request["outputs"][0]["name"], "datatype": "FP32", "data": data}
+        values = self.scores(name, inputs)
+        output = {
+            "name": request["outputs"][0]["name"],
+            "datatype": "INT64" if values.dtype == np.int64 else "FP32",
+            "shape": values.shape,
+            "data": [None if np.isnan(it) else it for it in values.ravel().tolist()],
+        }
         return {"id": request.get("id"), "model_name": name, "outputs": [output]}
 
     def crash(self):

@@ -6,11 +6,14 @@ use rustc_hash::FxHasher;
 use tailcut_core::Digest;
 use twox_hash::XxHash3_128;
 
+use crate::others::{ANY_SIZE, TensorSpec};
 use crate::{Bundle, Output};
 
 /// A sample reads this many cache lines, evenly spread, and so all of a tiny image.
 const STRETCHES: usize = 16;
 const STRETCH: usize = 64;
+/// Between two labels: more than rounding, and no more than another processor can account for.
+const FLIPPED: f32 = 0.25;
 
 pub fn sample(bundle: Digest, input: &[u8]) -> u64 {
     let mut hasher = FxHasher::default();
@@ -27,7 +30,8 @@ pub fn hash(mut bundle: Digest, input: &[u8]) -> Digest {
     bundle
 }
 
-/// Whole numbers, text and shapes are left out, since rounding can flip any of them in a near tie.
+/// Rounding can flip a whole number, a text or an open side of a shape in a near tie. So those count
+/// only where there are no floats to go by.
 pub fn distance(bundle: &Bundle, a: &Output, b: &Output) -> f32 {
     if a.len() != b.len() {
         return f32::INFINITY;
@@ -37,17 +41,25 @@ pub fn distance(bundle: &Bundle, a: &Output, b: &Output) -> f32 {
     let pairs = others(a).into_iter().zip(others(b));
     for (spec, (a, b)) in bundle.manifest().other_outputs.iter().zip(pairs) {
         let floats = |data| spec.datatype.values(data).map_while(|it| spec.datatype.float(it));
-        if a.shape == b.shape {
-            distance = distance.max(spread(floats(a.data).zip(floats(b.data))));
-        }
+        let off = if a.shape == b.shape {
+            spread(floats(a.data).zip(floats(b.data)))
+        } else {
+            (!may_both_be(spec, &a.shape, &b.shape)).then_some(f32::INFINITY)
+        };
+        distance = distance.into_iter().chain(off).reduce(f32::max);
     }
-    distance
+    distance.unwrap_or(if a == b { 0.0 } else { FLIPPED })
 }
 
-fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> f32 {
-    let (mut widest, mut largest) = (0.0, f64::MIN_POSITIVE);
-    for (a, b) in pairs.filter(|(a, b)| a.is_finite() && b.is_finite()) {
-        (widest, largest) = ((a - b).abs().max(widest), a.abs().max(b.abs()).max(largest));
-    }
-    (widest / largest) as f32
+/// Whether the two shapes differ only in sides that the model leaves open.
+fn may_both_be(spec: &TensorSpec, a: &[usize], b: &[usize]) -> bool {
+    let is_open = |side| spec.shape.get(side).is_none_or(|&length| length == ANY_SIZE);
+    a.len() == b.len() && (0..a.len()).all(|side| a[side] == b[side] || is_open(side))
+}
+
+/// `None` if there are no pairs.
+fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> Option<f32> {
+    let each = pairs.map(|(a, b)| ((a - b).abs(), a.abs().max(b.abs())));
+    let (widest, largest) = each.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
+    Some((widest / largest.max(f64::MIN_POSITIVE)) as f32)
 }

@@ -79,6 +79,21 @@ impl Element {
         matches!(self, Self::Fp16 | Self::Bf16 | Self::Fp32 | Self::Fp64)
     }
 
+    /// Whether `data` holds no NaN and no infinity.
+    pub fn are_finite(self, data: &[u8]) -> bool {
+        // A loop that never stops early vectorises.
+        fn all<const N: usize>(data: &[u8], is_finite: impl Fn([u8; N]) -> bool) -> bool {
+            data.as_chunks().0.iter().fold(true, |all, &value| all & is_finite(value))
+        }
+        match self {
+            Self::Fp16 => all(data, |value| half::f16::from_le_bytes(value).is_finite()),
+            Self::Bf16 => all(data, |value| half::bf16::from_le_bytes(value).is_finite()),
+            Self::Fp32 => all(data, |value| f32::from_le_bytes(value).is_finite()),
+            Self::Fp64 => all(data, |value| f64::from_le_bytes(value).is_finite()),
+            _ => true,
+        }
+    }
+
     /// One value of a floating-point type.
     pub fn float(self, value: &[u8]) -> Option<f64> {
         Some(match self {

@@ -179,9 +179,13 @@ impl Code for Bundle {
     }
 
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool {
+        let are_finite = |others: Vec<Tensor<&[u8]>>| {
+            let mut specs = self.manifest().other_outputs.iter().zip(others);
+            specs.all(|(spec, tensor)| spec.datatype.are_finite(tensor.data))
+        };
         output.len() == self.output_values(role)
             && output.iter().all(|score| score.abs() <= MAX_SCORE)
-            && (role.is_parity() || self.others(output).is_some())
+            && (role.is_parity() || self.others(output).is_some_and(are_finite))
     }
 
     fn is_random(&self, role: Role) -> bool {
