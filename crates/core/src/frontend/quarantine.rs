@@ -29,6 +29,10 @@ const MOST_IN_THE_FLEET: usize = 3;
 const OUTAGE: Duration = Duration::from_millis(100);
 /// A job that one server holds this long past its deadline is worth a warning to other frontends.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
+/// An input that live servers hold this long past its deadline is called poison, unless they answer.
+const PRESUMED_LOST_AFTER: Duration = Duration::from_secs(2);
+/// If we gave up on them first, they may only have been slow. It has one more try after this long.
+const APPEAL_AFTER: Duration = Duration::from_secs(5);
 /// How long a server's death counts against an input that is not proven to be poison: here, and at
 /// the other frontends, which cannot give it another try.
 const SUSPECTED_FOR: Duration = Duration::from_secs(600);
@@ -57,6 +61,8 @@ pub enum Ending {
     Failed,
     /// The model crashed or hung, and its server lived to show it.
     Lost,
+    /// We stopped waiting for it, long after its deadline.
+    Overdue,
     /// Its whole server died.
     Vanished,
     /// It says nothing about the input.
@@ -127,11 +133,31 @@ impl Exposure {
     }
 }
 
+fn count_servers<'a>(jobs: impl Iterator<Item = &'a Exposure>) -> usize {
+    let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
+    for job in jobs {
+        if !links.contains(&job.place.link) {
+            links.push(job.place.link);
+        }
+    }
+    links.len()
+}
+
 struct Loss {
     job: Exposure,
     server: Arc<str>,
     at: Time,
-    vanished: bool,
+    ending: Ending,
+}
+
+impl Loss {
+    fn vanished(&self) -> bool {
+        self.ending == Ending::Vanished
+    }
+
+    fn may_be_appealed(&self, now: Time) -> bool {
+        self.ending == Ending::Overdue && now >= self.at + APPEAL_AFTER
+    }
 }
 
 impl<C: Code> Record<C> {
@@ -150,19 +176,14 @@ impl<C: Code> Record<C> {
 
     /// How many servers it has reached, for all we know.
     fn reach(&self, servers: &Servers) -> usize {
-        let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
-        for job in self.live(servers).filter(|_| !self.answered) {
-            if !links.contains(&job.place.link) {
-                links.push(job.place.link);
-            }
-        }
-        self.lost.len() + self.failed.len() + links.len()
+        let running = count_servers(self.live(servers).filter(|_| !self.answered));
+        self.lost.len() + self.failed.len() + running
     }
 
     /// The losses that cannot be put down to chance.
     fn proven_losses(&self) -> usize {
         let is_repeated = self.lost.len() > MOST_SERVERS;
-        self.lost.iter().filter(|loss| is_repeated || !loss.vanished).count()
+        self.lost.iter().filter(|loss| is_repeated || !loss.vanished()).count()
     }
 
     fn suspect(&mut self, servers: &Servers, now: Time) -> Option<Suspect> {
@@ -170,7 +191,7 @@ impl<C: Code> Record<C> {
         // One server that is late is an everyday matter, and two with the same input are not.
         let stuck = late(if late(Duration::ZERO) > 1 { Duration::ZERO } else { HUNG_AFTER });
         let vanished =
-            self.lost.iter().filter(|it| it.vanished && now < it.at + SHARED_FOR).count();
+            self.lost.iter().filter(|it| it.vanished() && now < it.at + SHARED_FOR).count();
         let (sample, lost, doubtful) = (self.sample, self.proven_losses(), stuck + vanished);
         (!self.answered && lost + doubtful > 0).then(|| Suspect {
             sample,
@@ -302,9 +323,11 @@ impl<C: Code> Quarantine<C> {
                     .lost
                     .iter()
                     .any(|it| it.job.place.link == link && it.at >= exposure.sent_at) => {}
-                Ending::Lost | Ending::Vanished if is_parity || !record.answered => {
-                    let (server, vanished) = (server.name.clone(), ending == Ending::Vanished);
-                    record.lost.push(Loss { job: exposure, server, at: now, vanished });
+                Ending::Lost | Ending::Overdue | Ending::Vanished
+                    if is_parity || !record.answered =>
+                {
+                    let server = server.name.clone();
+                    record.lost.push(Loss { job: exposure, server, at: now, ending });
                     record.hash();
                     if !std::mem::replace(&mut record.is_suspected, true) {
                         record.users += 1;
@@ -407,7 +430,7 @@ impl<C: Code> Quarantine<C> {
             record.live(servers).filter(|_| !is_late).map(|job| job.place.link).collect()
         } else if record.lost.len() == MOST_SERVERS
             && record.running.is_empty()
-            && !self.is_poison(record)
+            && (!self.is_poison(record) || record.lost.iter().any(|it| it.may_be_appealed(now)))
         {
             record.lost.iter().filter_map(|loss| servers.named(&loss.server)).collect()
         } else {
@@ -441,14 +464,16 @@ impl<C: Code> Quarantine<C> {
     }
 
     /// Why the query has no answer and should get no reconstruction, if its input is to blame.
-    pub fn blame(&self, task: JobId, servers: &Servers) -> Option<Refusal> {
+    pub fn blame(&self, task: JobId, servers: &Servers, now: Time) -> Option<Refusal> {
         let record = self.query(task).filter(|record| !record.answered)?;
         // A server whose model fails on everything finds that out, and withdraws.
         if record.failed.iter().any(|&link| servers.is_in_service(link)) {
             return Some(Refusal::ModelFailed);
         }
         let is_excused = self.is_outage() && record.lost.iter().any(|it| self.is_in_outage(it.at));
-        (!is_excused && self.is_poison(record)).then_some(Refusal::Poison)
+        let hung = record.live(servers).filter(|job| now >= job.expires + PRESUMED_LOST_AFTER);
+        let lost = record.proven_losses() + count_servers(hung);
+        (!is_excused && self.is_barred(record, lost, |it| it.lost)).then_some(Refusal::Poison)
     }
 
     /// Whether the task is held back for a job that has not ended.
@@ -522,7 +547,7 @@ impl<C: Code> Quarantine<C> {
         for id in std::mem::take(&mut self.suspected) {
             let record = self.record(id);
             if record.proven_losses() < MOST_SERVERS {
-                record.lost.retain(|loss| !loss.vanished || now < loss.at + SUSPECTED_FOR);
+                record.lost.retain(|loss| !loss.vanished() || now < loss.at + SUSPECTED_FOR);
             }
             record.is_suspected = !record.lost.is_empty();
             if record.is_suspected {

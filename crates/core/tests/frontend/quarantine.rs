@@ -1,6 +1,7 @@
 //! Inputs that crash, hang or fail the model.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Policy, Refusal};
 use tailcut_core::protocol::{DropReason, News, Version};
@@ -217,4 +218,42 @@ fn an_input_that_was_refused_does_not_pass_for_answered_when_its_group_fills() {
     crash(h, &sent);
     h.run_until(100, &[]);
     assert_eq!(send_poison(h, 10, 1, crash), 1);
+}
+
+#[test]
+fn a_slow_answer_clears_its_input_and_costs_other_clients_nothing() {
+    let h = &mut Harness::new(Policy::Replicate, 2, 2);
+    h.query(1);
+    h.run_until(1000, &[]);
+    h.query_with(2, |it| it.deadline = it.deadline + Duration::from_secs(20));
+    h.run_until(3000, &[]);
+    assert_eq!((h.outcome(1), h.outcome(2)), (Some(&Outcome::Refused(Refusal::Deadline)), None));
+
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    h.query_with(3, |it| it.input = 1);
+    h.answer(1);
+    assert_eq!((h.outcome(2), h.outcome(3)), (Some(&Outcome::Exact(2)), Some(&Outcome::Exact(1))));
+    assert_eq!(h.disconnected, []);
+}
+
+#[test]
+fn an_input_that_we_stopped_waiting_for_has_one_more_try() {
+    for (is_answered, outcome) in
+        [(true, Outcome::Exact(1)), (false, Outcome::Refused(Refusal::Poison))]
+    {
+        let h = &mut Harness::new(Policy::Replicate, 10, 5);
+        h.query(1);
+        let first: Vec<_> = h.sent.drain(..).map(|sent| sent.server).collect();
+        h.run_until(8000, &[]);
+        h.query_with(2, |it| it.input = 1);
+        let [again] = &std::mem::take(&mut h.sent)[..] else { panic!("it has one job") };
+        assert!(first.contains(&again.server));
+        if is_answered {
+            h.complete(again);
+        }
+        h.run_until(20_000, &[]);
+        h.query_with(3, |it| it.input = 1);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(3), Some(&outcome));
+    }
 }
