@@ -3,6 +3,7 @@
 PYTHON ?= python3
 IMAGE ?= tailcut
 BIN := .venv/bin
+PHOTO_DEMO := .venv/demo-photos
 # Release 0.1.0, from which upgrades are tested.
 PREVIOUS := bc3ff6e
 UV_VERSION := 0.14.0
@@ -21,15 +22,18 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 override WITHOUT += $(shell git cat-file -e $(PREVIOUS) 2>/dev/null || echo previous)
 export WITHOUT
 
-.PHONY: help demo live build previous train-deps peer-deps test audit lint deny format wheel image lock clean
+.PHONY: help demo demo-photos live build previous train-deps peer-deps test audit lint deny format wheel image lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-12s %s\n", $$1, $$2 }' Makefile
 
 demo: build ## Run a small fleet under stalls: plain, re-sending and with parity
 	$(BIN)/tailcut demo
+
+demo-photos: $(PHOTO_DEMO)/bundle/manifest.json ## Serve a pretrained photo classifier under stalls, behind a web page
+	$(BIN)/tailcut demo --live --open --bundle $(PHOTO_DEMO)/bundle --data $(PHOTO_DEMO)/photos
 
 live: build ## Run a fleet behind a web page where you can freeze its servers
 	$(BIN)/tailcut demo --live
@@ -71,13 +75,14 @@ wheel: .venv/demo.installed ## Build the wheel into dist/
 image: build ## Build the container image, named tailcut unless IMAGE says otherwise
 	deploy/image/build $(IMAGE) $(BIN)/tailcut $(BIN)/python
 
-# The smaller sets are held to the largest one's versions, since all three share .venv.
+# The smaller sets are held to the largest one's versions, since they all share .venv.
 LOCK = $(BIN)/uv pip compile pyproject.toml --quiet --no-header --no-annotate \
 	--python-version 3.11 --python-platform linux --group demo
 
 lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
 	$(LOCK) --extra train --group test --output-file requirements/test.txt
 	$(LOCK) --extra train --constraints requirements/test.txt --output-file requirements/train.txt
+	$(LOCK) --extra train --group photos --constraints requirements/test.txt --output-file requirements/photos.txt
 	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
 		--python-platform x86_64-manylinux_2_31 --group peers --output-file requirements/peers.txt
@@ -115,6 +120,12 @@ $(BIN)/cargo-deny:
 	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target
 	mv $(@D)/bin/tailcut $(BIN)/tailcut-previous
 	@touch $@
+
+$(PHOTO_DEMO)/bundle/manifest.json: demo/photos.py | build .venv/photos.installed
+	rm -rf $(PHOTO_DEMO)
+	$(BIN)/python demo/photos.py $(PHOTO_DEMO)
+	$(BIN)/tailcut train --model $(PHOTO_DEMO)/lite0.onnx --data $(PHOTO_DEMO)/photos --out $(@D) \
+		--labels $(PHOTO_DEMO)/labels.txt --mean 127 --std 128 --resize crop --steps 0
 
 # The Python package is installed as a link to python/, so edits there need no rebuild.
 $(BIN)/tailcut: $(SOURCES) Cargo.toml Cargo.lock pyproject.toml | .venv/demo.installed

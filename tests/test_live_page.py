@@ -7,12 +7,14 @@ import time
 from contextlib import closing
 
 import pytest
+from PIL import Image
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 
 from clients import good_traffic
 from debian import chromium
 from fleets import ROOT, TAILCUT, frozen, wait_until
+from linear_bundle import Linear, random_pixels
 from monitoring import serving_page, watching
 
 
@@ -116,6 +118,18 @@ def test_the_demo_classifies_a_photo_freezes_a_rack_and_rolls_out(page):
         page.find("#rollout").click()
         page.wait_for(".model", "1 → 2")
         page.check_clean()
+
+
+def test_the_demo_serves_a_bundle_of_ones_own_with_photos(page, tmp_path):
+    bundle = ["--bundle", Linear("FP32", "CHW", "N").write(tmp_path / "bundle")]
+    for number, pixels in enumerate(random_pixels(3)):
+        Image.fromarray(pixels.transpose(1, 2, 0)).save(tmp_path / f"{number}.jpg")
+    with serving_page("demo", "--live", "--port=0", *bundle, "--data", tmp_path) as address:
+        page.open(address)
+        page.find(".photos .choices button").click()
+        page.wait_for(".answer.exact", "the model's own answer")
+        page.wait_for("#exact", "%")
+        assert len(page.texts(".choices button")) == 3 and page.texts("#shift, #rollout") == []
 
 
 def test_another_site_cannot_work_the_demos_controls():

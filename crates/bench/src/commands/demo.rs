@@ -42,15 +42,14 @@ pub struct Args {
     /// Instead, keep a fleet running behind a web page where you can freeze servers and send photos.
     #[arg(long, conflicts_with_all = ["workload", "plot"])]
     live: bool,
-    /// The page's port, on loopback. 0 picks a free one.
-    #[arg(long, requires = "live", default_value_t = 8080)]
-    port: u16,
+    #[command(flatten)]
+    page: crate::live::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
     interrupt::catch()?;
     if args.live {
-        return crate::live::run(args.port);
+        return crate::live::run(args.page);
     }
     let (workload, text) = match &args.workload {
         Some(path) => Workload::load_with(path, &[])?,

@@ -3,7 +3,7 @@
 import { bands, byId, element, meter, percent } from "./live.js";
 
 const SAMPLE_SIDE = 28;
-const LONGEST_SIDE = 224;
+const LONGEST_SIDE = 500;
 
 document.head.append(
   Object.assign(document.createElement("link"), { rel: "stylesheet", href: "controls.css" }),
@@ -83,26 +83,24 @@ async function tryPhoto(image) {
     if (canvas === latest) byId("result").replaceChildren(canvas, ...views);
   };
   show();
-  const photo = await new Promise((resolve) => canvas.toBlob(resolve));
+  const photo = await new Promise((resolve) => canvas.toBlob(resolve, "image/jpeg", 0.95));
   const exact = await control("classify", photo);
   show(exact);
   show(exact, await control("rebuild", photo));
 }
 
-function sampleButton(pixels, index) {
-  const canvas = Object.assign(document.createElement("canvas"), {
-    width: SAMPLE_SIDE,
-    height: SAMPLE_SIDE,
-  });
-  const rgba = Uint8ClampedArray.from(pixels.flatMap((grey) => [grey, grey, grey, 255]));
-  canvas.getContext("2d").putImageData(new ImageData(rgba, SAMPLE_SIDE), 0, 0);
+/** A sample is a photo's file, or else the demo's grey pixels. */
+async function sampleButton(bytes, index) {
+  const rgba = () => Uint8ClampedArray.from(bytes.flatMap((grey) => [grey, grey, grey, 255]));
+  const source = photos ? new Blob([Uint8Array.from(bytes)]) : new ImageData(rgba(), SAMPLE_SIDE);
+  const canvas = copyOf(await createImageBitmap(source));
   return Object.assign(element("button", "", canvas), {
     ariaLabel: `Sample ${index + 1}`,
     onclick: () => tryPhoto(canvas),
   });
 }
 
-function photoCard(samples) {
+function photoCard(buttons) {
   const input = Object.assign(document.createElement("input"), {
     type: "file",
     id: "photo",
@@ -117,18 +115,19 @@ function photoCard(samples) {
   const hint = element(
     "small",
     "",
-    "pick or upload clothing, light on black, and we freeze its server",
+    `pick or upload ${photos ? "a photo" : "clothing, light on black"}, and we freeze its server`,
   );
   const choices = element(
     "div",
     "choices",
-    ...samples.map(sampleButton),
+    ...buttons,
     element("label", "upload", "Upload a photo", input),
   );
-  return element("section", "card", element("h2", "", "Watch a rebuild", hint), choices, result);
+  const title = element("h2", "", "Watch a rebuild", hint);
+  return element("section", photos ? "card photos" : "card", title, choices, result);
 }
 
-const { samples, stalls, shift } = await control("hello");
+const { samples, photos, stalls, shift } = await control("hello");
 byId("fleet-hint").textContent = "click a server or a rack's name to freeze it";
 document.addEventListener("racks", makeRacksFreezable);
 makeRacksFreezable();
@@ -137,12 +136,13 @@ byId("fleet").append(
     "div",
     "switches",
     toggle("stalls", "Stall servers at random", stalls),
-    toggle("shift", "Shift the inputs (add noise)", shift),
+    photos ? "" : toggle("shift", "Shift the inputs (add noise)", shift),
   ),
 );
-byId("fleet-column").append(photoCard(samples));
+byId("fleet-column").append(photoCard(await Promise.all(samples.map(sampleButton))));
 const rollOut = Object.assign(element("button", "", "Roll out the other version"), {
   id: "rollout",
 });
 rollOut.onclick = () => control("rollout");
-byId("versions").firstElementChild.append(rollOut);
+// Only the demo's own model comes in two versions.
+if (!photos) byId("versions").firstElementChild.append(rollOut);

@@ -25,7 +25,8 @@ const MOST_PHOTO_BYTES: usize = 1 << 20;
 /// Nobody knows which server a query will get. So to have a photo rebuilt, we send a few copies and
 /// freeze some rack when it is too late to send them elsewhere, until one copy was on that rack.
 const COPIES: usize = 3;
-const TOO_LATE_TO_RESEND: Duration = Duration::from_millis(24);
+/// As a share of one inference.
+const TOO_LATE_TO_RESEND: f64 = 0.75;
 const BRIEFLY: Duration = Duration::from_millis(80);
 const MOST_TRIES: usize = 20;
 
@@ -34,13 +35,21 @@ pub struct Controls<'a> {
     traffic: &'a Traffic<'a>,
     store: Arc<dyn Store>,
     client: Client,
+    /// How long one query takes a server.
+    inference: Duration,
 }
 
 impl<'a> Controls<'a> {
-    pub fn new(freezer: &'a Freezer, traffic: &'a Traffic, store: &Address) -> Result<Self> {
+    pub fn new(
+        freezer: &'a Freezer,
+        traffic: &'a Traffic,
+        store: &Address,
+        inference: Duration,
+    ) -> Result<Self> {
         Ok(Self {
             freezer,
             traffic,
+            inference,
             store: store.open()?,
             client: web::client(Duration::from_secs(10)),
         })
@@ -64,19 +73,22 @@ impl<'a> Controls<'a> {
         let path = request.uri().path().to_owned();
         match path.split('/').skip(2).collect::<Vec<_>>()[..] {
             ["hello"] => {
-                let samples = self.traffic.images.each.iter().take(SAMPLES).map(|image| &image[..]);
-                let (stalls, shift) =
-                    (self.freezer.stalls.get(), self.traffic.shifted.load(Relaxed));
-                return Ok(
-                    json!({ "samples": Vec::from_iter(samples), "stalls": stalls, "shift": shift }),
-                );
+                let images = &self.traffic.images;
+                return Ok(json!({
+                    "samples": Vec::from_iter(images.each.iter().take(SAMPLES).map(|it| &it[..])),
+                    "photos": images.are_photos,
+                    "stalls": self.freezer.stalls.get(),
+                    "shift": self.traffic.shifted.load(Relaxed),
+                }));
             }
             ["freeze", name] => {
                 ensure!(self.freezer.freeze(name, FREEZE)?, "there is no server or rack `{name}`");
                 return Ok(json!({ "seconds": FREEZE.as_secs() }));
             }
             ["stalls", on] => self.freezer.stalls.set(on.parse()?),
-            ["shift", on] => self.traffic.shifted.store(on.parse()?, Relaxed),
+            ["shift", on] if !self.traffic.images.are_photos => {
+                self.traffic.shifted.store(on.parse()?, Relaxed)
+            }
             ["rollout"] => self.roll_out().await?,
             [order @ ("classify" | "rebuild")] => {
                 let photo = web::read_body(request, MOST_PHOTO_BYTES).await;
@@ -113,7 +125,7 @@ impl<'a> Controls<'a> {
         for _ in 0..MOST_TRIES {
             let (_, rack) = self.freezer.any_server();
             let freeze = async {
-                tokio::time::sleep(TOO_LATE_TO_RESEND).await;
+                tokio::time::sleep(self.inference.mul_f64(TOO_LATE_TO_RESEND)).await;
                 self.freezer.freeze(rack, BRIEFLY)
             };
             let (answers, frozen) =

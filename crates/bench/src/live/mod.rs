@@ -8,9 +8,13 @@ mod freezer;
 mod traffic;
 
 use std::net::Ipv4Addr;
-use std::time::Duration;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tailcut_bundle::{Bundle, Runtime};
+use tailcut_core::Role;
 use tailcut_observe::live::{Page, refuse_foreign_host};
 use tailcut_observe::web::{self, Request};
 use tailcut_workload::Workload;
@@ -33,13 +37,36 @@ const WORKLOAD: &str = "
 ";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
+#[derive(clap::Args, Debug)]
+#[group(skip)]
+pub struct Args {
+    /// The page's port, on loopback. 0 picks a free one.
+    #[arg(long, requires = "live", default_value_t = 8080)]
+    port: u16,
+    /// Open the page in a browser.
+    #[arg(long, requires = "live")]
+    open: bool,
+    /// Serve this bundle behind the page. Its model really takes the time: no delay is injected.
+    #[arg(long, value_name = "DIR", requires_all = ["live", "data"])]
+    bundle: Option<PathBuf>,
+    /// The JPEG and PNG files to send to that bundle.
+    #[arg(long, value_name = "DIR", requires = "bundle")]
+    data: Option<PathBuf>,
+}
+
 /// Runs until interrupted.
-pub fn run(port: u16) -> Result<()> {
+pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = (runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port))))
         .with_context(|| format!("cannot listen on port {port}; pass another `--port`"))?;
-    let workload: Workload = WORKLOAD.parse()?;
-    let bundles = BundleArgs::default().open(&workload)?;
+    let mut workload: Workload = WORKLOAD.parse()?;
+    let bundles = BundleArgs { dirs: Vec::from_iter(bundle) }.open(&workload)?;
+    let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), workload.seed)?;
+    let mut inference = Duration::from_secs_f64(workload.service.median_ms / 1e3);
+    if images.are_photos {
+        inference = time_of(&bundles[0])?;
+        workload = workload_for(inference)?;
+    }
     let dir = tempfile::tempdir()?;
     let setup = Setup {
         workload: &workload,
@@ -54,11 +81,10 @@ pub fn run(port: u16) -> Result<()> {
     };
     eprintln!("starting {} servers", setup.servers());
     let cluster = Cluster::start(&setup, &[])?;
-    let images = Images::load(&bundles[0], None, false, workload.seed)?;
     let traffic = Traffic::new(&workload, bundles[0].manifest(), images, cluster.frontends());
     let store = cluster.store().clone();
     let freezer = Freezer::new(cluster, &setup);
-    let (controls, page) = (Controls::new(&freezer, &traffic, &store)?, Page::default());
+    let (controls, page) = (Controls::new(&freezer, &traffic, &store, inference)?, Page::default());
 
     let respond = async |request: Request| match refuse_foreign_host(&request) {
         Some(refusal) => refusal,
@@ -68,7 +94,16 @@ pub fn run(port: u16) -> Result<()> {
     let serve = async {
         let following = page.follow(&store, LOOK_EVERY)?;
         eprintln!("Open this in a browser. Ctrl-C stops the fleet.");
-        println!("http://{}", listener.local_addr()?);
+        let address = format!("http://{}", listener.local_addr()?);
+        println!("{address}");
+        if open {
+            // With no desktop there is nothing to open, and the address is on the screen.
+            _ = Command::new("xdg-open")
+                .arg(address)
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn();
+        }
         tokio::select! {
             interrupted = freezer.run() => interrupted,
             never = following => match never {},
@@ -76,4 +111,38 @@ pub fn run(port: u16) -> Result<()> {
         }
     };
     traffic.flowing_during(|| runtime.block_on(serve))
+}
+
+/// The median time of one query on this machine.
+fn time_of(bundle: &Bundle) -> Result<Duration> {
+    let (mut runtime, input) = (Runtime::load(bundle)?, vec![1; bundle.input_bytes(Role::Model)]);
+    let run = |_| {
+        let start = Instant::now();
+        runtime.run(Role::Model, &input).map(|_| start.elapsed())
+    };
+    let mut times = (0..21).map(run).collect::<Result<Vec<_>, _>>()?;
+    times.sort();
+    Ok(times[times.len() / 2])
+}
+
+/// Traffic that keeps an eighth of this machine busy, since all of the servers and the browser share
+/// it, and a deadline that leaves little time to ask twice.
+fn workload_for(inference: Duration) -> Result<Workload> {
+    let cores = std::thread::available_parallelism()?.get().min(12) as f64;
+    let milliseconds = inference.as_secs_f64() * 1e3;
+    let qps = (125.0 * (cores - 1.0) / milliseconds).clamp(1.0, 300.0);
+    // Decoding the photo and the way there and back take their share too.
+    let deadline_ms = (2.3 * milliseconds + 8.0).ceil();
+    eprintln!(
+        "the model takes {milliseconds:.1} ms here: sending {qps:.0} photos a second, \
+         due in {deadline_ms} ms"
+    );
+    Ok(format!(
+        "duration_s = 300
+         deadline_ms = {deadline_ms}
+         fleet = {{ servers = 8, spare = 0.25, frontends = 1, racks = 5 }}
+         service = {{ lanes = 1, median_ms = 0, sigma = 0 }}
+         traffic = {{ qps = [[0, {qps}]] }}"
+    )
+    .parse()?)
 }

@@ -16,7 +16,7 @@ use crate::interrupt::POLL_EVERY;
 use crate::load::{Load, Progress};
 
 pub struct Traffic<'a> {
-    workload: &'a Workload,
+    pub workload: &'a Workload,
     pub manifest: &'a Manifest,
     pub images: Images,
     pub frontends: Vec<SocketAddr>,
