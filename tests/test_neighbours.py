@@ -2,6 +2,7 @@
 
 import gzip
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from select import select
 
@@ -17,9 +18,18 @@ from clients import (
     read_response,
     request,
 )
+from fleets import wait_until
+from monitoring import metric, metrics_addresses
 
 BOMB = gzip.compress(bytes(65 << 20))
 TOKENS = {"ann": "a" * 16, "bo": "b" * 16}
+
+
+@pytest.fixture
+def tokens(tmp_path):
+    path = tmp_path / "tokens"
+    path.write_text("".join(f"{tenant} {token}\n" for tenant, token in TOKENS.items()))
+    return path
 
 
 def send_many(stack: ExitStack, fleet, body: bytes, *headers: str) -> list:
@@ -29,9 +39,7 @@ def send_many(stack: ExitStack, fleet, body: bytes, *headers: str) -> list:
     return connections
 
 
-def test_a_request_does_not_queue_behind_another_tenants_bombs(start_fleet, images, tmp_path):
-    tokens = tmp_path / "tokens"
-    tokens.write_text("".join(f"{tenant} {token}\n" for tenant, token in TOKENS.items()))
+def test_a_request_does_not_queue_behind_another_tenants_bombs(start_fleet, images, tokens):
     limits = {"max_body_mb": 64, "max_batch": 500, "read_timeout_ms": 60_000}
     fleet = start_fleet(tokens=tokens, decode_threads=1, lanes=500, **limits)
     # Large to decompress, large to parse, and too large to answer without a worker.
@@ -64,3 +72,34 @@ def test_a_refusal_does_not_wait_for_a_tensor_to_be_parsed(start_fleet, images):
         connection.sendall(post_head(len(body)) + body)
         status, error = read_response(connection)
     assert status == 504 and "being decoded" in error["error"]
+
+
+def test_a_tenant_with_a_share_has_its_flood_refused_and_leaves_room(start_fleet, images, tokens):
+    # Five servers of four lanes, with no time to queue.
+    slow = {"median_ms": 3000, "deadline_ms": 5000, "lanes": 4}
+    fleet = start_fleet(tokens=tokens, tenant_share="ann=0.25", policy="plain", **slow)
+
+    def ask(tenant: str, rows: int, **parameters) -> dict:
+        headers = {"Authorization": f"Bearer {TOKENS[tenant]}"}
+        return request(fleet, INFER, json_request(images[:rows], parameters), headers)[1]
+
+    def jobs_sent() -> bool:
+        return metric(frontend, "tailcut_link_bytes_total", direction="sent") > 5 * images[0].size
+
+    [frontend] = metrics_addresses(fleet, "frontend")
+    with ThreadPoolExecutor() as pool:
+        flood = pool.submit(ask, "ann", 200, allow_partial=True, timeout=20_000_000)
+        wait_until(jobs_sent, "the flood to reach the servers")
+        assert "--tenant-share" in ask("ann", 1)["error"]
+        assert ask("bo", 8)["parameters"]["kind"] == "exact"
+    # In an idle fleet she borrows up to half of the lanes.
+    assert flood.result()["parameters"]["row_kinds"].count("exact") == 10
+
+
+@pytest.mark.parametrize(
+    ("share", "fix"), [("cy=0.5", "add one to `--tokens`"), ("ann=25", "at most 1")]
+)
+def test_a_wrong_share_is_refused(nodes, tokens, share, fix):
+    ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
+    flags = [f"--tokens={tokens}", f"--tenant-share={share}"]
+    assert fix in nodes.run("frontend", *ports, *flags, check=False).stderr

@@ -25,6 +25,12 @@ impl Tokens {
         table.map(Self)
     }
 
+    /// The tenant of this name, if it has a token.
+    pub fn named(&self, name: &str) -> Option<Tenant> {
+        let tenant = Tenant(digest(name.as_bytes()).0);
+        self.0.get().0.values().any(|&(_, known)| known == tenant).then_some(tenant)
+    }
+
     /// The tenant that an `Authorization` header speaks for.
     pub fn tenant(&self, header: &[u8]) -> Option<Tenant> {
         self.0.get().tenant(header)

@@ -49,7 +49,7 @@ use rand_pcg::Pcg32;
 use servers::{Chore, Flight, Needs, Place, Route, Servers, Watch};
 pub use servers::{Ring, ServerInfo};
 use smallvec::SmallVec;
-pub use status::{Health, JobStatus, Stats, Status, VersionStatus};
+pub use status::{Health, JobStatus, Room, Stats, Status, VersionStatus};
 use tasks::{Task, Tasks, Waiting};
 pub use tenants::Tenant;
 use timers::{Timer, Timers};
@@ -198,6 +198,11 @@ impl<C: Code, T> Frontend<C, T> {
     /// Whether some connected server holds this bundle.
     pub fn can_serve(&self, bundle: Digest) -> bool {
         self.servers.holding(bundle) > 0
+    }
+
+    /// `None` if no healthy server holds this bundle.
+    pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
+        self.servers.room(bundle, now)
     }
 
     /// `None` once its output is no longer wanted.

@@ -34,6 +34,15 @@ pub struct Stats {
     pub poisons: usize,
 }
 
+/// The lanes that can run one bundle.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// This frontend's part of them, if all frontends had equal parts.
+    pub lanes: f32,
+    /// Everyone's jobs for each lane, at the servers that we use.
+    pub in_use: f32,
+}
+
 impl Stats {
     pub(super) fn count_group(&mut self, size: usize) {
         count(&mut self.groups_by_size, size);

@@ -23,6 +23,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::audit::{Audit, Written};
 use super::encoder::Encoder;
 use super::report::Reporter;
+use super::shares::{Counted, Shares};
 use super::tracer::{Ticket, Tracer};
 use super::{Prediction, Reconstructed};
 
@@ -31,6 +32,7 @@ const COMMANDS_PER_TURN: usize = 128;
 /// Reading a backlog takes time of its own, so under a flood we would never be quite up to date.
 const CATCH_UP_ROUNDS: usize = 3;
 
+#[expect(clippy::large_enum_variant, reason = "nearly every command is a query")]
 pub enum Command {
     Query(Query<Bundle, Client>),
     /// Some client has closed its end of [`Client::reply`].
@@ -39,6 +41,7 @@ pub enum Command {
     Fleet(Arc<Ring>),
     Suspects(Vec<Suspect>),
     Snapshot(oneshot::Sender<FrontendSnapshot>),
+    Shares(Shares),
     Trace(Exporter),
 }
 
@@ -50,6 +53,7 @@ pub struct Client {
     pub reply: oneshot::Sender<Response>,
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
+    pub counted: Option<Counted>,
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
 
@@ -65,6 +69,7 @@ pub struct Driver {
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
+    shares: Shares,
     encoder: Encoder,
     audit: Audit,
     reporter: Reporter,
@@ -83,6 +88,7 @@ impl Driver {
             peers: HashMap::new(),
             dialer,
             dials: JoinSet::new(),
+            shares: Shares::default(),
             encoder: Encoder::default(),
             audit,
             reporter: Reporter::new(),
@@ -128,6 +134,13 @@ impl Driver {
             Command::Query(query) if query.client.reply.is_closed() => {}
             Command::Query(mut query) => {
                 let now = self.catch_up()?;
+                match self.shares.admit(query.tenant, || self.core.room(query.code.digest(), now)) {
+                    Ok(counted) => query.client.counted = counted,
+                    Err(refusal) => {
+                        _ = query.client.reply.send((Err(refusal), None));
+                        return Ok(());
+                    }
+                }
                 if let Some(tracer) = &mut self.tracer {
                     tracer.admitted(&mut query.client.ticket, now);
                 }
@@ -137,6 +150,7 @@ impl Driver {
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
             Command::Suspects(suspects) => self.handle(Event::Suspects(suspects), now()),
+            Command::Shares(shares) => self.shares = shares,
             Command::Trace(exporter) => self.tracer = Some(Tracer::new(exporter)),
             Command::Snapshot(reply) => {
                 let (bytes_sent, bytes_received) = self.links.bytes();

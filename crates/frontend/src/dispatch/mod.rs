@@ -8,6 +8,7 @@ mod driver;
 mod encoder;
 mod meter;
 mod report;
+mod shares;
 mod tracer;
 
 use std::io;
@@ -29,6 +30,7 @@ use tokio::time::timeout_at;
 use self::audit::Audit;
 use self::driver::{Client, Command, Driver, Response};
 pub use self::meter::{Meter, Requests, Usage};
+use self::shares::Shares;
 use self::tracer::Ticket;
 
 pub struct Request {
@@ -114,6 +116,7 @@ impl Dispatcher {
                 bundle: Arc::clone(&bundle),
                 ticket: Ticket::new(trace_parent),
                 on_sent,
+                counted: None,
             },
             code: bundle,
             input,
@@ -168,6 +171,11 @@ impl Dispatcher {
     /// Replaces what the other frontends suspect.
     pub fn beware(&self, suspects: Vec<Suspect>) {
         self.send(Command::Suspects(suspects));
+    }
+
+    /// Holds these tenants to their shares of the servers. Call it before the first query.
+    pub fn set_shares(&self, shares: &[(Tenant, f32)]) {
+        self.send(Command::Shares(Shares::new(shares)));
     }
 
     /// Replaces the fleet's membership.

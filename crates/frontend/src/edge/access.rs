@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
-use tailcut_core::frontend::Tenant;
+use tailcut_core::frontend::{Refusal, Tenant};
 use tailcut_secure::{EdgeTls, Tokens};
 
 use super::connection::Protocol;
@@ -21,6 +22,11 @@ pub struct AccessArgs {
     /// for each, and a group never mixes tenants
     #[arg(long, env = "TAILCUT_TOKENS", value_name = "FILE")]
     pub tokens: Option<PathBuf>,
+
+    /// Refuse this tenant's queries beyond this share of the servers while they are busy, and its
+    /// bodies beyond this share of `--max-buffered-mb`, as in `search=0.25`. Repeat it for others
+    #[arg(long, value_name = "TENANT=SHARE", value_delimiter = ',', value_parser = parse_share)]
+    pub tenant_share: Vec<(String, f32)>,
 }
 
 /// The default is open to all, in the clear.
@@ -29,13 +35,24 @@ pub struct Access {
     http: Option<EdgeTls>,
     grpc: Option<EdgeTls>,
     tokens: Option<Tokens>,
+    pub(super) shares: Vec<(Tenant, f32)>,
 }
 
 impl Access {
     pub fn new(args: &AccessArgs) -> anyhow::Result<Self> {
         let tls = |protocol| args.tls.as_ref().map(|dir| EdgeTls::new(dir, protocol)).transpose();
         let tokens = args.tokens.as_deref().map(Tokens::new).transpose()?;
-        Ok(Self { http: tls("http/1.1")?, grpc: tls("h2")?, tokens })
+        let shares = args.tenant_share.iter().map(|(name, share)| {
+            let tenant =
+                tokens.as_ref().and_then(|tokens| tokens.named(name)).with_context(|| {
+                    format!(
+                        "`--tenant-share` names `{name}`, which has no token; add one to `--tokens`"
+                    )
+                })?;
+            Ok((tenant, *share))
+        });
+        let shares = shares.collect::<anyhow::Result<_>>()?;
+        Ok(Self { http: tls("http/1.1")?, grpc: tls("h2")?, tokens, shares })
     }
 
     pub(super) fn tls(&self, protocol: Protocol) -> Option<&EdgeTls> {
@@ -49,6 +66,19 @@ impl Access {
         self.tokens.is_some()
     }
 
+    /// Adding servers is the wrong advice for a tenant that is held to its share.
+    pub(super) fn explain(&self, tenant: Tenant, error: Error) -> Error {
+        match self.shares.iter().find(|(limited, _)| *limited == tenant) {
+            Some((_, share)) if error.reason == Reason::Refused(Refusal::Overloaded) => {
+                Error::overloaded(format!(
+                    "the model servers are busy, and this tenant's share of them is {share}; \
+                     send less, or raise its `--tenant-share`"
+                ))
+            }
+            _ => error,
+        }
+    }
+
     /// Call it before reading the body, so that strangers cannot use up the memory for bodies.
     pub(super) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
         let Some(tokens) = &self.tokens else { return Ok(Tenant::default()) };
@@ -60,4 +90,12 @@ impl Access {
             )
         })
     }
+}
+
+fn parse_share(text: &str) -> Result<(String, f32), &'static str> {
+    let parsed =
+        text.rsplit_once('=').and_then(|(name, share)| Some((name.into(), share.parse().ok()?)));
+    parsed
+        .filter(|(_, share)| *share > 0.0 && *share <= 1.0)
+        .ok_or("write TENANT=SHARE, with a share above 0 and at most 1")
 }

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,22 +12,26 @@ use hyper::body::Body;
 use hyper::header::HeaderValue;
 use tailcut_core::frontend::Tenant;
 
-use super::Edge;
 use super::error::{Error, Reason};
-use super::memory::{Lease, SMALL_BYTES};
+use super::memory::{Lease, Memory, SMALL_BYTES};
 use super::workers::Work;
+use super::{Caller, Edge};
 
 /// Decompressing this much takes a few milliseconds.
 const SMALL_INFLATED_BYTES: usize = 1 << 20;
 
 impl Edge {
+    pub(super) fn memory_of(&self, tenant: Tenant) -> &Arc<Memory> {
+        self.memory_parts.get(&tenant).unwrap_or(&self.memory)
+    }
+
     pub(super) async fn read_body(
         &self,
         body: impl Body<Data = Bytes>,
-        arrived: Instant,
+        Caller { tenant, arrived }: Caller,
     ) -> Result<Bytes, Error> {
         let until = arrived + self.settings.read_timeout();
-        let reading = collect(body, self.settings.max_body_bytes(), self.memory.lease());
+        let reading = collect(body, self.settings.max_body_bytes(), self.memory_of(tenant).lease());
         tokio::time::timeout_at(until.into(), reading).await.unwrap_or_else(|_| {
             let advice = format!(
                 "the body was not complete after {} ms; send as many bytes as you declared, \
@@ -50,7 +55,7 @@ impl Edge {
             return Ok(body);
         }
         let attempt = |work, limit| {
-            let (body, lease) = (body.clone(), self.memory.lease());
+            let (body, lease) = (body.clone(), self.memory_of(tenant).lease());
             let job = move || encoding.decode(&body, limit, lease);
             Box::pin(self.workers.run(work, tenant, deadline, job))
         };

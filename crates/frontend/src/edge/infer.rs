@@ -39,9 +39,10 @@ impl Edge {
         Escort::current().inspect(|escort| escort.set_deadline(deadline));
         let rows = self.ask(&batch, caller.tenant, due).await;
         self.compare_versions(&batch, &rows, due - caller.arrived);
+        let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
-            return Ok(write(Reply::new(batch.question, rows)?));
+            return Reply::new(batch.question, rows).map(write).map_err(explain);
         };
 
         let (bundle, answered) = (bundle.clone(), rows.clone());
@@ -51,7 +52,7 @@ impl Edge {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
                 self.dispatcher.meter.count(&bundle, &rows, caller.arrived.elapsed());
-                response
+                response.map_err(explain)
             }
             _ => {
                 self.count_late(&bundle, rows.len(), caller);

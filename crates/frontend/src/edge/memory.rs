@@ -15,6 +15,8 @@ pub const SMALL_BYTES: usize = 256 << 10;
 pub struct Memory {
     held: AtomicUsize,
     limit: usize,
+    /// For a tenant's share, all of the memory, which counts the same bytes.
+    whole: Option<Arc<Memory>>,
 }
 
 /// A part of the [`Memory`], given back when dropped.
@@ -31,7 +33,11 @@ struct Leased {
 
 impl Memory {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { held: AtomicUsize::new(0), limit })
+        Arc::new(Self { held: AtomicUsize::new(0), limit, whole: None })
+    }
+
+    pub fn part(self: &Arc<Self>, limit: usize) -> Arc<Self> {
+        Arc::new(Self { held: AtomicUsize::new(0), limit, whole: Some(self.clone()) })
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
@@ -42,21 +48,30 @@ impl Memory {
     pub fn hold(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Error> {
         self.lease().attach(bytes)
     }
+
+    fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
+        let limit = if is_small { self.limit } else { self.limit / 4 * 3 };
+        let grown = |held| Some(held + bytes).filter(|&held| held <= limit);
+        if self.held.fetch_update(Relaxed, Relaxed, grown).is_err() {
+            let (whose, flag) = match self.whole {
+                Some(_) => ("of this tenant's ", "--tenant-share"),
+                None => ("", "--max-buffered-mb"),
+            };
+            return Err(Error::overloaded(format!(
+                "this frontend holds too many {whose}request bodies; retry later, or raise `{flag}`"
+            )));
+        }
+        let taken = self.whole.as_ref().map_or(Ok(()), |whole| whole.take(bytes, is_small));
+        taken.inspect_err(|_| _ = self.held.fetch_sub(bytes, Relaxed))
+    }
 }
 
 impl Lease {
     pub fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
         let Some(more @ 1..) = bytes.checked_sub(self.bytes) else { return Ok(()) };
-        let Memory { held, limit } = &*self.memory;
-        let limit = if bytes <= SMALL_BYTES { *limit } else { limit / 4 * 3 };
-        held.fetch_update(Relaxed, Relaxed, |held| (held + more <= limit).then_some(held + more))
-            .map(|_| self.bytes = bytes)
-            .map_err(|_| {
-                Error::overloaded(
-                    "this frontend holds too many request bodies; retry later, \
-                     or raise `--max-buffered-mb`",
-                )
-            })
+        self.memory.take(more, bytes <= SMALL_BYTES)?;
+        self.bytes = bytes;
+        Ok(())
     }
 
     /// As [`Memory::hold`], for bytes that were counted while they grew.
@@ -68,7 +83,9 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.memory.held.fetch_sub(self.bytes, Relaxed);
+        for memory in [&self.memory].into_iter().chain(&self.memory.whole) {
+            memory.held.fetch_sub(self.bytes, Relaxed);
+        }
     }
 }
 
@@ -90,5 +107,18 @@ mod tests {
         memory.lease().grow_to(SMALL_BYTES).unwrap();
         drop(row);
         assert_eq!(memory.held.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn a_part_fills_up_by_itself_and_counts_towards_the_whole() {
+        let memory = Memory::new(4 << 20);
+        let part = memory.part(2 << 20);
+        let held = part.hold(vec![0; 1 << 20].into()).unwrap();
+        assert!(part.lease().grow_to(1 << 20).is_err());
+        assert!(memory.lease().grow_to(3 << 20).is_err());
+        let rest = memory.hold(vec![0; 2 << 20].into()).unwrap();
+        assert!(part.lease().grow_to(SMALL_BYTES + 1).is_err());
+        drop((held, rest));
+        assert_eq!([&memory, &part].map(|it| it.held.load(Relaxed)), [0, 0]);
     }
 }

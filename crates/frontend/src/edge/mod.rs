@@ -40,6 +40,7 @@ mod trial;
 mod unsupported;
 mod workers;
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -75,6 +76,8 @@ struct Edge {
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
+    /// Of the tenants that have a share.
+    memory_parts: HashMap<Tenant, Arc<Memory>>,
     workers: Workers,
 }
 
@@ -105,13 +108,19 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let connections = connection::reserve_descriptors(&http, settings.max_connections as usize);
+    dispatcher.set_shares(&access.shares);
+    let memory = Memory::new(settings.max_buffered_bytes());
+    let part = |&(tenant, share): &(Tenant, f32)| {
+        (tenant, memory.part(settings.buffered_bytes_for(share)))
+    };
     let edge = Arc::new(Edge {
         catalog,
         dispatcher,
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
         overloaded_at: Mutex::default(),
-        memory: Memory::new(settings.max_buffered_bytes()),
+        memory_parts: access.shares.iter().map(part).collect(),
+        memory,
         workers: Workers::new(settings.decode_threads.into()),
         settings,
         access,

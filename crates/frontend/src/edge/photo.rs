@@ -36,7 +36,8 @@ impl Edge {
                 }
                 row => row,
             };
-            self.memory.hold(self.workers.run(work, caller.tenant, deadline, job).await?)
+            self.memory_of(caller.tenant)
+                .hold(self.workers.run(work, caller.tenant, deadline, job).await?)
         };
         // Any more at once would only lengthen the queue for this tenant's other requests.
         let at_once = self.settings.decode_threads.into();

@@ -77,7 +77,7 @@ impl Edge {
         options.trace_parent = trace_parent;
         let (batch, caller) = match request {
             Request::Rows(mut batch) => {
-                batch.hold(&self.memory, body)?;
+                batch.hold(self.memory_of(caller.tenant), body)?;
                 (batch, caller)
             }
             Request::Photos(question, files) => {

@@ -68,6 +68,11 @@ impl Settings {
     pub(super) fn max_buffered_bytes(&self) -> usize {
         self.max_buffered_mb as usize * MIB
     }
+
+    /// However small a tenant's share, it has room for the largest body.
+    pub(super) fn buffered_bytes_for(&self, share: f32) -> usize {
+        ((self.max_buffered_bytes() as f32 * share) as usize).max(2 * self.max_body_bytes())
+    }
 }
 
 fn parse_deadline_ms(text: &str) -> Result<f64, String> {

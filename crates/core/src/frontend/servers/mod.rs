@@ -16,7 +16,7 @@ use rand::seq::IteratorRandom;
 pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
 
-use super::{Disconnect, Health, LinkId};
+use super::{Disconnect, Health, LinkId, Room};
 use crate::protocol::{JobId, Load};
 use crate::{Digest, Time};
 
@@ -390,6 +390,20 @@ impl Servers {
             batch_rows: healthy().map(|link| link.batch_rows(now)).sum::<f32>() / count,
             crowding: mean(|load| load.crowding_percent.into()),
         }
+    }
+
+    pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
+        let (mut lanes, mut jobs) = (0.0, 0.0);
+        for link in
+            self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy)
+        {
+            let others = link.recent_load(now).map_or(0, |load| load.others);
+            lanes += f32::from(link.lanes);
+            jobs += f32::from(others) + link.flights().len() as f32;
+        }
+        // Our servers are a sample of the fleet's.
+        let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
+        (lanes > 0.0).then(|| Room { lanes: lanes * ours, in_use: jobs / lanes })
     }
 
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {

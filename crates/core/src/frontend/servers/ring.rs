@@ -60,6 +60,10 @@ impl Ring {
         Self { pools: pools.collect(), ..self }
     }
 
+    pub(super) fn servers_per_frontend(&self) -> f32 {
+        self.servers.len() as f32 / self.frontends.len().max(1) as f32
+    }
+
     /// A frontend takes servers from each, so it reaches every model.
     pub(super) fn pools(&self) -> &[Ring] {
         if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools }

@@ -96,7 +96,7 @@ async fn respond(
         (SERVICE, stream::METHOD) => Ok(stream::answer(edge.clone(), request)),
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
-            let framed = edge.read_body(body, arrived).await?;
+            let framed = edge.read_body(body, caller).await?;
             let call =
                 unpack(edge, &head.headers, framed, caller, call_timeout(&head.headers)?).await?;
             match method {

@@ -20,7 +20,7 @@ use super::{RequestBody, Response, describe, infer, many, unpack};
 use crate::edge::activity::Busy;
 use crate::edge::body::too_large;
 use crate::edge::error::{Error, Reason};
-use crate::edge::memory::SMALL_BYTES;
+use crate::edge::memory::{Memory, SMALL_BYTES};
 use crate::edge::relay::Escort;
 use crate::edge::{Caller, Edge};
 
@@ -66,7 +66,8 @@ async fn serve(
         };
         _ = stopping.wait_for(|&stopping| stopping).await;
     });
-    let reader = Reader { edge, body: Box::pin(body), chunk: Bytes::new() };
+    let memory = edge.memory_of(edge.access.tenant(&head.headers)?);
+    let reader = Reader { edge, memory, body: Box::pin(body), chunk: Bytes::new() };
     let mut messages = pin!(stream::try_unfold(reader, Reader::next).enumerate());
     let (mut running, mut outbox, mut ending) = (FuturesUnordered::new(), Outbox::new(), None);
 
@@ -179,6 +180,7 @@ impl Outbox {
 /// Cuts a body into messages, each within the bounds of size, time and memory that a body has.
 struct Reader<'a, B> {
     edge: &'a Edge,
+    memory: &'a Arc<Memory>,
     body: Pin<Box<B>>,
     /// Read from the body, and not yet part of a message.
     chunk: Bytes,
@@ -199,7 +201,7 @@ impl<B: RequestBody> Reader<'_, B> {
     }
 
     async fn message(&mut self) -> Result<Bytes, Error> {
-        let (mut lease, limit) = (self.edge.memory.lease(), self.edge.settings.max_body_bytes());
+        let (mut lease, limit) = (self.memory.lease(), self.edge.settings.max_body_bytes());
         let (mut message, mut length) = (Vec::new(), PREFIX_BYTES);
         while message.len() < length {
             if !self.fill().await? {

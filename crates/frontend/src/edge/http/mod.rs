@@ -160,8 +160,9 @@ async fn respond(
         Ok(Route::Live | Route::Ready) if body.is_end_stream() => Ok(Tenant::default()),
         _ => Err(stranger),
     })?;
+    let caller = Caller { tenant, arrived };
     // The body is read even if the path is wrong, so that the connection stays fit for reuse.
-    let body = match edge.read_body(body, arrived).await {
+    let body = match edge.read_body(body, caller).await {
         Ok(body) => body,
         Err(error) => {
             // Hyper closes a connection whose body is left unread. The client must not reuse it.
@@ -170,7 +171,7 @@ async fn respond(
             return Ok(response);
         }
     };
-    let request = Received { head, body, caller: Caller { tenant, arrived } };
+    let request = Received { head, body, caller };
     tokio::select! {
         biased;
         response = answer(edge, request) => response,
