@@ -671,7 +671,7 @@ impl<C: Code, T> Frontend<C, T> {
         let Some(task) = self.tasks.remove(id) else { return };
         let outcome =
             outcome.map_err(|why| self.quarantine.blame(id, &self.servers, now).unwrap_or(why));
-        self.quarantine.leave(id);
+        self.quarantine.task_ended(id);
         match (task.role, &outcome) {
             (Role::Model, Ok(_)) => {}
             (Role::Model, Err(refusal)) => self.budget.refused(*refusal),

@@ -341,8 +341,17 @@ impl<C: Code> Quarantine<C> {
         held
     }
 
+    /// A job can outlast its task by seconds, and its record then keeps only the input's hash. The
+    /// input itself may be part of a large request's body.
+    pub fn task_ended(&mut self, task: JobId) {
+        self.leave(task);
+        for id in self.tasks.get(&task).map(|it| it.records.clone()).unwrap_or_default() {
+            self.record(id).hash();
+        }
+    }
+
     /// The task, or one of its jobs, has ended.
-    pub fn leave(&mut self, task: JobId) {
+    fn leave(&mut self, task: JobId) {
         let Some(carrier) = self.tasks.get_mut(&task) else { return };
         carrier.users -= 1;
         if carrier.users == 0 {
