@@ -33,6 +33,7 @@ If you read only three, take 01, 22 and 26.
 - [05](05-batches-and-deadlines.md) What a batch and a deadline mean on the wire
 - [03](03-photos-and-encoding.md) Matching Pillow, and the cost of encoding
 - [41](41-small-photos-first.md) Small photos first
+- [95](95-costly-requests.md) One client's costly requests spent another's deadline
 - [96](96-logs-and-clients-that-have-gone.md) Logs that block, and clients that have gone
 - [06](06-frames-not-grpc.md) Frames on TCP between nodes, and not gRPC
 - [07](07-one-loop-per-node.md) One loop for each node, which survives being frozen
