@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::ServerInfo;
 use super::health::Condition;
 use super::queue::Queue;
@@ -23,13 +25,14 @@ pub struct Link {
     /// Connections that failed since the last one that served a job.
     pub failures: u32,
     pub lanes: u16,
-    pub bundles: Vec<Digest>,
+    pub bundles: SmallVec<[Digest; 2]>,
     flights: Vec<Flight>,
     load: Load,
     last_heard: Time,
     queue: Queue,
-    /// The first of its flights' alarms.
+    // What its flights come to. Every query reads these for every link.
     alarm: Option<Time>,
+    has_overdue_job: bool,
     pub condition: Condition,
 }
 
@@ -83,12 +86,13 @@ impl Link {
             wanted: true,
             failures: 0,
             lanes: 1,
-            bundles: Vec::new(),
+            bundles: SmallVec::new(),
             flights: Vec::new(),
             load: Load::default(),
             last_heard: now,
             queue: Queue::default(),
             alarm: None,
+            has_overdue_job: false,
             condition: Condition::default(),
         }
     }
@@ -132,17 +136,17 @@ impl Link {
         }
         let is_suspect = self.condition.is_suspect();
         self.flights.push(Flight { written_off: is_suspect, to_suspect: is_suspect, ..flight });
-        self.set_alarm();
+        self.sum_up_flights();
     }
 
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
         let flight = self.flights.remove(self.flights.iter().position(|it| it.job == job)?);
-        self.set_alarm();
+        self.sum_up_flights();
         Some(flight)
     }
 
     pub fn lose_flights(&mut self) -> Vec<Flight> {
-        self.alarm = None;
+        (self.alarm, self.has_overdue_job) = (None, false);
         std::mem::take(&mut self.flights)
     }
 
@@ -152,7 +156,7 @@ impl Link {
             self.queue = Queue::reported(opening, self.lanes, now);
         }
         self.condition.spoke();
-        self.set_alarm();
+        self.sum_up_flights();
     }
 
     pub fn last_heard(&self) -> Time {
@@ -164,7 +168,7 @@ impl Link {
     }
 
     pub fn has_overdue_job(&self) -> bool {
-        self.flights.iter().any(|flight| flight.written_off)
+        self.has_overdue_job
     }
 
     fn runs_batches(&self) -> bool {
@@ -181,7 +185,8 @@ impl Link {
         self.alarm
     }
 
-    fn set_alarm(&mut self) {
+    fn sum_up_flights(&mut self) {
+        self.has_overdue_job = self.flights.iter().any(|flight| flight.written_off);
         self.alarm = self.alarms().map(|(silent_at, overdue_at)| silent_at.min(overdue_at)).min();
     }
 
@@ -216,7 +221,7 @@ impl Link {
                 in_trouble.push(flight.job);
             }
         }
-        self.set_alarm();
+        self.sum_up_flights();
     }
 
     /// The share of its lanes that jobs hold or wait for.

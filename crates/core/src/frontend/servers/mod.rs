@@ -250,7 +250,7 @@ impl Servers {
     /// Notes what a server can run. Returns whether another should stand in for it.
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
         let Some(link) = self.link_mut(id) else { return false };
-        (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles);
+        (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles.into());
         link.is_out()
     }
 
