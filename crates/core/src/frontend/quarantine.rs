@@ -39,6 +39,8 @@ const SUSPECTED_FOR: Duration = Duration::from_secs(600);
 const SHARED_FOR: Duration = Duration::from_secs(60);
 /// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
 const MOST_REMEMBERED: usize = 4096;
+/// Inputs are taken to repeat for this many queries after one has.
+const REPEATS_WITHIN: u32 = 256;
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 16;
 
@@ -81,6 +83,7 @@ pub struct Quarantine<C: Code> {
     /// The records that outlive their tasks, oldest first.
     suspected: VecDeque<RecordId>,
     repeated: VecDeque<RecordId>,
+    since_a_repeat: u32,
     /// The servers lost within [`OUTAGE`] of the first of them.
     recent_losses: Vec<(LinkId, Time)>,
     shared: Vec<Suspect>,
@@ -211,6 +214,7 @@ impl<C: Code> Quarantine<C> {
             tasks: FxHashMap::default(),
             suspected: VecDeque::new(),
             repeated: VecDeque::new(),
+            since_a_repeat: u32::MAX,
             recent_losses: Vec::new(),
             shared: Vec::new(),
             elsewhere: FxHashMap::default(),
@@ -260,17 +264,22 @@ impl<C: Code> Quarantine<C> {
         let alike = self.by_sample.entry(sample).or_default();
         let is_same =
             |id: &&RecordId| self.records.get_mut(id).map(Record::hash) == Some(record.hash());
-        let Some(&known) = alike.iter().find(is_same) else {
+        let known = alike.iter().find(is_same).copied();
+        if known.is_none() {
             alike.push(id);
             self.records.insert(id, record);
-            return id;
-        };
-        // Otherwise each burst of a load test's one input would wait for its first answer.
-        if !std::mem::replace(&mut self.record(known).is_repeated, true) {
-            self.record(known).users += 1;
-            self.repeated.push_back(known);
         }
-        known
+        // A repeat that has never been answered can have no parity of its own. So while inputs do
+        // repeat, as in a load test, each is remembered.
+        self.since_a_repeat =
+            if known.is_some() { 0 } else { self.since_a_repeat.saturating_add(1) };
+        let (id, repeats_are_common) = (known.unwrap_or(id), self.since_a_repeat < REPEATS_WITHIN);
+        if repeats_are_common && !std::mem::replace(&mut self.record(id).is_repeated, true) {
+            self.record(id).hash();
+            self.record(id).users += 1;
+            self.repeated.push_back(id);
+        }
+        id
     }
 
     fn add_carrier(&mut self, task: JobId, records: SmallVec<[RecordId; 4]>, is_parity: bool) {
