@@ -53,7 +53,7 @@ pub struct Room {
     /// The extra inferences that a query may cost, and that it does cost at present.
     pub allowance: f32,
     pub spent: f32,
-    /// Multiplies the price of work. It is 1 when queries need half of the lanes.
+    /// Multiplies the price of work. It is 1 until queries need half of the lanes.
     pub scarcity: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
@@ -117,7 +117,7 @@ impl Budget {
         Room {
             allowance: self.allowance,
             spent: (self.usage.extra / self.needed()).min(ALLOWANCE.1),
-            scarcity: ((FULL - 0.5) / (self.ceiling - self.needed()).max(0.125)).powi(2),
+            scarcity: ((FULL - 0.5) / (self.ceiling - self.needed()).max(0.125)).powi(2).max(1.0),
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
             unplaced: self.unplaced,

@@ -112,3 +112,20 @@ fn a_query_with_too_little_time_for_the_model_gets_a_small_job() {
     stream.play(20);
     assert_eq!(stream.h.outcome(0), Some(&Outcome::Rebuilt(0)));
 }
+
+#[test]
+fn redundancy_keeps_to_a_quarter_of_the_lanes_however_much_more_would_help() {
+    // Queries need half of the lanes, and each would gladly pay for a whole copy.
+    let mut h = Harness::new(Policy::Auto, 16, 8);
+    h.load = half_busy();
+    let mut jobs = 0;
+    for input in 0..2000 {
+        h.query_with(input, |query| query.exact_only = true);
+        h.run_until(h.now_ms() + 32, &[]);
+        let sent = std::mem::take(&mut h.sent);
+        jobs += sent.len();
+        h.complete(&sent[0]);
+        sent[1..].iter().for_each(|copy| h.turn_away(copy));
+    }
+    assert!((2900..3150).contains(&jobs), "{jobs}");
+}
