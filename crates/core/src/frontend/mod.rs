@@ -317,7 +317,7 @@ impl<C: Code, T> Frontend<C, T> {
     fn needs(&self, bundle: Digest, schedule: &Schedule) -> Needs<'static> {
         let (turn, safe_wait) = (schedule.timing.turn, schedule.safe_wait());
         let blind = self.config.policy.is_blind();
-        Needs { bundle, turn, safe_wait, apart_from: &[], tried: &[], blind, is_parity: false }
+        Needs { bundle, turn, safe_wait, apart_from: &[], tried: &[], blind }
     }
 
     fn add_task(&mut self, task: Task<C, T>) -> JobId {
@@ -348,11 +348,7 @@ impl<C: Code, T> Frontend<C, T> {
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
         places.extend(self.quarantine.keep_from(id));
-        let needs = Needs {
-            tried: &task.tried,
-            is_parity: task.role.is_parity(),
-            ..self.needs(task.code.digest(), &task.schedule)
-        };
+        let needs = Needs { tried: &task.tried, ..self.needs(task.code.digest(), &task.schedule) };
         // In a small fleet, sharing a server with the group beats not running at all.
         (self.servers.route(&Needs { apart_from: &places, ..needs }, &mut self.rng, now))
             .or_else(|| self.servers.route(&needs, &mut self.rng, now))

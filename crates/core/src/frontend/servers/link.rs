@@ -19,8 +19,6 @@ pub struct Link {
     pub server: ServerInfo,
     /// A number for the server's rack, which is cheaper to compare than its name.
     pub rack: u32,
-    /// Among servers that run batches, these take the parity queries and the others the queries.
-    pub is_for_parity: bool,
     pub state: State,
     /// An unwanted link takes no new jobs, and closes once its last one ends.
     pub wanted: bool,
@@ -82,7 +80,6 @@ impl Link {
     pub fn new(id: LinkId, server: ServerInfo, rack: u32, now: Time) -> Self {
         Self {
             id,
-            is_for_parity: false,
             server,
             rack,
             state: State::Down { retry_at: now },
@@ -174,7 +171,7 @@ impl Link {
         self.has_overdue_job
     }
 
-    pub fn runs_batches(&self) -> bool {
+    fn runs_batches(&self) -> bool {
         self.load.opening.is_some_and(|opening| opening.is_batch)
     }
 

@@ -187,7 +187,6 @@ impl Servers {
             for server in hand.iter().take(most) {
                 let link = self.link_to(server, now);
                 link.wanted = true;
-                link.is_for_parity = pool.is_for_parity(server);
                 needed -= usize::from(!link.is_out());
                 if needed == 0 {
                     break;

@@ -73,11 +73,6 @@ impl Ring {
         self.servers.iter().map(|server| &server.address)
     }
 
-    /// One server in five, as many as a quarter of spares makes.
-    pub(super) fn is_for_parity(&self, server: &ServerInfo) -> bool {
-        self.servers.iter().step_by(5).any(|it| it == server)
-    }
-
     pub(super) fn size(&self) -> usize {
         self.servers.len()
     }

@@ -26,7 +26,6 @@ pub struct Needs<'a> {
     pub tried: &'a [LinkId],
     /// Whether to ignore the servers' load.
     pub blind: bool,
-    pub is_parity: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +40,6 @@ pub struct Route {
 struct Cost {
     suspect: bool,
     leaving: bool,
-    misplaced: bool,
     too_full: bool,
     has_overdue_job: bool,
     rack_mates: usize,
@@ -60,7 +58,6 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         let cost = Cost {
             suspect: link.condition.is_suspect(),
             leaving: !link.wanted,
-            misplaced: link.runs_batches() && link.is_for_parity != needs.is_parity,
             too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
             has_overdue_job: link.has_overdue_job(),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
