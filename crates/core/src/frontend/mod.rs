@@ -638,7 +638,7 @@ impl<C: Code, T> Frontend<C, T> {
         let member = group.members()[slot];
         let waiting = self.tasks.get(member)?.waiting.as_ref()?;
         if now < waiting.hold_until
-            || self.quarantine.blame(member, &self.servers, now).is_some()
+            || self.quarantine.blame(member, &self.servers).is_some()
             || self
                 .versions
                 .get(group.code().digest())?
@@ -670,7 +670,7 @@ impl<C: Code, T> Frontend<C, T> {
         let unwanted: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
         let Some(task) = self.tasks.remove(id) else { return };
         let outcome =
-            outcome.map_err(|why| self.quarantine.blame(id, &self.servers, now).unwrap_or(why));
+            outcome.map_err(|why| self.quarantine.blame(id, &self.servers).unwrap_or(why));
         self.quarantine.task_ended(id);
         match (task.role, &outcome) {
             (Role::Model, Ok(_)) => {}
@@ -759,7 +759,7 @@ impl<C: Code, T> Frontend<C, T> {
     /// Turns to the group for a task in trouble, or refuses it if nothing is left that could answer.
     fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
         let in_flight = self.flights_of(id).next().is_some() || self.quarantine.is_holding(id);
-        let is_blamed = self.quarantine.blame(id, &self.servers, now).is_some();
+        let is_blamed = self.quarantine.blame(id, &self.servers).is_some();
         let Some(task) = self.tasks.get_mut(id) else { return };
         let group = task.group.and_then(|group| self.groups.get_mut(group));
         if let Some(waiting) = &mut task.waiting {

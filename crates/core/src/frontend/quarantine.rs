@@ -29,9 +29,7 @@ const MOST_IN_THE_FLEET: usize = 3;
 const OUTAGE: Duration = Duration::from_millis(100);
 /// A job that one server holds this long past its deadline is worth a warning to other frontends.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
-/// An input that live servers hold this long past its deadline is called poison, unless they answer.
-const PRESUMED_LOST_AFTER: Duration = Duration::from_secs(2);
-/// If we gave up on them first, they may only have been slow. It has one more try after this long.
+/// A server that we stopped waiting for may only have been slow. It has ended the job by this time.
 const APPEAL_AFTER: Duration = Duration::from_secs(5);
 /// How long a server's death counts against an input that is not proven to be poison: here, and at
 /// the other frontends, which cannot give it another try.
@@ -136,16 +134,6 @@ impl Exposure {
     }
 }
 
-fn count_servers<'a>(jobs: impl Iterator<Item = &'a Exposure>) -> usize {
-    let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
-    for job in jobs {
-        if !links.contains(&job.place.link) {
-            links.push(job.place.link);
-        }
-    }
-    links.len()
-}
-
 struct Loss {
     job: Exposure,
     server: Arc<str>,
@@ -179,8 +167,13 @@ impl<C: Code> Record<C> {
 
     /// How many servers it has reached, for all we know.
     fn reach(&self, servers: &Servers) -> usize {
-        let running = count_servers(self.live(servers).filter(|_| !self.answered));
-        self.lost.len() + self.failed.len() + running
+        let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
+        for job in self.live(servers).filter(|_| !self.answered) {
+            if !links.contains(&job.place.link) {
+                links.push(job.place.link);
+            }
+        }
+        self.lost.len() + self.failed.len() + links.len()
     }
 
     /// The losses that cannot be put down to chance.
@@ -482,16 +475,14 @@ impl<C: Code> Quarantine<C> {
     }
 
     /// Why the query has no answer and should get no reconstruction, if its input is to blame.
-    pub fn blame(&self, task: JobId, servers: &Servers, now: Time) -> Option<Refusal> {
+    pub fn blame(&self, task: JobId, servers: &Servers) -> Option<Refusal> {
         let record = self.query(task).filter(|record| !record.answered)?;
         // A server whose model fails on everything finds that out, and withdraws.
         if record.failed.iter().any(|&link| servers.is_in_service(link)) {
             return Some(Refusal::ModelFailed);
         }
         let is_excused = self.is_outage() && record.lost.iter().any(|it| self.is_in_outage(it.at));
-        let hung = record.live(servers).filter(|job| now >= job.expires + PRESUMED_LOST_AFTER);
-        let lost = record.proven_losses() + count_servers(hung);
-        (!is_excused && self.is_barred(record, lost, |it| it.lost)).then_some(Refusal::Poison)
+        (!is_excused && self.is_poison(record)).then_some(Refusal::Poison)
     }
 
     /// Whether the task is held back for a job that has not ended.
