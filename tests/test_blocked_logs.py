@@ -49,6 +49,14 @@ def test_a_blocked_audit_log_withholds_only_reconstructions(nodes, full_pipe, im
     assert group in [json.loads(line)["group"] for line in read().split()]
 
 
+def test_a_frontend_starts_before_its_audit_log_has_a_reader(nodes, tmp_path, images):
+    os.mkfifo(path := tmp_path / "pipe")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.environment["TAILCUT_AUDIT_LOG"] = str(path)
+    assert request(nodes.frontend(), INFER, json_request(images[:1]))[0] == 200
+
+
 def test_nodes_answer_and_stop_while_nothing_reads_their_output(nodes, full_pipe, images, oracle):
     path, read = full_pipe
     nodes.run("deploy", DEMO_BUNDLE)

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -43,14 +44,17 @@ impl Audit {
     pub fn open(name: &str, path: Option<&Path>) -> anyhow::Result<Self> {
         let writing_since = Arc::new(ArcSwapOption::empty());
         let log = path.map(|path| {
-            let file = File::options().create(true).append(true).open(path).with_context(|| {
-                format!("cannot open `{}`; pass a writable file to `--audit-log`", path.display())
-            })?;
+            // A named pipe opens only once it has a reader, so the writing thread waits for that.
+            let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
+            let (file, path) = ((!is_pipe).then(|| open(path)).transpose()?, path.to_owned());
             let (log, lines) = mpsc::sync_channel(MOST_UNWRITTEN_LINES);
             let since = writing_since.clone();
-            thread::Builder::new()
-                .name("audit".into())
-                .spawn(move || write_lines(file, lines, &since))?;
+            thread::Builder::new().name("audit".into()).spawn(move || {
+                match file.map_or_else(|| open(&path), Ok) {
+                    Ok(file) => write_lines(file, lines, &since),
+                    Err(error) => tracing::error!("{error:#}"),
+                }
+            })?;
             anyhow::Ok(log)
         });
         let prefix = format!("{name}-{:012x}", rand::random::<u64>() >> 16);
@@ -81,6 +85,12 @@ impl Audit {
         }
         Some(is_written)
     }
+}
+
+fn open(path: &Path) -> anyhow::Result<File> {
+    File::options().create(true).append(true).open(path).with_context(|| {
+        format!("cannot open `{}`; pass a writable file to `--audit-log`", path.display())
+    })
 }
 
 fn write_lines(mut file: File, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
