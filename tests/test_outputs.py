@@ -217,3 +217,16 @@ def test_other_outputs_in_json_metadata_and_our_client(many, images):
         assert (declared["datatype"], len(declared["shape"])) == (output["datatype"], values.ndim)
         assert_same(np.array(output["data"], values.dtype).reshape(output["shape"]), values)
         assert_same(ours[output["name"]], values)
+
+
+def test_a_batch_of_large_outputs_does_not_overflow_its_link(nodes, tmp_path, images):
+    tiled = [
+        variants.constant("times", [1, 90_000]),
+        variants.node("Tile", ["raw", "times"], ["map"]),
+    ]
+    nodes.run("deploy", model := variants.ending_in(tmp_path / "fashion.onnx", tiled, ["map"]))
+    # All sixteen, of 3.6 MB each, are ready at once.
+    nodes.server("--inject-median-ms=1000").ready()
+    with Triton(nodes.frontend(), "http") as triton:
+        found = triton.result(images[:16]).as_numpy("map")
+    variants.assert_same(found, variants.run(model, images[:16])["map"])

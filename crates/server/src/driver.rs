@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 
 use bytes::Bytes;
+use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::Output;
 use tailcut_core::protocol::{DropReason, News, ToServer};
 use tailcut_core::server::{Action, Event, PeerId, Server};
@@ -20,6 +21,7 @@ use tokio::sync::{oneshot, watch};
 use crate::delay::{Delay, DelayFault};
 use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
+use crate::sluice::Sluice;
 use crate::workers::Workers;
 use crate::{Settings, batch};
 
@@ -68,6 +70,7 @@ struct Work {
 pub struct Driver {
     core: Server<Work, Output>,
     links: Links<ToServer<Bytes>, Stream>,
+    sluice: Sluice,
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
     /// Started, and waiting for their turn on this thread.
@@ -94,14 +97,13 @@ impl Driver {
         delay: Delay,
         work_log: Option<WorkLog>,
     ) -> Self {
+        let room = settings.max_queued_mb.get().saturating_mul(1 << 20);
         Self {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
                 .measuring_outputs(Output::bytes)
-                .queueing_at_most(
-                    settings.max_queued_mb.get().saturating_mul(1 << 20),
-                    |work: &Work| work.input.len(),
-                ),
+                .queueing_at_most(room, |work: &Work| work.input.len()),
             links,
+            sluice: Sluice::new(room.max(MAX_OUTPUT_BYTES)),
             commands,
             models: Vec::new(),
             inline: VecDeque::new(),
@@ -120,7 +122,7 @@ impl Driver {
     pub fn run(mut self) -> io::Result<()> {
         while !(self.stopping && self.core.is_idle()) {
             // One batch at a time, so that a burst delays no message for long.
-            if self.inline.is_empty() {
+            if self.inline.is_empty() && !self.sluice.can_release(|it| self.links.backlog(it.0)) {
                 self.links.wait()?;
             } else {
                 let batch = batch::take(&mut self.inline);
@@ -236,7 +238,9 @@ impl Driver {
                     {
                         bundles.clear();
                     }
-                    self.links.send(peer.0, &message);
+                    if let Some(message) = self.sluice.hold(peer, message) {
+                        self.links.send(peer.0, &message);
+                    }
                 }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
                     let inference = Inference { lane, model, role, input };
@@ -254,6 +258,9 @@ impl Driver {
                     );
                 }
             }
+        }
+        while let Some((peer, message)) = self.sluice.release(|peer| self.links.backlog(peer.0)) {
+            self.links.send(peer.0, &message);
         }
         if let Some(log) = &mut self.work_log {
             log.write(self.delay.spent())?;

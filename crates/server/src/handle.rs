@@ -40,7 +40,8 @@ pub struct Settings {
     /// A slow model gets 20 times its usual time. A backend has `--backend-timeout-ms` instead.
     #[arg(long, value_name = "MS", default_value = "1000")]
     pub inference_timeout_ms: NonZeroU64,
-    /// Jobs are turned away while the inputs that wait for a lane take up this much memory.
+    /// Jobs are turned away while the inputs that wait for a lane take up this much memory. As
+    /// much again may be large outputs that wait for their link.
     #[arg(long, value_name = "MB", default_value = "256")]
     pub max_queued_mb: NonZeroUsize,
     /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model

@@ -17,6 +17,7 @@ mod meter;
 mod model;
 mod probes;
 mod shelf;
+mod sluice;
 mod watchdog;
 mod workers;
 

@@ -101,6 +101,11 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         self.links.get(&id)?.version()
     }
 
+    /// The bytes that the link has yet to write.
+    pub fn backlog(&self, id: u64) -> usize {
+        self.links.get(&id).map_or(0, Link::unflushed_bytes)
+    }
+
     /// Queues a message until the end of the turn. A link that is gone swallows it.
     pub fn send(&mut self, id: u64, message: &impl Encode) {
         let Some(link) = self.links.get_mut(&id) else { return };
