@@ -60,6 +60,7 @@ If you read only three, take 01, 22 and 26.
 - [52](52-the-live-page.md) The live page is its own process
 - [53](53-who-may-do-what.md) Who may do what, and what TLS costs
 - [54](54-hostile-neighbours.md) How far a hostile neighbour can push a reconstruction
+- [98](98-a-tenants-share.md) A tenant's share
 - [58](58-containers.md) The image, the chart, and a bug that only containers found
 - [112](112-upgrading-tailcut.md) Upgrading tailcut itself, from a release that cannot negotiate
 - [113](113-counting-servers.md) What to scale on, and how a chart deploys a bundle
