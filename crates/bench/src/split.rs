@@ -147,7 +147,7 @@ impl Kind {
     /// The kind of part that plays the traffic.
     pub fn of_clients(client: Client) -> Self {
         match client {
-            Client::Stock | Client::Moving | Client::Hasty => Self::Frontends,
+            Client::Stock => Self::Frontends,
             Client::Tailcut => Self::Clients,
         }
     }

@@ -79,10 +79,9 @@ impl World<'_> {
     /// As with a sidecar, each frontend's share of the traffic has a proxy, which knows all frontends.
     pub fn start_proxies(&mut self) {
         let all = Vec::from_iter((0..self.frontends.len()).map(|index| index.to_string().into()));
-        let is_hasty = self.settings.client == tailcut_workload::Client::Hasty;
-        let patience = Config::DEFAULT_PATIENCE / if is_hasty { 2.0 } else { 1.0 };
         for proxy in 0..self.frontends.len() {
-            let config = Config { patience: Some(patience), seed: self.rng.random() };
+            let config =
+                Config { patience: Some(Config::DEFAULT_PATIENCE), seed: self.rng.random() };
             let (core, channels) = (Client::new(config), FxHashMap::default());
             self.proxies.push(Proxy { core, channels, alarm: None });
             self.tell_proxy(proxy, client::Event::Frontends(all.clone()));
@@ -195,9 +194,6 @@ impl World<'_> {
 
     /// A job has left for `server` with this tag.
     pub fn send_receipt(&mut self, frontend: usize, tag: Tag, server: usize) {
-        if self.settings.client != tailcut_workload::Client::Tailcut {
-            return;
-        }
         let input = u64::from_le_bytes(std::array::from_fn(|at| tag.0[at]));
         let accepted = self.frontends[frontend].accepted.get_mut(&input);
         let Some(escort) = accepted.and_then(|accepted| accepted.escort.as_mut()) else { return };

@@ -123,7 +123,7 @@ impl<'a> World<'a> {
         for fault in self.workload.fault_schedule(self.servers.len(), 0) {
             self.agenda.add(START + fault.at, Event::Fault(fault.node, fault.change));
         }
-        if self.settings.client != Client::Stock {
+        if self.settings.client == Client::Tailcut {
             self.start_proxies();
         }
         (0..self.frontends.len()).for_each(|frontend| self.schedule_next_query(frontend));

@@ -16,9 +16,4 @@ pub enum Client {
     Stock,
     /// The same behind `tailcut proxy`, one for each frontend's share of the traffic.
     Tailcut,
-    /// In simulation only: no receipts, so a query that moves is answered anew, by a small parity
-    /// query if there is no time for the model.
-    Moving,
-    /// The same with half the patience.
-    Hasty,
 }
