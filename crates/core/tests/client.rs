@@ -301,3 +301,14 @@ fn a_call_that_took_long_to_decode_moves_in_time_to_be_decoded_again() {
     scene.wait_ms(15);
     assert_eq!(scene.sent.len(), 2);
 }
+
+#[test]
+fn a_refusal_does_not_wait_past_the_deadline_for_a_frozen_frontend() {
+    let mut scene = Scene::new(2);
+    let first = scene.call(None);
+    scene.frozen.push(first);
+    scene.wait_ms(58);
+    scene.respond(1, "too late", Some(Refusal::Deadline));
+    scene.wait_ms(1);
+    assert_eq!(scene.outcomes, [Ok("too late")]);
+}

@@ -214,7 +214,7 @@ impl<C: Cargo> Client<C> {
 
     /// Looks at a call and its frontend, as was `due`. It ends the call, or sets its next check.
     fn check(&mut self, id: CallId, due: Time, now: Time) {
-        let Schedule { patience, response_due, expires, .. } = self.schedule(id);
+        let Schedule { patience, response_due, expires, last_hope } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("only open calls are checked");
         let link = *call.open.last().expect("a call with no frontend has ended");
         let frontend = self.frontends.get_mut(link).expect("it has an open call");
@@ -247,7 +247,7 @@ impl<C: Cargo> Client<C> {
                 return calls.into_iter().for_each(|id| self.check(id, now, now));
             }
         };
-        self.calls.check_at(id, expires.map_or(next, |expires| next.min(expires)));
+        self.calls.check_at(id, if now < last_hope { next.min(last_hope) } else { next });
     }
 
     /// Finds a frontend for a call that has none to count on. Silent ones may still answer first.
@@ -271,7 +271,7 @@ impl<C: Cargo> Client<C> {
 
     /// Returns whether there was a frontend for it, and the budget.
     fn send(&mut self, id: CallId, worst: Health, now: Time) -> bool {
-        let Schedule { patience, last_hope, expires, .. } = self.schedule(id);
+        let Schedule { patience, last_hope, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("it is open");
         let Some(frontend) = self.frontends.choose(&call.tried, worst, now) else { return false };
         if !call.tried.is_empty() {
@@ -291,7 +291,8 @@ impl<C: Cargo> Client<C> {
         let message = FromClient::Call { id, request, receipt, arrived, sent_at: now };
         self.actions.push_back(Action::Send { link: frontend.link, message });
         let receipt_due = now + patience / 2 + frontend.round_trip(patience);
-        self.calls.check_at(id, expires.map_or(receipt_due, |_| receipt_due.min(last_hope)));
+        self.calls
+            .check_at(id, if now < last_hope { receipt_due.min(last_hope) } else { receipt_due });
         true
     }
 
