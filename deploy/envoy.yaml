@@ -55,9 +55,9 @@ static_resources:
       common_lb_config: { update_merge_window: 0s }
       health_checks:
         - http_health_check: { path: /v2/health/ready }
-          interval: 0.004s
+          interval: 0.002s
           no_traffic_interval: 0.1s
-          timeout: 0.006s
+          timeout: 0.003s
           unhealthy_threshold: 1
           healthy_threshold: 1
       circuit_breakers:
