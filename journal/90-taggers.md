@@ -58,3 +58,24 @@ care, and one temperature mends its probabilities. A tagger's answer goes by the
 | A temperature and a shift for each tag | 60.4% |
 
 The trainer now adds one shift for each size, such that the estimate has as many tags as the model gives.
+
+## Through the whole path
+
+`tailcut train --steps 0` (no fine-tuning) on 4,000 photos, and `tailcut eval` on 2,000 others, at k = 4. The machine was busy, so the
+search, which goes by measured times, chose differently from run to run. The trainer's calibration changed between the
+two series, and the second was cut short. [Raw rows](../benchmarks/results/taggers.jsonl).
+
+| | seed | full groups | a group of one | calibration error |
+|---|--:|--:|--:|--:|
+| `objects` | 11 | 60.2% | 86.2% | 0.056 (isotonic) |
+| `objects` | 12 | 59.9% | 87.1% | 0.062 (isotonic) |
+| `objects` | 13 | 60.7% | 86.7% | 0.047 (isotonic) |
+| `objects` | 21 | 61.2% | 87.2% | 0.034 (logistic) |
+| `themes` | 11 | 81.2% | 100.0% | 0.027 (isotonic) |
+| `themes` | 12 | 83.8% | 94.9% | 0.037 (isotonic) |
+| `themes` | 13 | 85.4% | 94.4% | 0.034 (isotonic) |
+| `themes` | 21 | 86.2% | 100.0% | 0.030 (logistic) |
+| `themes` | 22 | 87.4% | 100.0% | 0.031 (logistic) |
+
+`themes` is worth serving. `objects` lies at the floor, and with 58% held out in each of the first three runs it would serve exact answers only.
+The aim for calibration error is 0.03, and most of these runs miss it. Fine-tuning a tagger of photos has not been measured.
