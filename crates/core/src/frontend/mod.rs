@@ -792,15 +792,20 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     fn link_down(&mut self, link: LinkId, ending: Ending, now: Time) {
-        let ending = if self.servers.was_alive(link, now) { ending } else { Ending::Other };
-        if ending != Ending::Other {
+        let was_alive = self.servers.was_alive(link, now);
+        if was_alive && ending != Ending::Other {
             self.quarantine.server_lost(link, now);
         }
         self.crosscheck.link_down(link);
         // All at once, so that each is known to be a suspect before the first is sent again.
         let jobs = self.servers.jobs_on(link).into_iter();
-        let held: Vec<JobId> =
-            jobs.flat_map(|job| self.job_gave_nothing(link, job, ending, now)).collect();
+        let end = |job| {
+            // A process that is on its way out falls silent first.
+            let counts =
+                was_alive || ending == Ending::Vanished && self.servers.outlasted(link, job);
+            self.job_gave_nothing(link, job, if counts { ending } else { Ending::Other }, now)
+        };
+        let held: Vec<JobId> = jobs.flat_map(end).collect();
         let lost = self.servers.link_down(link, now);
         for flight in lost {
             self.job_in_trouble(flight.job, now);

@@ -162,7 +162,7 @@ impl<C: Code> Record<C> {
     }
 
     fn live<'a>(&'a self, servers: &'a Servers) -> impl Iterator<Item = &'a Exposure> {
-        self.running.iter().filter(|job| !servers.is_silent(job.place.link))
+        self.running.iter().filter(|job| !servers.is_frozen(job.place.link, job.job))
     }
 
     /// How many servers it has reached, for all we know.

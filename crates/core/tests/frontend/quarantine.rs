@@ -257,3 +257,21 @@ fn an_input_that_we_stopped_waiting_for_has_one_more_try() {
         assert_eq!(h.outcome(3), Some(&outcome));
     }
 }
+
+#[test]
+fn a_late_heartbeat_from_a_server_that_hangs_does_not_let_the_input_spread() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    let start = h.warm_up(2);
+    h.query_with(POISON, |it| it.deadline = it.deadline + Duration::from_secs(1));
+    h.run_until(start + 600, &[]);
+    let links: Vec<_> = h.jobs(POISON).iter().map(|sent| sent.link).collect();
+    assert_eq!(links.len(), 2);
+    // Only another job's alarm can mark them as silent now.
+    (1..40).for_each(|input| h.query(input));
+    h.run_until(start + 650, &links);
+    h.query_with(-1, |it| it.input = POISON);
+    assert!(h.jobs(POISON).iter().all(|sent| links.contains(&sent.link)));
+
+    links.iter().for_each(|&link| h.handle(Event::LinkDown(link)));
+    assert!(h.jobs(POISON).iter().all(|sent| links.contains(&sent.link)));
+}

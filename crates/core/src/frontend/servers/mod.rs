@@ -297,8 +297,15 @@ impl Servers {
 
 /// Which of them are to blame for a job's fate.
 impl Servers {
-    pub fn is_silent(&self, id: LinkId) -> bool {
-        self.link(id).is_some_and(|link| link.condition.is_silent())
+    /// Whether silence is all that is wrong with a job. A hang can make heartbeats late too.
+    pub fn is_frozen(&self, id: LinkId, job: JobId) -> bool {
+        self.link(id).is_some_and(|link| link.condition.is_silent()) && !self.outlasted(id, job)
+    }
+
+    /// Whether its server was still heard from when the job was overdue.
+    pub fn outlasted(&self, id: LinkId, job: JobId) -> bool {
+        let overdue_at = |link: &Link| Some(link.flight(job)?.watch?.overdue_at);
+        self.link(id).is_some_and(|link| overdue_at(link).is_some_and(|at| link.last_heard() > at))
     }
 
     pub fn is_in_service(&self, id: LinkId) -> bool {
