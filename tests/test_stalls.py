@@ -6,6 +6,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -62,6 +63,13 @@ def first_disturbed(fleet, transport, batch, oracle, **parameters):
         if answer.parameters["kind"] != "exact":
             return answer, kinds
     pytest.fail("no frozen server held a row")
+
+
+def test_a_frozen_server_costs_no_copy_of_a_new_input_its_answer(start_fleet, images):
+    fleet = start_fleet(**SLOW_MODEL)
+    for turn, pid in enumerate(fleet.pids("servers")):
+        query = json_request(images[[turn] * 4])
+        assert while_freezing([pid], partial(request, fleet, INFER, query))[0] == 200
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)

@@ -336,10 +336,11 @@ impl<C: Code, T> Frontend<C, T> {
     /// A server for one more job of the task, if there is one with room and time left to use it.
     fn route_again(&mut self, id: JobId, now: Time) -> Option<Route> {
         let task = self.tasks.get(id)?;
-        if !self.quarantine.lets_through(id, &self.servers)
-            || task.tried.len() >= MOST_TRIES
-            || now >= task.schedule.last_start
-        {
+        let mut barred = task.tried.clone();
+        if !self.quarantine.lets_through(id, &self.servers) {
+            barred.extend(self.servers.all_but(&self.quarantine.detours(id, &self.servers, now)));
+        }
+        if task.tried.len() >= MOST_TRIES || now >= task.schedule.last_start {
             return None;
         }
         let longest_wait = self.longest_wait(&task.schedule, now);
@@ -348,7 +349,7 @@ impl<C: Code, T> Frontend<C, T> {
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
         places.extend(self.quarantine.keep_from(id));
-        let needs = Needs { tried: &task.tried, ..self.needs(task.code.digest(), &task.schedule) };
+        let needs = Needs { tried: &barred, ..self.needs(task.code.digest(), &task.schedule) };
         // In a small fleet, sharing a server with the group beats not running at all.
         (self.servers.route(&Needs { apart_from: &places, ..needs }, &mut self.rng, now))
             .or_else(|| self.servers.route(&needs, &mut self.rng, now))
@@ -459,7 +460,9 @@ impl<C: Code, T> Frontend<C, T> {
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
         let room = self.servers.holding(code.digest()).saturating_sub(1);
-        if room == 0 || !self.quarantine.may_join_group(id, &self.servers) {
+        let may_join = self.quarantine.may_join_group(id, &self.servers)
+            || !self.quarantine.detours(id, &self.servers, now).is_empty();
+        if room == 0 || !may_join {
             return;
         }
 
@@ -820,8 +823,9 @@ impl<C: Code, T> Frontend<C, T> {
     fn confine(&mut self, id: JobId, route: Route, now: Time) -> Option<Route> {
         let (task, reached) =
             (self.tasks.get(id)?, self.quarantine.reached(id, &self.servers, now));
-        if !reached.is_empty() {
-            let tried = &self.servers.all_but(&reached);
+        // The first for as long as it has room, which leaves the second for their redundancy.
+        for link in reached {
+            let tried = &self.servers.all_but(&[link]);
             let needs = Needs { tried, ..self.needs(task.code.digest(), &task.schedule) };
             let known = self.servers.route(&needs, &mut self.rng, now);
             // If it were turned away it could go nowhere else, so it is ready for a long wait.

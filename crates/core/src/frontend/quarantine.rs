@@ -438,7 +438,13 @@ impl<C: Code> Quarantine<C> {
         if record.lost.is_empty() {
             // Once it looks like hanging, each repeat would hang one more of their lanes.
             let is_late = record.live(servers).any(|job| now > job.expires);
-            record.live(servers).filter(|_| !is_late).map(|job| job.place.link).collect()
+            let mut links = SmallVec::new();
+            for job in record.live(servers).filter(|_| !is_late) {
+                if !links.contains(&job.place.link) {
+                    links.push(job.place.link);
+                }
+            }
+            links
         } else if record.lost.len() == MOST_SERVERS
             && record.running.is_empty()
             && (!self.is_poison(record) || record.lost.iter().any(|it| it.may_be_appealed(now)))
@@ -447,6 +453,24 @@ impl<C: Code> Quarantine<C> {
         } else {
             SmallVec::new()
         }
+    }
+
+    /// Where a task that is not let through can go all the same: to servers that run repeats of its
+    /// input. So a burst has one server for its queries and another for their parity.
+    pub fn detours(&self, task: JobId, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
+        let full = self.records_of(task).filter(|record| !self.has_room(record, servers));
+        let links = full.map(|record| {
+            let is_calm = record.is_repeated
+                && record.lost.is_empty()
+                && record.failed.is_empty()
+                && record.running.iter().all(|job| now <= job.expires);
+            record.live(servers).filter(|_| is_calm).map(|job| job.place.link).collect()
+        });
+        let common = |mut a: SmallVec<[LinkId; 2]>, b: SmallVec<[LinkId; 2]>| {
+            a.retain(|link| b.contains(link));
+            a
+        };
+        links.reduce(common).unwrap_or_default()
     }
 
     fn query(&self, task: JobId) -> Option<&Record<C>> {

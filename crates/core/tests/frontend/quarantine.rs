@@ -275,3 +275,22 @@ fn a_late_heartbeat_from_a_server_that_hangs_does_not_let_the_input_spread() {
     links.iter().for_each(|&link| h.handle(Event::LinkDown(link)));
     assert!(h.jobs(POISON).iter().all(|sent| links.contains(&sent.link)));
 }
+
+#[test]
+fn every_repeat_of_a_new_input_is_covered_though_it_keeps_to_two_servers() {
+    let h = &mut Harness::new(Policy::Coded, 10, 5);
+    let start = h.warm_up(SERVICE_MS);
+    (0..4).for_each(|client| h.query_with(client, |it| it.input = 7));
+    let first = h.sent[0].link;
+    h.run_until(start + 28, &[]);
+    assert_eq!(BTreeSet::from_iter(h.sent.iter().map(|it| it.server)).len(), 2);
+    h.run_until(start + 55, &[first]);
+    while let Some(sent) = h.sent.pop() {
+        if sent.link != first {
+            h.complete(&sent);
+        }
+    }
+    h.run_until(start + 60, &[first]);
+    let is_answered = |it| matches!(h.outcome(it), Some(Outcome::Exact(7) | Outcome::Rebuilt(7)));
+    assert!((0..4).all(is_answered), "{:?}", h.outcomes);
+}

@@ -73,6 +73,8 @@ struct Edge {
     draining: AtomicBool,
     /// For those who watch gRPC's health service.
     readiness: watch::Sender<bool>,
+    /// Somebody has begun to.
+    watched: tokio::sync::Notify,
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
@@ -118,6 +120,7 @@ pub async fn serve(
         dispatcher,
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
+        watched: Default::default(),
         overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
         memory,
