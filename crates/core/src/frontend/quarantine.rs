@@ -168,7 +168,10 @@ impl<C: Code> Record<C> {
     /// How many servers it has reached, for all we know.
     fn reach(&self, servers: &Servers) -> usize {
         let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
-        for job in self.live(servers).filter(|_| !self.answered) {
+        // Silence can be a false alarm, which is no risk to take with a suspect.
+        let counts =
+            |job: &&Exposure| !self.lost.is_empty() || !servers.is_frozen(job.place.link, job.job);
+        for job in self.running.iter().filter(|_| !self.answered).filter(counts) {
             if !links.contains(&job.place.link) {
                 links.push(job.place.link);
             }
