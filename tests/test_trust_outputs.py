@@ -81,3 +81,14 @@ def test_a_server_that_sometimes_gives_another_label_is_ejected(nodes, images):
         lambda: request(fleet, INFER, json_request(next(batches))) and in_service(nodes) == 3, "it"
     )
     assert "s3 says: a frontend ejected it" in nodes.run("status").stdout
+
+
+@pytest.mark.parametrize("flaw", [{"model_name": "another"}, {"outputs": []}], ids=str)
+def test_no_input_is_blamed_for_an_answer_that_is_not_its_models(nodes, images, flaw):
+    class Confused(StandIn):
+        def respond(self, name, request):
+            is_hit = request["inputs"][0]["data"] == images[0].ravel().tolist()
+            return super().respond(name, request) | (flaw if is_hit else {})
+
+    start_behind(nodes, [Confused(deploy(nodes, UNIT_VECTOR))])
+    assert request(nodes.frontend(), INFER, json_request(images[:1]))[1]["reason"] == "unavailable"

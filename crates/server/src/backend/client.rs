@@ -14,7 +14,7 @@ use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
-use super::answer::Wanted;
+use super::answer::{Misshapen, Wanted};
 use super::tensors::{self, Encoding, Tensor};
 
 /// Says where the JSON ends and the binary tensors begin.
@@ -149,9 +149,10 @@ impl Client {
         ensure!(answer["id"] == id, Crossed { answered: answer["id"].clone(), asked: id });
         ensure!(
             name.is_in(&answer),
-            "it answered as version {} of {}",
-            answer["model_version"],
-            answer["model_name"]
+            Misshapen(format!(
+                "it answered as version {} of {}",
+                answer["model_version"], answer["model_name"]
+            ))
         );
         wanted.read(answer, &binary)
     }

@@ -13,7 +13,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::answer::Wanted;
+use super::answer::{Misshapen, Wanted};
 use super::client::{Crossed, Name, Status, Unreachable};
 use super::tensors::{self, Encoding};
 use crate::probes::{self, Probe, Wrong};
@@ -78,10 +78,6 @@ struct OutOfService;
 #[derive(Debug, thiserror::Error)]
 #[error("its output is NaN or infinite")]
 struct Implausible;
-
-#[derive(Debug, thiserror::Error)]
-#[error("it gave {0} scores, and the bundle's file gives {1}")]
-struct Misshapen(usize, usize);
 
 pub(super) struct Models {
     backend: Arc<Backend>,
@@ -272,8 +268,15 @@ self.fastest_probe_us.fetch_min(start.elapsed().as_micros() as u64, SeqCst);
                 self.backend.bar(error);
             }
         })?;
-        let expected = self.bundle.output_values(role);
-        ensure!(output.len() == expected, Misshapen(output.len(), expected));
+        let (found, expected) = (output.len(), self.bundle.output_values(role));
+        ensure!(
+            found == expected,
+            Misshapen(format!("it gave {found} scores, and the bundle's file gives {expected}"))
+        );
+        ensure!(
+            role.is_parity() || self.bundle.others(&output).is_some(),
+            Misshapen("an output does not fill its shape".into())
+        );
         ensure!(self.bundle.is_plausible(role, &output), Implausible);
         Ok(output)
     }
