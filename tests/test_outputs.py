@@ -3,7 +3,9 @@
 import io
 import json
 import subprocess
+from contextlib import closing
 from functools import partial
+from http.client import HTTPConnection
 
 import numpy as np
 import onnx
@@ -13,8 +15,8 @@ from PIL import Image
 from tritonclient.utils import InferenceServerException
 
 import variants
-from clients import TRANSPORTS, Triton, json_request, request
-from fleets import ROOT, TAILCUT
+from clients import INFER, TRANSPORTS, Triton, json_request, request
+from fleets import ROOT, TAILCUT, wait_until
 from linear_bundle import Linear, random_pixels
 from nodes import Nodes
 from tailcut.client import Client
@@ -219,14 +221,36 @@ def test_other_outputs_in_json_metadata_and_our_client(many, images):
         assert_same(ours[output["name"]], values)
 
 
-def test_a_batch_of_large_outputs_does_not_overflow_its_link(nodes, tmp_path, images):
-    tiled = [
-        variants.constant("times", [1, 90_000]),
-        variants.node("Tile", ["raw", "times"], ["map"]),
-    ]
+@pytest.fixture
+def large_model(nodes, tmp_path):
+    """Deployed, and giving 3.6 MB for each image."""
+    times = variants.constant("times", [1, 90_000])
+    tiled = [times, variants.node("Tile", ["raw", "times"], ["map"])]
     nodes.run("deploy", model := variants.ending_in(tmp_path / "fashion.onnx", tiled, ["map"]))
-    # All sixteen, of 3.6 MB each, are ready at once.
+    return model
+
+
+def test_a_batch_of_large_outputs_does_not_overflow_its_link(nodes, large_model, images):
+    # All sixteen are ready at once.
     nodes.server("--inject-median-ms=1000").ready()
     with Triton(nodes.frontend(), "http") as triton:
         found = triton.result(images[:16]).as_numpy("map")
-    variants.assert_same(found, variants.run(model, images[:16])["map"])
+    variants.assert_same(found, variants.run(large_model, images[:16])["map"])
+
+
+def test_large_outputs_count_against_memory_until_they_are_read(nodes, large_model, images):
+    nodes.server().ready()
+    nodes.environment["TAILCUT_MAX_BUFFERED_MB"] = "40"
+    fleet = nodes.frontend()
+
+    def ask(rows: int):
+        connection = nodes.enter_context(closing(HTTPConnection(fleet.http)))
+        body = json_request(images[:rows], {"binary_data_output": True})
+        connection.request("POST", INFER, json.dumps(body))
+        return nodes.enter_context(connection.getresponse())
+
+    assert ask(9).status == 413
+    unread = ask(8)
+    assert (unread.status, ask(8).status) == (200, 429)
+    unread.read()
+    wait_until(lambda: ask(8).status == 200, "the memory to be free")

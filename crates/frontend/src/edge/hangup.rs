@@ -90,12 +90,24 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &SharedSocket<S> {
         cx: &mut Context<'_>,
         buf: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(buf)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.lock().unwrap().socket.is_write_vectored()
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         let state = &mut *self.0.lock().unwrap();
-        if let sent @ 1.. = state.sent_early.min(buf.len()) {
+        if let sent @ 1.. = state.sent_early.min(bufs.iter().map(|buf| buf.len()).sum()) {
             state.sent_early -= sent;
             return Poll::Ready(Ok(sent));
         }
-        let written = Pin::new(&mut state.socket).poll_write(cx, buf);
+        let written = Pin::new(&mut state.socket).poll_write_vectored(cx, bufs);
         state.is_backed_up = written.is_pending();
         written
     }

@@ -12,6 +12,7 @@ use super::error::Error;
 use super::relay::Escort;
 use super::reply::Reply;
 use super::request::Question;
+use super::selection::reserve;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
 use crate::dispatch::{Prediction, Request};
@@ -28,7 +29,7 @@ impl Edge {
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let Question { bundle, options, selection, .. } = &batch.question;
-        selection.check_size(bundle.manifest(), batch.rows())?;
+        let lease = reserve(self.memory_of(caller.tenant), bundle.manifest(), batch.rows())?;
         let deadline = self.deadline(bundle, caller.arrived, options.timeout);
         let writing = selection.time_to_write(bundle.manifest(), batch.rows());
         let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
@@ -42,12 +43,12 @@ impl Edge {
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
-            return Reply::new(batch.question, rows).map(write).map_err(explain);
+            return Reply::new(batch.question, rows, lease).map(write).map_err(explain);
         };
 
         let (bundle, answered) = (bundle.clone(), rows.clone());
         let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
-        let job = move || Ok(Reply::new(batch.question, answered).map(write));
+        let job = move || Ok(Reply::new(batch.question, answered, lease).map(write));
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {

@@ -49,8 +49,13 @@ impl Memory {
         self.lease().attach(bytes)
     }
 
+    /// The most that large things may take up.
+    pub fn for_large(&self) -> usize {
+        self.limit / 4 * 3
+    }
+
     fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
-        let limit = if is_small { self.limit } else { self.limit / 4 * 3 };
+        let limit = if is_small { self.limit } else { self.for_large() };
         let grown = |held| Some(held + bytes).filter(|&held| held <= limit);
         if self.held.fetch_update(Relaxed, Relaxed, grown).is_err() {
             let (whose, flag) = match self.whole {
@@ -77,7 +82,12 @@ impl Lease {
     /// As [`Memory::hold`], for bytes that were counted while they grew.
     pub fn attach(mut self, bytes: Bytes) -> Result<Bytes, Error> {
         self.grow_to(bytes.len())?;
-        Ok(Bytes::from_owner(Leased { bytes, _lease: self }))
+        Ok(self.end_with(bytes))
+    }
+
+    /// Lasts as long as `bytes` do, whatever their size.
+    pub fn end_with(self, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(Leased { bytes, _lease: self })
     }
 }
 

@@ -7,6 +7,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Refusal;
 
 use super::error::{Error, Reason};
+use super::memory::Lease;
 use super::request::Question;
 use super::selection::Source;
 use super::tensors::Tensor;
@@ -18,6 +19,8 @@ pub struct Reply {
     pub bundle: Arc<Bundle>,
     pub id: Option<Arc<str>>,
     pub tensors: Vec<Tensor>,
+    /// The memory that was set aside for large outputs.
+    pub lease: Option<Lease>,
     rows: Vec<Row>,
 }
 
@@ -32,7 +35,7 @@ pub enum Parameter<'a> {
 impl Reply {
     /// A refused row refuses the whole request unless the client allowed otherwise: one that
     /// takes the argmax of every row would read a row of NaN as class 0, which is a guess.
-    pub fn new(question: Question, rows: Vec<Row>) -> Result<Self, Error> {
+    pub fn new(question: Question, rows: Vec<Row>, lease: Option<Lease>) -> Result<Self, Error> {
         let Question { bundle, id, options, selection } = question;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
         match refusals().next() {
@@ -53,7 +56,7 @@ impl Reply {
         let wanted = selection.outputs.iter().filter(|it| is_exact || it.source == Source::Scores);
         let outputs: Vec<_> = rows.iter().map(|row| Some(&row.as_ref().ok()?.scores)).collect();
         let tensors = wanted.map(|wanted| Tensor::new(&bundle, wanted, &outputs));
-        Ok(Self { tensors: tensors.collect::<Result<_, _>>()?, bundle, id, rows })
+        Ok(Self { tensors: tensors.collect::<Result<_, _>>()?, bundle, id, lease, rows })
     }
 
     /// The scores of the first row that was answered.

@@ -1,11 +1,13 @@
 //! Which of a model's outputs a request wants, and how.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_bundle::Manifest;
-use tailcut_bundle::others::{ANY_SIZE, Element};
+use tailcut_bundle::others::{ANY_SIZE, Element, MAX_OUTPUT_BYTES};
 
 use super::error::{Error, Reason};
+use super::memory::{Lease, Memory, SMALL_BYTES};
 
 /// Up to this long, a response is written on the runtime's thread.
 const LIGHT_WRITING: Duration = Duration::from_micros(400);
@@ -16,7 +18,6 @@ const TO_NAME: Duration = Duration::from_nanos(500);
 const TO_COPY: Duration = Duration::from_nanos(2);
 /// Stands in for a side that only running the model can tell.
 const GUESSED_SIDE: usize = 128;
-const MOST_VALUES: usize = 1 << 26;
 
 /// What a request says about one output.
 #[derive(Clone, Copy)]
@@ -92,16 +93,6 @@ impl Selection {
         self.is_by_name && self.outputs.iter().any(|wanted| wanted.source != Source::Scores)
     }
 
-    pub fn check_size(&self, manifest: &Manifest, rows: usize) -> Result<(), Error> {
-        let each: usize = self.outputs.iter().map(|wanted| wanted.source.values(manifest)).sum();
-        if rows > 1 && rows * each > MOST_VALUES {
-            let most = (MOST_VALUES / each).max(1);
-            let advice = format!("the response would be too large; send at most {most} rows");
-            return Err(Error::new(Reason::TooLarge, advice));
-        }
-        Ok(())
-    }
-
     /// The time to set aside for writing the response, if it is enough to need a worker.
     pub fn time_to_write(&self, manifest: &Manifest, rows: usize) -> Option<Duration> {
         let time = |&Wanted { source, binary, classes }: &Wanted| {
@@ -115,6 +106,30 @@ impl Selection {
         let time = self.outputs.iter().map(time).sum::<Duration>() * rows as u32;
         (time > LIGHT_WRITING).then_some(time)
     }
+}
+
+/// Sets memory aside for the outputs of a batch, if they are large. Servers send all of a model's
+/// outputs, whichever were asked for.
+pub fn reserve(
+    memory: &Arc<Memory>,
+    manifest: &Manifest,
+    rows: usize,
+) -> Result<Option<Lease>, Error> {
+    let bytes =
+        |it: Source| it.values(manifest) * it.datatype(manifest).size().unwrap_or(GUESSED_SIDE);
+    let each = Source::all(manifest).map(bytes).sum::<usize>().min(MAX_OUTPUT_BYTES);
+    if rows * each <= SMALL_BYTES {
+        return Ok(None);
+    } else if rows * each > memory.for_large() {
+        let most = memory.for_large() / each;
+        let advice = format!(
+            "the response would be too large; send at most {most} rows, or raise `--max-buffered-mb`"
+        );
+        return Err(Error::new(Reason::TooLarge, advice));
+    }
+    let mut lease = memory.lease();
+    lease.grow_to(rows * each)?;
+    Ok(Some(lease))
 }
 
 impl Source {

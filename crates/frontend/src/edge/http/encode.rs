@@ -1,11 +1,11 @@
 //! Writes an inference response: JSON, which raw tensors may follow.
 
-use hyper::StatusCode;
+use http_body_util::Full;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use serde::{Serialize, Serializer};
 use tailcut_bundle::others::Element;
 
-use super::{JSON_LENGTH, Response, json_response, to_json};
+use super::{JSON_LENGTH, Response, to_json};
 use crate::edge::reply::Reply;
 use crate::edge::tensors::Tensor;
 
@@ -88,14 +88,17 @@ pub fn response(reply: Reply) -> Response {
         outputs: outputs.collect(),
     });
     let mut raw = reply.tensors.iter().filter(|tensor| tensor.binary).peekable();
-    if raw.peek().is_none() {
-        return json_response(StatusCode::OK, body);
-    }
-    let json_length = body.len();
+    let json_length = raw.peek().map(|_| body.len());
     raw.for_each(|tensor| body.extend_from_slice(&tensor.data));
-    let mut response = Response::new(body.into());
-    let headers = response.headers_mut();
-    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
-    headers.insert(&JSON_LENGTH, json_length.into());
+    let body = match reply.lease {
+        Some(lease) => lease.end_with(body.into()),
+        None => body.into(),
+    };
+    let mut response = Response::new(Full::new(body));
+    let kind = if json_length.is_some() { "application/octet-stream" } else { "application/json" };
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(kind));
+    if let Some(length) = json_length {
+        response.headers_mut().insert(&JSON_LENGTH, length.into());
+    }
     response
 }
