@@ -64,6 +64,9 @@ If you read only three, take 01, 22 and 26.
 - [58](58-containers.md) The image, the chart, and a bug that only containers found
 - [112](112-upgrading-tailcut.md) Upgrading tailcut itself, from a release that cannot negotiate
 - [113](113-counting-servers.md) What to scale on, and how a chart deploys a bundle
+- [80](80-rows-that-affect-each-other.md) Batching only what the graph shows to be safe
+- [81](81-poison.md) One input, two servers
+- [82](82-catching-a-liar.md) Catching a server that is sometimes wrong
 
 ## Measuring
 - [08](08-a-load-generator-that-measures-the-fleet.md) A load generator that measures the fleet, not itself
