@@ -217,7 +217,7 @@ fn a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not() {
         }
         tries.push(scene.sent.len() - before);
     }
-    assert_eq!((tries[0], tries[100..].iter().max()), (2, Some(&1)));
+    assert_eq!((tries[0], tries[150..].iter().max()), (2, Some(&1)));
     assert!(scene.outcomes.iter().all(|outcome| *outcome == Ok("full")));
 }
 
@@ -227,11 +227,11 @@ fn frontends_that_keep_falling_silent_get_a_tenth_more_calls_at_most() {
     for _ in 0..20_000 {
         let link = scene.call(None);
         scene.frozen = vec![link];
-        scene.wait_ms(20);
+        scene.wait_ms(30);
         scene.respond(scene.sent.len() - 1, "answer", None);
         scene.alive(link, true);
     }
-    assert!((21_000..=22_512).contains(&scene.sent.len()), "{}", scene.sent.len());
+    assert!((21_000..=22_040).contains(&scene.sent.len()), "{}", scene.sent.len());
 }
 
 #[test]
@@ -311,4 +311,34 @@ fn a_refusal_does_not_wait_past_the_deadline_for_a_frozen_frontend() {
     scene.respond(1, "too late", Some(Refusal::Deadline));
     scene.wait_ms(1);
     assert_eq!(scene.outcomes, [Ok("too late")]);
+}
+
+#[test]
+fn on_a_slow_and_uneven_path_few_calls_are_pinged_for_or_moved() {
+    let mut scene = Scene::new(8);
+    scene.frozen = scene.links.iter().map(|(link, _)| *link).collect();
+    for number in 0..1000 {
+        let (pings, delay) = (scene.client.status(scene.now).stats.pings, [1, 5, 7, 6][number % 4]);
+        let link = scene.call(None);
+        scene.wait_ms(delay);
+        scene.acknowledge("receipt");
+        if scene.client.status(scene.now).stats.pings > pings {
+            scene.wait_ms(2);
+            scene.alive(link, true);
+        }
+        scene.respond(scene.sent.len() - 1, "answer", None);
+    }
+    let stats = scene.client.status(scene.now).stats;
+    assert!(stats.pings < 100 && stats.resent < 20, "{stats:?}");
+}
+
+#[test]
+fn when_our_own_path_stalls_the_moves_do_not_add_up_to_a_flood() {
+    let mut scene = Scene::new(64);
+    scene.frozen = scene.links.iter().map(|(link, _)| *link).collect();
+    for _ in 0..150 {
+        scene.call(None);
+        scene.wait_ms(2);
+    }
+    assert!(scene.sent.len() < 200, "{}", scene.sent.len());
 }

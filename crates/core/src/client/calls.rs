@@ -74,6 +74,10 @@ impl<C: Cargo> Calls<C> {
         Some(call)
     }
 
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
     }

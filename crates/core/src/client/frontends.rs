@@ -61,9 +61,9 @@ pub struct Frontend {
     pub last_heard: Time,
     /// When the ping left that it has not answered.
     pub pinged_at: Option<Time>,
-    /// The quickest recent answer.
-    round_trip: Duration,
     state: State,
+    /// On this connection.
+    has_spoken: bool,
     wanted: bool,
     failures: u32,
     rests_until: Time,
@@ -90,26 +90,16 @@ impl Frontend {
         Action::Send { link: self.link, message: FromClient::Ping { sent_at: now } }
     }
 
-    pub fn is_alive(&mut self, ready: bool, now: Time) {
-        if let Some(took) = self.pinged_at.take().map(|at| now - at) {
-            if self.state == State::Silent {
-                self.rests_until = self.rests_until.max(now + took.min(LONGEST_REST));
-            }
-            // One stall must not pass for distance.
-            self.round_trip = took.min(self.round_trip * 3 / 2 + Duration::from_micros(100));
+    /// Returns how long its ping took, unless that included connecting.
+    pub fn is_alive(&mut self, ready: bool, now: Time) -> Option<Duration> {
+        let was = std::mem::replace(&mut self.state, State::Up { ready });
+        let is_first = !std::mem::replace(&mut self.has_spoken, true);
+        self.failures = 0;
+        let took = now - self.pinged_at.take()?;
+        if was == State::Silent {
+            self.rests_until = self.rests_until.max(now + took.min(LONGEST_REST));
         }
-        (self.state, self.failures) = (State::Up { ready }, 0);
-    }
-
-    /// It has answered within this time.
-    pub fn took(&mut self, at_most: Duration) {
-        self.round_trip = self.round_trip.min(at_most);
-    }
-
-    /// The part of a silence that is only distance. Whatever has misled the estimate, it can cost
-    /// a call no more than its `patience`.
-    pub fn round_trip(&self, patience: Duration) -> Duration {
-        self.round_trip.min(patience)
+        (!is_first).then_some(took)
     }
 
     /// Returns whether that is news.
@@ -118,7 +108,7 @@ impl Frontend {
     }
 
     fn connect<C: Cargo>(&mut self, now: Time) -> [Action<C>; 2] {
-        self.state = State::Connecting;
+        (self.state, self.has_spoken) = (State::Connecting, false);
         [Action::Connect { link: self.link, address: self.address.clone() }, self.ping(now)]
     }
 
@@ -247,8 +237,8 @@ impl Frontends {
                     open_calls: 0,
                     last_heard: now,
                     pinged_at: None,
-                    round_trip: Duration::ZERO,
                     state: State::Down { retry_at: now },
+                    has_spoken: false,
                     wanted: true,
                     failures: 0,
                     rests_until: now,

@@ -9,6 +9,7 @@ mod api;
 mod budget;
 mod calls;
 mod frontends;
+mod round_trips;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +18,7 @@ pub use api::{Action, CallId, Cargo, Event, FromClient, FromFrontend, Reply, Sta
 use budget::Budget;
 use calls::{Call, Calls};
 use frontends::{Frontends, Health};
+use round_trips::RoundTrips;
 
 use crate::Time;
 use crate::frontend::{LinkId, Refusal};
@@ -58,6 +60,7 @@ pub struct Client<C: Cargo> {
     usual_timeout: Duration,
     frontends: Frontends,
     calls: Calls<C>,
+    round_trips: RoundTrips,
     budget: Budget,
     stats: Stats,
     actions: VecDeque<Action<C>>,
@@ -66,7 +69,11 @@ pub struct Client<C: Cargo> {
 /// The moments that matter in a call's life.
 #[derive(Clone, Copy)]
 struct Schedule {
+    /// How long a receipt may take, and then the answer to a ping.
+    receipt_wait: Duration,
     patience: Duration,
+    /// What is kept from the frontend's time. It sees any delay on the way there for itself.
+    way_back: Duration,
     response_due: Time,
     /// `None` while only its frontend knows.
     expires: Option<Time>,
@@ -81,6 +88,7 @@ impl<C: Cargo> Client<C> {
             usual_timeout: GUESSED_TIMEOUT,
             frontends: Frontends::new(config.seed),
             calls: Calls::new(),
+            round_trips: RoundTrips::default(),
             budget: Budget::new(),
             stats: Stats::default(),
             actions: VecDeque::new(),
@@ -93,7 +101,7 @@ impl<C: Cargo> Client<C> {
             Event::Call { id, caller, request, arrived, timeout } => {
                 self.calls.add(id, Call::new(caller, request, arrived, timeout));
                 self.stats.calls += 1;
-                self.budget.earn();
+                self.budget.earn(self.calls.len());
                 self.move_on(id, now);
             }
             Event::HungUp(id) => _ = self.withdraw(id),
@@ -136,7 +144,9 @@ impl<C: Cargo> Client<C> {
         frontend.last_heard = now;
         match message {
             FromFrontend::Alive { ready, usual_timeout } => {
-                frontend.is_alive(ready, now);
+                if let Some(took) = frontend.is_alive(ready, now) {
+                    self.round_trips.record(took);
+                }
                 self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
             }
             FromFrontend::Receipt { id, receipt, timeout } => {
@@ -145,10 +155,9 @@ impl<C: Cargo> Client<C> {
                 call.receipt = Some(receipt);
                 call.timeout.get_or_insert(timeout);
                 if call.tried.len() == 1 && !call.acknowledged {
-                    call.preparation = now - call.arrived;
+                    call.preparation = now - (call.arrived + self.round_trips.slow());
                 }
                 call.acknowledged = true;
-                frontend.took(now - call.arrived);
                 self.check(id, now, now);
             }
             FromFrontend::Response { id, response, refusal } => {
@@ -214,7 +223,7 @@ impl<C: Cargo> Client<C> {
 
     /// Looks at a call and its frontend, as was `due`. It ends the call, or sets its next check.
     fn check(&mut self, id: CallId, due: Time, now: Time) {
-        let Schedule { patience, response_due, expires, last_hope } = self.schedule(id);
+        let Schedule { patience, response_due, expires, last_hope, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("only open calls are checked");
         let link = *call.open.last().expect("a call with no frontend has ended");
         let frontend = self.frontends.get_mut(link).expect("it has an open call");
@@ -230,7 +239,6 @@ impl<C: Cargo> Client<C> {
         if frontend.health(now) == Health::Silent {
             return self.move_on(id, now);
         }
-        let patience = patience + frontend.round_trip(patience);
         let news_due = response_due.max(frontend.last_heard + patience);
         let next = match frontend.pinged_at {
             _ if call.acknowledged && now < news_due => news_due,
@@ -257,7 +265,11 @@ impl<C: Cargo> Client<C> {
         let has_none = call.open.is_empty();
         let has_hope = call.refusal.is_none() && expires.is_none_or(|expires| now < expires);
         let worst = if has_none { Health::Silent } else { Health::Resting };
-        if has_hope && self.send(id, worst, now) {
+        // Taking over from a frontend that has gone adds no load.
+        if has_hope && (has_none || self.budget.can_move()) && self.send(id, worst, now) {
+            if !has_none {
+                self.budget.spend_move();
+            }
             return;
         }
         if now >= last_hope {
@@ -269,13 +281,13 @@ impl<C: Cargo> Client<C> {
         }
     }
 
-    /// Returns whether there was a frontend for it, and the budget.
+    /// Returns whether there was a frontend for it.
     fn send(&mut self, id: CallId, worst: Health, now: Time) -> bool {
-        let Schedule { patience, last_hope, .. } = self.schedule(id);
+        let Schedule { receipt_wait, way_back, last_hope, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("it is open");
         let Some(frontend) = self.frontends.choose(&call.tried, worst, now) else { return false };
         if !call.tried.is_empty() {
-            if call.tried.len() >= MOST_TRIES || !self.budget.spend() {
+            if call.tried.len() >= MOST_TRIES {
                 return false;
             }
             let Stats { collected, resent, .. } = &mut self.stats;
@@ -286,11 +298,10 @@ impl<C: Cargo> Client<C> {
         call.open.push(frontend.link);
         call.acknowledged = false;
         let (request, receipt) = (call.request.clone(), call.receipt.clone());
-        // The way there and back is taken out of the frontend's time.
-        let arrived = call.arrived - frontend.round_trip(patience);
+        let arrived = call.arrived - way_back;
         let message = FromClient::Call { id, request, receipt, arrived, sent_at: now };
         self.actions.push_back(Action::Send { link: frontend.link, message });
-        let receipt_due = now + patience / 2 + frontend.round_trip(patience);
+        let receipt_due = now + receipt_wait;
         self.calls
             .check_at(id, if now < last_hope { receipt_due.min(last_hope) } else { receipt_due });
         true
@@ -301,14 +312,24 @@ impl<C: Cargo> Client<C> {
         let timeout = call.timeout.unwrap_or(self.usual_timeout);
         let last_hope = call.arrived + timeout - MARGIN.min(timeout / 8);
         let expires = call.timeout.map(|_| last_hope);
-        let Some(share) = self.patience else {
-            let response_due = call.arrived + timeout / 2;
-            return Schedule { patience: 2 * timeout, response_due, expires, last_hope };
+        // Whatever has misled the estimate, it cannot cost a call much of its time.
+        let round_trip = self.round_trips.slow().min(timeout / 8);
+        let (patience, response_due) = match self.patience {
+            None => (2 * timeout, timeout / 2),
+            Some(share) => {
+                let patience = timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+                let kept = patience * KEPT_FOR_COLLECTING + call.preparation;
+                (patience, timeout.saturating_sub(kept).min(patience * RESPONSE_DUE))
+            }
         };
-        let patience = timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        let latest = timeout.saturating_sub(patience * KEPT_FOR_COLLECTING + call.preparation);
-        let response_due = call.arrived + latest.min(patience * RESPONSE_DUE);
-        Schedule { patience, response_due, expires, last_hope }
+        Schedule {
+            receipt_wait: (patience / 2).max(round_trip * 3 / 2),
+            patience: patience.max(round_trip * 3 / 2),
+            way_back: round_trip / 2,
+            response_due: call.arrived + response_due,
+            expires,
+            last_hope,
+        }
     }
 
     /// The only way for a call to leave the table. A frontend that wakes finds the cancellation
