@@ -20,7 +20,7 @@ import pytest
 from PIL import Image
 from tritonclient.utils import InferenceServerException
 
-from clients import TRANSPORTS, Triton
+from clients import TRANSPORTS, Triton, connect, read_response
 from fleets import (
     DEMO_BUNDLE,
     PATIENCE_S,
@@ -68,6 +68,12 @@ def test_tritonclient_gets_what_a_frontend_gives(fleet, proxy, transport, images
 def test_its_own_paths_take_only_get(proxy):
     with pytest.raises(HTTPError, match="405"):
         urlopen(f"http://{proxy.http}/v2/health/live", data=b"")
+
+
+def test_an_odd_target_costs_only_its_own_request(proxy):
+    with connect(proxy.http) as connection:
+        connection.sendall(b"GET http://host?a HTTP/1.1\r\n\r\n")
+        assert read_response(connection)[1]["reason"] == "unknown_path"
 
 
 def test_curl_posts_a_photo(proxy, images, oracle):

@@ -60,7 +60,9 @@ impl RequestHead {
     pub fn to_request<B>(&self, body: B) -> io::Result<Request<B>> {
         let mut request = Request::new(body);
         *request.method_mut() = Method::from_bytes(&self.method).map_err(malformed)?;
-        *request.uri_mut() = Uri::from_maybe_shared(self.target.clone()).map_err(malformed)?;
+        // What follows the host in `http://host?a` is no URI. One caller's odd target must not end
+        // the connection for all, so it is left to find nothing at `/`.
+        *request.uri_mut() = Uri::from_maybe_shared(self.target.clone()).unwrap_or_default();
         *request.headers_mut() = self.headers.parse()?;
         Ok(request)
     }
