@@ -13,6 +13,9 @@ If you read only three, take 01, 22 and 26.
 - [22](22-when-to-rebuild.md) When to send parity, and when to use it
 - [23](23-the-budget-and-overload.md) The budget for extra work, and overload
 - [57](57-a-client-that-moves-on.md) A client that moves on from a frozen frontend
+- [100](100-receipts.md) Receipts: another frontend collects the output
+- [101](101-when-to-leave-a-frontend.md) When to leave a frontend
+- [102](102-the-proxy-and-envoy.md) The proxy's wire, the Python client, and Envoy
 
 ## Codes and training
 - [29](29-parity-or-slots.md) `parity` against `slots`, under load
