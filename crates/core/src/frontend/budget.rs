@@ -20,11 +20,15 @@ const MOST_SAVED: f32 = 50.0;
 const RESENDS_PER_QUERY: f32 = 0.1;
 /// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
 const MOST_RESENDS_SAVED: f32 = 100.0;
-/// How far each refusal lowers the ceiling. It comes back as far in five seconds.
+/// How far each refusal lowers the ceiling.
 const CEILING_STEP: f32 = 0.02;
+/// While none is refused it comes back ever faster: by a step in 20 s, and by nine in a minute.
+const CALM_FOR_A_STEP: f32 = 20_000.0;
+/// Where batches have fewer jobs than this, devices are often idle, and more work mostly fills that time.
+const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
 /// The queries that redundancy must save to raise it by a step. Refusals grow so steeply with the
 /// load that at this ratio the last of the redundancy does as much harm as good.
-const SAVED_PER_REFUSAL: f32 = 4.0;
+const SAVED_PER_REFUSAL: f32 = 10.0;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,
 /// unless it has doubled.
 const SMOOTHING: f32 = 0.3;
@@ -40,6 +44,8 @@ pub struct Budget {
     is_saturated: bool,
     /// Queries refused for lack of room since the last review.
     refusals: u32,
+    /// Reviews in a row with none.
+    calm_reviews: u32,
     unplaced: f32,
     allowance: f32,
     saved: f32,
@@ -72,6 +78,7 @@ impl Budget {
             usage: Usage::default(),
             is_saturated: false,
             refusals: 0,
+            calm_reviews: 0,
             unplaced: 0.0,
             allowance: LEAST_SPARE,
             saved: MOST_SAVED,
@@ -96,8 +103,11 @@ impl Budget {
 
         // A refusal is redundancy's doing only while there is some to shed.
         let (needed, refusals) = (self.needed(), std::mem::take(&mut self.refusals).min(3));
+        self.calm_reviews = if refusals > 0 { 0 } else { self.calm_reviews.saturating_add(1) };
         let lowered = (self.ceiling - CEILING_STEP * refusals as f32).max(needed);
-        self.ceiling = (self.ceiling.min(lowered) + CEILING_STEP / 50.0).min(FULL);
+        self.ceiling = (self.ceiling.min(lowered)
+            + CEILING_STEP * self.calm_reviews as f32 / CALM_FOR_A_STEP)
+            .min(FULL);
 
         let lanes = self.most_lanes.max(QUIET - needed).min(self.ceiling - needed);
         self.allowance = (lanes / needed).clamp(ALLOWANCE.0, ALLOWANCE.1);
@@ -113,7 +123,10 @@ impl Budget {
 
     pub fn room(&self) -> Room {
         // Slower jobs hold their lanes for longer, which slows them again.
-        let crowding = self.usage.crowding.clamp(0.0, 0.8);
+        let mut crowding = self.usage.crowding.clamp(0.0, 0.8);
+        if self.usage.batch_rows > 0.0 {
+            crowding *= (self.usage.batch_rows / ROWS_WHEN_NEVER_IDLE).min(1.0).powi(2);
+        }
         Room {
             allowance: self.allowance,
             spent: (self.usage.extra / self.needed()).min(ALLOWANCE.1),

@@ -343,7 +343,6 @@ impl<C: Code, T> Frontend<C, T> {
         if task.tried.len() >= MOST_TRIES || now >= task.schedule.last_start {
             return None;
         }
-        let longest_wait = self.longest_wait(&task.schedule, now);
         let mut places = match task.group {
             Some(group) => self.places_of(group),
             None => self.flights_of(id).map(|(place, _)| place).collect(),
@@ -353,7 +352,7 @@ impl<C: Code, T> Frontend<C, T> {
         // In a small fleet, sharing a server with the group beats not running at all.
         (self.servers.route(&Needs { apart_from: &places, ..needs }, &mut self.rng, now))
             .or_else(|| self.servers.route(&needs, &mut self.rng, now))
-            .filter(|route| route.wait <= longest_wait)
+            .filter(|route| route.wait <= self.longest_wait_at(id, route, now))
     }
 
     /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
@@ -362,13 +361,31 @@ impl<C: Code, T> Frontend<C, T> {
         if self.budget.is_saturated() { schedule.safe_wait() } else { schedule.risky_wait(now) }
     }
 
+    /// The same for one more job of a task. While nothing is wrong, redundancy takes only a lane
+    /// that is free or about to be: in a queue it would turn away the queries that it protects.
+    fn longest_wait_at(&self, id: JobId, route: &Route, now: Time) -> Duration {
+        let Some(task) = self.tasks.get(id) else { return Duration::ZERO };
+        let is_safe =
+            |&member: &JobId| !self.tasks.is_awaited(member) || self.counted_on(member) > 0;
+        let is_precaution = match self.group_of(id).filter(|_| task.role.is_parity()) {
+            Some(group) => group.members().iter().all(is_safe),
+            None => self.counted_on(id) > 0,
+        };
+        let longest = self.longest_wait(&task.schedule, now);
+        if is_precaution && !route.is_batch {
+            longest.min(task.schedule.timing.turn / 8)
+        } else {
+            longest
+        }
+    }
+
     /// Sends one job for the task.
     fn send(&mut self, id: JobId, route: Route, now: Time) {
         let Some(task) = self.tasks.get(id) else { return };
         let (link, policy) = (route.place.link, self.config.policy);
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
-        let longest_wait = self.longest_wait(&task.schedule, now);
+        let longest_wait = self.longest_wait_at(id, &route, now);
         let pulse = task.plan.heartbeat;
         let task = self.tasks.get_mut(id).expect("it was just there");
         task.tried.push(link);
@@ -377,7 +394,7 @@ impl<C: Code, T> Frontend<C, T> {
         let patience = if policy.is_blind() {
             last_start - now
         } else if task.tried.len() < PATIENT_TRY.min(self.servers.holding(task.code.digest())) {
-            route.wait + task.schedule.patience()
+            (route.wait + task.schedule.patience()).min(longest_wait.max(route.wait))
         } else {
             longest_wait
         };

@@ -54,7 +54,8 @@ fn a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed() {
     let mut h = Harness::new(Policy::Auto, 2, 2);
     (0..64).for_each(|input| h.query(input));
     assert!(h.outcomes.is_empty());
-    assert!(h.sent.iter().all(|sent| sent.job.patience > Duration::from_millis(20)));
+    let mut queries = h.sent.iter().filter(|sent| !sent.job.extra);
+    assert!(queries.all(|sent| sent.job.patience > Duration::from_millis(20)));
 }
 
 #[test]

@@ -171,7 +171,7 @@ impl Link {
         self.has_overdue_job
     }
 
-    fn runs_batches(&self) -> bool {
+    pub fn runs_batches(&self) -> bool {
         self.load.opening.is_some_and(|opening| opening.is_batch)
     }
 

@@ -285,7 +285,7 @@ impl Servers {
         let link = self.links.iter().find(|link| {
             link.condition.is_due_a_probe(now) && link.flights().is_empty() && link.serves(bundle)
         })?;
-        Some(Route { place: link.place(), wait: Duration::ZERO })
+        Some(Route { place: link.place(), wait: Duration::ZERO, is_batch: link.runs_batches() })
     }
 
     pub fn probed(&mut self, id: LinkId, now: Time) {

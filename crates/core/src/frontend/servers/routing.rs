@@ -33,6 +33,8 @@ pub struct Route {
     pub place: Place,
     /// How long the job is expected to queue there.
     pub wait: Duration,
+    /// Whether that is for the next batch, and so no sign that the server is full.
+    pub is_batch: bool,
 }
 
 /// Lower is better, and each field outranks those below it.
@@ -65,7 +67,14 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             // The noise breaks ties, so that frontends do not all favour the same server.
             load: fullness + own + rng.random::<f32>() * 1e-3,
         };
-        (cost, Route { place: link.place(), wait: wait.unwrap_or_default() })
+        (
+            cost,
+            Route {
+                place: link.place(),
+                wait: wait.unwrap_or_default(),
+                is_batch: link.runs_batches(),
+            },
+        )
     };
     let taken =
         |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
