@@ -202,11 +202,13 @@ impl Latency {
         })
     }
 
-    /// Until there are samples, we guess that any job takes half of the time allowed.
+    /// Until there are enough samples, we guess that any job takes half of the time allowed. The
+    /// first few do show how late is too late to start one.
     pub fn timing(&self, role: Role, allowed: Duration) -> Timing {
+        let quickest = || self.service.window.0.iter().copied().reduce(f32::min);
         self.measured(role).unwrap_or_else(|| Timing {
             measured: false,
-            quick: allowed.mul_f32(0.41),
+            quick: quickest().map_or(allowed.mul_f32(0.41), |it| Duration::from_secs_f32(0.9 * it)),
             median: allowed / 2,
             nearly_all: allowed.mul_f32(0.74),
             overdue: allowed.mul_f32(0.83),
