@@ -92,3 +92,4 @@ If you read only three, take 01, 22 and 26.
 - [60](60-the-audit.md) The audit from outside, and what it found
 - [61](61-as-a-new-user.md) Following the README as a new user
 - [62](62-reading-it-all.md) Reading it all: four states that never recovered
+- [120](120-trying-to-break-it.md) Trying to break it again: the twelve findings varied, and their siblings
