@@ -107,7 +107,10 @@ def _start_clients(plan, fleet, venue, sent) -> list:
     rate = plan.queries_per_s / plan.clients
     loads = [(load.Client, f"client{index}", rate, count) for index, count in enumerate(sent)]
     loads.append((Photographer, "photos", plan.photos_per_s, CONTEXT.RawValue("q")))
-    loads.append((load.OtherModels, "others", plan.other_queries_per_s, CONTEXT.RawValue("q")))
-    for kind, name, per_s, count in loads:
-        clients.append(in_process(load.run, kind, name, venue, per_s, random.random(), count))
+    # Their tensors are far larger, so they too take more than one process.
+    for index in range(count := -(-plan.clients // 3)):
+        per_s = plan.other_queries_per_s / count
+        loads.append((load.OtherModels, f"others{index}", per_s, CONTEXT.RawValue("q")))
+    for kind, name, per_s, counter in loads:
+        clients.append(in_process(load.run, kind, name, venue, per_s, random.random(), counter))
     return clients

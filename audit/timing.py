@@ -51,8 +51,9 @@ class Deadlines:
         # Without a `timeout`, a proxy learns the deadline only when a receipt reaches it.
         untold = exchange.door.startswith("proxy") and not exchange.timeout_us
         if not exchange.stamps or untold or life.is_old:
-            self.counts["requests timed by the client"] += 1
-            late_s = exchange.ended - max([exchange.sent, *woke]) - allowed_s
+            self.counts["requests timed loosely"] += 1
+            sent, ended = exchange.stamps or (exchange.sent, exchange.ended)
+            late_s = ended - max([sent, *woke]) - allowed_s
             if late_s > self.grace_s:
                 yield "in time", f"ended {late_s:.3f} s after its deadline"
             return

@@ -172,14 +172,14 @@ class Http(Line):
     async def post(self, path: str, headers: dict, body: bytes) -> tuple[int, dict, bytes]:
         head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         head = f"POST {path} HTTP/1.1\r\nhost: audit\r\ncontent-length: {len(body)}\r\n{head}\r\n"
-        self.headers, self.body, self.responses, self.left = {}, b"", 0, None
+        self.headers, self.body, self.responses, self.left = {}, bytearray(), 0, None
         self.parser = httptools.HttpResponseParser(self)
         self.send(head.encode() + body)
         while not self.responses:
             self.parser.feed_data(await self.receive())
         if self.responses > 1:
             raise Unasked(self.body[-200:])
-        return self.parser.get_status_code(), self.headers, self.body
+        return self.parser.get_status_code(), self.headers, bytes(self.body)
 
     def on_header(self, name, value):
         self.headers[name.decode().lower()] = value.decode()
@@ -195,6 +195,7 @@ class Http(Line):
 class Grpc(Line):
     alpn = "h2"
     reusable = True
+    frames = b""
 
     async def connect(self, *arguments):
         await super().connect(*arguments)
@@ -214,7 +215,7 @@ class Grpc(Line):
         head = {":method": "POST", ":scheme": "http", ":path": method, ":authority": "audit"}
         head |= {"content-type": "application/grpc", "te": "trailers", **headers}
         self.h2.send_headers(stream, head.items())
-        rest, self.left = struct.pack(">BI", 0, len(message)) + message, None
+        rest, self.left = memoryview(struct.pack(">BI", 0, len(message)) + message), None
         fields, body, done = {}, b"", False
         while not done:
             if rest:
@@ -233,10 +234,10 @@ class Grpc(Line):
         fields["grpc-message"] = unquote(fields.get("grpc-message", ""))
         return fields, body[5:]
 
-    def _send_what_fits(self, stream, rest: bytes) -> bytes:
+    def _send_what_fits(self, stream, rest: memoryview) -> memoryview:
         frame = self.h2.max_outbound_frame_size
         while size := min(len(rest), self.h2.local_flow_control_window(stream), frame):
-            self.h2.send_data(stream, rest[:size], end_stream=size == len(rest))
+            self.h2.send_data(stream, bytes(rest[:size]), end_stream=size == len(rest))
             rest = rest[size:]
         if data := self.h2.data_to_send():
             self.send(data)
@@ -246,7 +247,7 @@ class Grpc(Line):
         state = self.h2.state_machine
         events = []
         # A frame at a time: after GOAWAY, h2 would refuse the response that is still owed.
-        self.frames = getattr(self, "frames", b"") + data
+        self.frames += data
         while len(self.frames) >= (end := 9 + int.from_bytes(self.frames[:3])):
             frame, self.frames = self.frames[:end], self.frames[end:]
             events += self.h2.receive_data(frame)
