@@ -9,8 +9,6 @@ DEADLINE_MS = 300
 DRAIN_MS = 3000
 # The part of the injected delay that a small parity query does not save. This low, it is sent late.
 FIXED_SHARE = 0.25
-# A response may be this late by the kernel's clock, beyond the pauses that were recorded.
-LATE_MS = 5
 TENANTS = ("north", "south")
 # A frontend takes the next at each restart, and they begin at different ones.
 GATHER_US = (0, 500, 2000)
@@ -44,7 +42,9 @@ class Plan:
     reconstructions: int
     multiple_losses: int
     of_each_kind: int
-    # For exchanges without the kernel's timestamps, whose times hold the client's own delays.
+    # How late a response may be by the kernel's clock, beyond the pauses that were recorded.
+    late_ms: float | None
+    # How late it may be without that limit, or without the kernel's timestamps.
     grace_s: float
     # Adds what takes long: outages that outlast a lease, an upgrade, and the loss of etcd's data.
     thorough: bool
@@ -74,6 +74,7 @@ FULL = Plan(
     reconstructions=10_000,
     multiple_losses=1_000,
     of_each_kind=300,
+    late_ms=5,
     grace_s=1,
     thorough=True,
 )
@@ -95,6 +96,7 @@ SHORT = Plan(
     reconstructions=20,
     multiple_losses=0,
     of_each_kind=0,
+    late_ms=None,
     grace_s=20,
     thorough=False,
 )

@@ -9,6 +9,7 @@ import numpy as np
 
 from . import photos
 from .models import DEFAULT_MIN_CONFIDENCE, GIVES_NAN, SHADES
+from .plan import Plan
 from .record import Exchange, History, Life
 from .reference import versions
 from .timing import Deadlines, Pauses
@@ -61,8 +62,8 @@ class Findings:
         self.requests |= other.requests
 
 
-def check(exchanges, history: History, folder: Path, grace_s: float) -> Findings:
-    checker = Checker(history, folder, grace_s)
+def check(exchanges, history: History, folder: Path, plan: Plan) -> Findings:
+    checker = Checker(history, folder, plan)
     for exchange in exchanges:
         for promise, what in checker.breaches(exchange):
             about = f"{exchange.id} for {exchange.model} to {exchange.door} by {exchange.transport}"
@@ -71,11 +72,11 @@ def check(exchanges, history: History, folder: Path, grace_s: float) -> Findings
 
 
 class Checker:
-    def __init__(self, history: History, folder: Path, grace_s: float):
+    def __init__(self, history: History, folder: Path, plan: Plan):
         self.history, self.folder, self.versions = history, folder, versions(folder)
         self.found = Findings()
         self.counts = self.found.counts
-        self.deadlines = Deadlines(Pauses(folder), grace_s, self.counts)
+        self.deadlines = Deadlines(Pauses(folder), plan, self.counts)
         self.spans = {
             name: [span for span in history.spans if span.door == name] for name in history.lives
         }
@@ -121,7 +122,9 @@ class Checker:
                     f"neither answer nor reason: {exchange.status} {exchange.error}",
                 )
         if not exchange.deserves:
-            yield from self.deadlines.breaches(exchange, self._life(exchange), spans)
+            yield from self.deadlines.breaches(
+                exchange, self._life(exchange), self.spans[exchange.door]
+            )
 
     def _refusal(self, exchange, reason, spans):
         if not exchange.deserves:

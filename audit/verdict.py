@@ -21,8 +21,8 @@ KINDS = [
 ]
 
 
-def _check_client(path, history, grace_s) -> Findings:
-    return responses.check(read_pickles(path), history, path.parent.parent, grace_s)
+def _check_client(path, history, plan) -> Findings:
+    return responses.check(read_pickles(path), history, path.parent.parent, plan)
 
 
 def judge(folder: Path) -> Findings:
@@ -30,7 +30,7 @@ def judge(folder: Path) -> Findings:
     found = Findings(history.counts.copy(), list(history.breaches))
     paths = list(folder.glob("exchanges/*"))
     with ProcessPoolExecutor(len(paths), CONTEXT, die_with_parent) as pool:
-        for part in [pool.submit(_check_client, path, history, plan.grace_s) for path in paths]:
+        for part in [pool.submit(_check_client, path, history, plan) for path in paths]:
             found.add(part.result())
     found.breaches += groups.check(found, read_audit_logs(folder), versions(folder))
 
@@ -47,7 +47,7 @@ def judge(folder: Path) -> Findings:
         "multiple losses": plan.multiple_losses,
         **{f"photos exact: {form}": plan.of_each_kind for form in photos.FORMS},
         **dict.fromkeys(KINDS, plan.of_each_kind),
-        "requests timed by the kernel": counts["requests"] // 2,
+        "requests timed closely": counts["requests"] // 2 if plan.late_ms else 0,
         f"photos reconstructed: {photos.LOSSLESS}": plan.of_each_kind,
     }.items():
         if counts[name] < least:

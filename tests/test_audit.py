@@ -10,6 +10,7 @@ import numpy as np
 import onnxruntime
 
 from audit import groups, responses
+from audit.plan import FULL, SHORT, Plan
 from audit.record import Absence, Exchange, History, Sighting, read_audit_logs, read_pickles
 from audit.reference import versions
 
@@ -35,6 +36,7 @@ class Record:
     history: History
     exchanges: list[Exchange]
     log: list[dict]
+    plan: Plan = SHORT
 
     def __post_init__(self):
         self.victim = self.rebuilt()[0].id
@@ -46,7 +48,7 @@ class Record:
         return cls(folder, history, exchanges, read_audit_logs(folder))
 
     def broken_promises(self) -> set[str]:
-        found = responses.check(self.exchanges, self.history, self.folder, grace_s=20)
+        found = responses.check(self.exchanges, self.history, self.folder, self.plan)
         # Computing them all again for every plant would take a minute.
         found.reconstructions = [each for each in found.reconstructions if each[0] == self.victim]
         breaches = found.breaches + groups.check(found, self.log, versions(self.folder))
@@ -117,6 +119,7 @@ def a_response_six_milliseconds_late(record):
     """Long after the audit, so that no recorded pause explains it."""
     answer = record.answer("exact", timeout_us=300_000)
     answer.stamps = answer.ended + 1000, answer.ended + 1000.306
+    record.plan, record.exchanges = FULL, [answer]
 
 
 @breaks("marked")
