@@ -73,9 +73,12 @@ def test_a_frozen_server_costs_no_copy_of_a_new_input_its_answer(start_fleet, im
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
-def test_a_frozen_server_gives_a_marked_reconstruction(start_fleet, images, oracle, transport):
-    # Four clear cases, so that any fair code gets the label right.
-    batch = images[oracle.scores(images[:200]).max(axis=1).argsort()[-4:]]
+@pytest.mark.parametrize("ranks", [[1, 2, 3, 4], [1] * 4], ids=["four images", "four copies"])
+def test_a_frozen_server_gives_a_marked_reconstruction(
+    start_fleet, images, oracle, transport, ranks
+):
+    # Clear cases, so that any fair code gets the label right.
+    batch = images[oracle.scores(images[:200]).max(axis=1).argsort()[np.negative(ranks)]]
     answer, kinds = first_disturbed(start_fleet(**SLOW_MODEL), transport, batch, oracle)
 
     marks = answer.parameters
