@@ -10,6 +10,7 @@ mod code;
 mod dataset;
 mod demo;
 pub mod eval;
+pub mod files;
 mod graph;
 mod library;
 mod likeness;

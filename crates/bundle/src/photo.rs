@@ -73,7 +73,7 @@ pub(crate) fn to_row(file: &[u8], spec: &InputSpec) -> Result<Bytes, PhotoError>
     Ok(fit(image, orientation, spec))
 }
 
-fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
+pub(crate) fn open(file: &[u8]) -> Result<impl ImageDecoder, PhotoError> {
     let format = match image::guess_format(file) {
         Ok(format @ (ImageFormat::Jpeg | ImageFormat::Png)) => format,
         _ => return Err(PhotoError::UnknownFormat),
@@ -85,7 +85,7 @@ fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
     reader.limits(limits);
 
     // Only the header has been read at this point.
-    let mut decoder = reader.into_decoder()?;
+    let decoder = reader.into_decoder()?;
     let (width, height) = decoder.dimensions();
     if u64::from(width) * u64::from(height) > MAX_PIXELS
         || width.max(height) > MAX_SIDE
@@ -98,6 +98,11 @@ fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
     if format == ImageFormat::Jpeg && (too_short || !jpeg_is_whole(file)) {
         return Err(PhotoError::Damaged("the file ends before the image does".into()));
     }
+    Ok(decoder)
+}
+
+fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
+    let mut decoder = open(file)?;
     let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
     Ok((DynamicImage::from_decoder(decoder)?, orientation))
 }
