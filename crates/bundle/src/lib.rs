@@ -10,7 +10,6 @@ mod code;
 mod dataset;
 mod demo;
 pub mod eval;
-pub mod files;
 mod graph;
 mod library;
 mod likeness;

@@ -73,7 +73,7 @@ pub(crate) fn to_row(file: &[u8], spec: &InputSpec) -> Result<Bytes, PhotoError>
     Ok(fit(image, orientation, spec))
 }
 
-pub(crate) fn open(file: &[u8]) -> Result<impl ImageDecoder, PhotoError> {
+fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
     let format = match image::guess_format(file) {
         Ok(format @ (ImageFormat::Jpeg | ImageFormat::Png)) => format,
         _ => return Err(PhotoError::UnknownFormat),
@@ -85,7 +85,7 @@ pub(crate) fn open(file: &[u8]) -> Result<impl ImageDecoder, PhotoError> {
     reader.limits(limits);
 
     // Only the header has been read at this point.
-    let decoder = reader.into_decoder()?;
+    let mut decoder = reader.into_decoder()?;
     let (width, height) = decoder.dimensions();
     if u64::from(width) * u64::from(height) > MAX_PIXELS
         || width.max(height) > MAX_SIDE
@@ -98,11 +98,6 @@ pub(crate) fn open(file: &[u8]) -> Result<impl ImageDecoder, PhotoError> {
     if format == ImageFormat::Jpeg && (too_short || !jpeg_is_whole(file)) {
         return Err(PhotoError::Damaged("the file ends before the image does".into()));
     }
-    Ok(decoder)
-}
-
-fn decode(file: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> {
-    let mut decoder = open(file)?;
     let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
     Ok((DynamicImage::from_decoder(decoder)?, orientation))
 }

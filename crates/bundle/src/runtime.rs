@@ -26,7 +26,6 @@ pub struct Runtime {
     input: InputSpec,
     /// For each size.
     parity_inputs: Vec<Vec<ParityInput>>,
-    queries: Vec<(Arc<crate::code::Query>, usize)>,
     model: Model,
     parity: Option<Model>,
     interrupter: Interrupter,
@@ -63,8 +62,6 @@ pub enum RuntimeError {
     Bundle(#[from] BundleError),
     #[error(transparent)]
     Input(#[from] InputError),
-    #[error(transparent)]
-    Photo(#[from] crate::PhotoError),
     #[error("`{path}` failed to run: {problem}")]
     Failed { path: PathBuf, problem: String },
 }
@@ -108,10 +105,7 @@ impl Runtime {
         let options =
             RunOptions::new().map_err(|error| RuntimeError::Library(error.to_string()))?;
         let interrupter = Interrupter(Arc::new(options));
-        let members = bundle.manifest().code.sizes.iter().map(|size| size.members);
-        let queries = bundle.scheme.iter().flat_map(|it| it.queries.clone()).zip(members).collect();
-        let mut runtime =
-            Self { queries, input: input.clone(), parity_inputs, model, parity, interrupter };
+        let mut runtime = Self { input: input.clone(), parity_inputs, model, parity, interrupter };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run(role, &vec![1; bundle.input_bytes(role)])?;
@@ -134,15 +128,6 @@ impl Runtime {
         if inputs.len() > 1 && role == Role::Model && !self.model.outputs.others.is_empty() {
             return inputs.iter().map(|input| self.run(role, input)).collect();
         }
-        let decoded = inputs.iter().map(|input| match role {
-            Role::Model => self.input.decoded(input),
-            Role::Parity(size) => {
-                let (query, members) = &self.queries[size.index()];
-                Ok(query.finish(input, *members))
-            }
-        });
-        let decoded = decoded.collect::<Result<Vec<_>, _>>()?;
-        let inputs = &decoded.iter().map(AsRef::as_ref).collect::<Vec<_>>()[..];
         let (result, model) = match role {
             Role::Model => {
                 inputs.iter().try_for_each(|input| self.input.check(input))?;

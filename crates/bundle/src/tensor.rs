@@ -76,10 +76,6 @@ impl InputSpec {
         }
     }
 
-    pub(crate) fn has_length_of_row(&self, row: &[u8]) -> bool {
-        row.len() == self.row_bytes() || self.split(row).is_some()
-    }
-
     /// A row's pixels and its palette, which may be empty, if it has that form.
     fn split<'a>(&self, row: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
         let (pixels, palette) = row.split_at_checked(self.size().values())?;

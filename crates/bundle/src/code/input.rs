@@ -52,12 +52,7 @@ impl Input {
     }
 
     pub(super) fn parity(query: &Arc<Query>, members: &[Self]) -> Self {
-        if let Some(files) = query.of_files(members) {
-            return files.into();
-        }
-        if !query.has_files(members)
-            && members.iter().map(|member| member.as_ref().len()).sum::<usize>() <= QUICK_BYTES
-        {
+        if members.iter().map(|member| member.as_ref().len()).sum::<usize>() <= QUICK_BYTES {
             return Bytes::from(query.encode(members)).into();
         }
         let group =

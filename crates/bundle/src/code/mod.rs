@@ -23,7 +23,7 @@ use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
 
 pub use self::input::Input;
 pub use self::query::ParityInput;
-pub(crate) use self::query::Query;
+use self::query::Query;
 use crate::manifest::{SizeSpec, require};
 use crate::others::{self, Tensor};
 use crate::{Bundle, CodeName, Manifest, Output, likeness};

@@ -1,10 +1,7 @@
 //! A parity query of one size: how it is made, and which tensors its bytes are.
 
-use std::borrow::Cow;
-
 use super::grid::Grid;
 use super::{Encoder, Input, filter, sum, tile, window};
-use crate::files::{self, Parity};
 use crate::manifest::{InputSpec, SizeSpec, require};
 use crate::{CodeName, Manifest};
 
@@ -82,36 +79,8 @@ impl Query {
         self.inputs.iter().map(ParityInput::bytes).sum()
     }
 
-    /// The members' files, if they are to travel as they are.
-    pub fn of_files(&self, members: &[Input]) -> Option<bytes::Bytes> {
-        let file = |row| self.member.file_in(row).filter(|it| it.1 == Parity::Files).map(|it| it.0);
-        let files: Option<Vec<_>> = members.iter().map(Input::as_ref).map(file).collect();
-        Some(files::join(&files?, Parity::Files, |job| job.len() == self.bytes()))
-    }
-
-    /// On a server: encodes a job that came as files.
-    pub fn finish<'a>(&self, job: &'a [u8], members: usize) -> Cow<'a, [u8]> {
-        let is_whole =
-            |files: &[_]| job.len() != self.bytes() && (1..=members).contains(&files.len());
-        let Some((files, _)) = files::split(job).filter(|it| is_whole(&it.0)) else {
-            return job.into();
-        };
-        let row =
-            |file| files::join(&[file], Parity::Tiles, |row| self.member.has_length_of_row(row));
-        self.encode(&files.into_iter().map(row).map(Input::from).collect::<Vec<_>>()).into()
-    }
-
-    pub fn has_files(&self, members: &[Input]) -> bool {
-        members.iter().any(|row| self.member.file_in(row.as_ref()).is_some())
-    }
-
     pub fn encode(&self, members: &[Input]) -> Vec<u8> {
-        // A damaged photo is black here. Its own job fails, which is the one loss that its group covers.
-        let black = |_| vec![0; self.member.size().values()].into();
-        let rows =
-            members.iter().map(|row| self.member.decoded(row.as_ref()).unwrap_or_else(black));
-        let rows: Vec<_> = rows.collect();
-        let images: Vec<_> = rows.iter().map(|row| self.member.pixels(row)).collect();
+        let images: Vec<_> = members.iter().map(|row| self.member.pixels(row.as_ref())).collect();
         let members: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
         let mut query = vec![0; self.bytes()];
         let (pixels, present) = query.split_at_mut(self.inputs[0].bytes());

@@ -4,14 +4,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tailcut_bundle::files::Parity;
 use tailcut_bundle::is_small_photo;
 use tailcut_core::frontend::Refusal;
 
 use super::batch::Batch;
 use super::error::{Error, Reason};
 use super::request::Question;
-use super::settings::PhotosAs;
 use super::workers::Work;
 use super::{Caller, Edge};
 
@@ -31,15 +29,6 @@ impl Edge {
         let (count, deadline) = (files.len(), self.decode_by(&question, caller));
         let decode = async |(index, file): (usize, Bytes)| {
             let work = if is_small_photo(&file) { Work::Photo } else { Work::LargePhoto };
-            let parity = match self.settings.photos_as {
-                PhotosAs::Pixels => None,
-                PhotosAs::Files => Some(Parity::Files),
-                PhotosAs::FilesAndTiles => Some(Parity::Tiles),
-            };
-            if let (Work::Photo, Some(parity)) = (work, parity) {
-                let row = question.bundle.manifest().input.row_of_file(&file, parity)?;
-                return self.memory.hold(row);
-            }
             let bundle = question.bundle.clone();
             let job = move || match bundle.input_from_photo(&file).map_err(Error::from) {
                 Err(Error { reason, message }) if count > 1 => {

@@ -45,20 +45,6 @@ pub struct Settings {
     #[arg(long, env = "TAILCUT_DECODE_THREADS")]
     #[arg(default_value_t = 2, value_parser = value_parser!(u16).range(1..=256))]
     pub decode_threads: u16,
-
-    /// What a small photo is sent to its server as. Outside backends take only `pixels`
-    #[arg(long, env = "TAILCUT_PHOTOS_AS", value_enum, default_value = "pixels")]
-    pub photos_as: PhotosAs,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum PhotosAs {
-    /// The frontend decodes every photo
-    Pixels,
-    /// Servers decode, and a parity query is its members' files
-    Files,
-    /// Servers decode, and the frontend too for a group that sends parity
-    FilesAndTiles,
 }
 
 /// No query may hold its place for longer than this.
