@@ -37,6 +37,7 @@ If you read only three, take 01, 22 and 26.
 - [03](03-photos-and-encoding.md) Matching Pillow, and the cost of encoding
 - [41](41-small-photos-first.md) Small photos first
 - [95](95-costly-requests.md) One client's costly requests spent another's deadline
+- [97](97-a-photos-way.md) Pixels between nodes, and not floats or files
 - [96](96-logs-and-clients-that-have-gone.md) Logs that block, and clients that have gone
 - [06](06-frames-not-grpc.md) Frames on TCP between nodes, and not gRPC
 - [07](07-one-loop-per-node.md) One loop for each node, which survives being frozen
