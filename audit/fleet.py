@@ -141,8 +141,12 @@ class Frontend(Proxy):
         flags = _flags(policy=policy, gather_us=gather_us, margin_ms=margin_ms, audit_log=log)
         super().start(*flags, margin_s=margin_ms / 1e3 + 2 * gather_us / 1e6)
 
+    def stalls_noticed(self) -> int:
+        with urllib.request.urlopen(f"http://{self.metrics}/metrics") as page:
+            return int(re.search(rb"\ntailcut_suspicions_total (\d+)", page.read())[1])
+
     def read_metrics(self):
-        """Shows that the faults were hard enough. No check passes on a frontend's own word."""
+        """Shows that the faults were hard enough."""
         with suppress(OSError), urllib.request.urlopen(f"http://{self.metrics}/metrics") as page:
             text, counts = page.read().decode(), self.history.counts
             for losses, groups in re.findall(
