@@ -342,3 +342,22 @@ fn when_our_own_path_stalls_the_moves_do_not_add_up_to_a_flood() {
     }
     assert!(scene.sent.len() < 200, "{}", scene.sent.len());
 }
+
+#[test]
+fn many_stalls_do_not_pass_for_a_slow_network() {
+    let mut scene = Scene::new(8);
+    for _ in 0..40 {
+        let (before, link) = (scene.sent.len(), scene.call(None));
+        scene.frozen = vec![link];
+        scene.wait_ms(7);
+        assert_eq!(scene.sent.len(), before + 2);
+        scene.respond(before + 1, "answer", None);
+        scene.wait_ms(100);
+        scene.alive(link, true);
+        // These earn the next move.
+        for _ in 0..10 {
+            scene.call(None);
+            scene.respond(scene.sent.len() - 1, "answer", None);
+        }
+    }
+}

@@ -144,7 +144,9 @@ impl<C: Cargo> Client<C> {
         frontend.last_heard = now;
         match message {
             FromFrontend::Alive { ready, usual_timeout } => {
-                if let Some(took) = frontend.is_alive(ready, now) {
+                // Any slower, and it was a stall. Among many frontends, those are a good part of all pings.
+                let is_network = |took: &Duration| *took <= self.usual_timeout / 4;
+                if let Some(took) = frontend.is_alive(ready, now).filter(is_network) {
                     self.round_trips.record(took);
                 }
                 self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
