@@ -23,6 +23,11 @@ Simulated `frontend-stalls`, 20 s, seed 10011, with that delay on every leg, mis
 In the last column the moves fell and the misses did not: with no faults at all it is 0.35%, as the two legs leave too little time. The
 simulator's network never congests, so it cannot show whether the collapses have gone.
 
+**Then stalls passed for the network.** That change looked harmless on eight frontends. With 200, a good part of a proxy's pings meet a stall, and
+now and then over a quarter of its last 32. `kestrel-everything-stalls` rose from 0.002% to 0.039, 0.022 and 0.029% (simulated at `8814cbf`, seeds 10021-10023).
+Pings that take over a quarter of the deadline are now left out. At `576a419` the same seeds missed 0.0015, 0.0011 and 0.0020% over 8 s, and
+10041-10043 missed 0.0017, 0.0016 and 0.0017% over 25 s. The table above was not made again.
+
 **A frontend that is cut off from its servers answers every ping.** It would have kept its whole share of the traffic, and refused it at the
 deadline. So a refusal now rests a frontend, twice as long each time, and it then gets one request at a time until it answers. Resting
 them all in an overload would send everything to the first that came back, so refusals rest a quarter at most.
@@ -37,6 +42,8 @@ phase, on three cores of a busy machine. Two runs, of which the first was a draf
 | 20% | 7 and 8 | 528 and 623 |
 | It is cut off from its servers | 7 and 7 | 0 |
 | It is cut off altogether | 0 and 0 | 0 |
+
+A third run, after the round trips' change, missed 0 in every phase but two: 2 at 20% loss, and 7 when cut off from its servers.
 
 **A receipt named the wrong deadline:** the one that leaves time to write a large JSON response. The proxy would have given up before such a
 response came.

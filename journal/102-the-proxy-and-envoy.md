@@ -7,7 +7,8 @@ other, with the same tokens, TLS and bounds. HTTP/2 was not built. A frontend of
 
 **The Python client** runs the proxy as a child on an abstract socket. An extension module would have saved a hop, but the wheel holds a
 program and no library, so it would have been built twice, and the client's timers would have waited for the interpreter's lock. The child
-costs a process of 22 MB for each client, and only the authorities of an `ssl.SSLContext` can be handed to it. The client's CPU was not measured again.
+costs a process of 22 MB for each client, and only the authorities of an `ssl.SSLContext` can be handed to it. One run of `benchmarks/client.py` on a busy machine
+(seed 10031) missed none of 19,997 queries, where the old client missed 0.1%, and took 287 us a query in Python, besides the child's.
 
 **`bench --client tailcut` starts real proxies** rather than driving the state machine from the load generator. So the figures include the hop,
 and any other sidecar can be measured in its place.
