@@ -8,9 +8,11 @@ from pathlib import Path
 
 import numpy as np
 import onnx
+from onnx import helper
 from onnxruntime.quantization import CalibrationDataReader, QuantType, quantize_static
 
-from ..graphs import Graph, attributes, walk
+from ..graphs import OPSET, Graph, attributes, walk
+from ..model import open_session
 from .network import NORMALISED, finish
 
 PRODUCTS = {"Conv", "Gemm", "MatMul"}
@@ -79,6 +81,7 @@ def quantised(
             op_types_to_quantize=list(operators),
             nodes_to_exclude=[node.name for node in network.graph.node[:first]],
             per_channel=True,
+            reduce_range=saturates(),
             activation_type=QuantType.QUInt8,
             weight_type=QuantType.QInt8,
             extra_options={
@@ -89,6 +92,24 @@ def quantised(
         )
         graph = Graph(onnx.load(path))
     return finish(graph, _unrounded(graph, "logits"))
+
+
+def saturates() -> bool:
+    """Whether this CPU adds pairs of int8 products in 16 bits, as x86 does without VNNI. Its
+    weights can then have only 7."""
+    graph = Graph(
+        helper.make_model(
+            onnx.GraphProto(), ir_version=8, opset_imports=[helper.make_opsetid("", OPSET)]
+        )
+    )
+    total = graph.add("MatMulInteger", "pixels", np.full((64, 64), 127, np.int8))
+    probe = graph.finish(
+        ("pixels", [4, 64]), (graph.add("Cast", total, to=onnx.TensorProto.FLOAT), "total", [4, 64])
+    )
+    [found] = open_session(probe.SerializeToString()).run(
+        None, {"pixels": np.full((4, 64), 255, np.uint8)}
+    )
+    return bool((found != 64 * 255 * 127).any())
 
 
 def _fourth_channel(graph: Graph) -> None:
