@@ -23,6 +23,7 @@ If you read only three, take 01, 22 and 26.
 - [31](31-sizing-and-training-a-parity-model.md) Sizing and training a parity model, for a model we have never seen
 - [32](32-accuracy-and-confidence-measured.md) What the codes achieve, and what confidence means
 - [105](105-the-models-own-weights.md) A parity model made of the model's own weights
+- [106](106-real-photos-measured.md) Real photos, measured
 - [107](107-members-that-share-computation.md) Members that really share computation lose
 - [108](108-a-cost-that-follows-the-members.md) A parity query's cost follows its members
 - [50](50-catching-a-shift.md) Catching a shift in the inputs
