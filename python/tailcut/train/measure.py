@@ -16,6 +16,9 @@ AGREEMENT_FLOOR = 0.6
 NOISE = 1.15
 """How far a second measurement of a time may exceed the first."""
 
+SLACK_S = 10e-6
+"""Beside a model of a few microseconds, an excess this small is not worth any agreement."""
+
 
 @dataclass(frozen=True)
 class Rebuilt:
@@ -104,7 +107,8 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
     one_class = None
     if len(albums):
         one_class = _rebuild(job, session, full.size, full.time, albums, (full.discount,))
-    return Measured(candidate, offered, one_class, full.time <= NOISE * job.most_time)
+    allowed = max(NOISE * job.most_time, job.most_time + SLACK_S / stopwatch.model_seconds)
+    return Measured(candidate, offered, one_class, full.time <= allowed)
 
 
 def _rebuild(
