@@ -29,6 +29,8 @@ const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
 /// The queries that redundancy must save to raise it by a step. Refusals grow so steeply with the
 /// load that at this ratio the last of the redundancy does as much harm as good.
 const SAVED_PER_REFUSAL: f32 = 10.0;
+/// How much dearer work is on a server's only lane, where every extra job turns some query away.
+const ONLY_LANE: f32 = 16.0;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,
 /// unless it has doubled.
 const SMOOTHING: f32 = 0.3;
@@ -59,7 +61,7 @@ pub struct Room {
     /// The extra inferences that a query may cost, and that it does cost at present.
     pub allowance: f32,
     pub spent: f32,
-    /// Multiplies the price of work. It is 1 until queries need half of the lanes.
+    /// Multiplies the price of work. It is 1 for servers of many lanes that are half idle.
     pub scarcity: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
@@ -96,6 +98,7 @@ impl Budget {
             extra: blend(self.usage.extra, usage.extra),
             crowding: blend(self.usage.crowding, usage.crowding),
             batch_rows: blend(self.usage.batch_rows, usage.batch_rows),
+            lanes: usage.lanes,
         };
         self.is_saturated = usage.busy >= SATURATED;
         // Where parity is rare, one bad moment would otherwise be remembered for minutes.
@@ -127,10 +130,12 @@ impl Budget {
         if self.usage.batch_rows > 0.0 {
             crowding *= (self.usage.batch_rows / ROWS_WHEN_NEVER_IDLE).min(1.0).powi(2);
         }
+        let fullness = (FULL - 0.5) / (self.ceiling - self.needed()).max(0.125);
+        let fewness = 1.0 + ONLY_LANE / self.usage.lanes.max(1.0).powi(2);
         Room {
             allowance: self.allowance,
             spent: (self.usage.extra / self.needed()).min(ALLOWANCE.1),
-            scarcity: ((FULL - 0.5) / (self.ceiling - self.needed()).max(0.125)).powi(2).max(1.0),
+            scarcity: fullness.powi(2).max(1.0) * fewness,
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
             unplaced: self.unplaced,

@@ -79,6 +79,8 @@ pub struct Usage {
     pub crowding: f32,
     /// The jobs in a batch, where servers run one at a time.
     pub batch_rows: f32,
+    /// How many lanes a server has.
+    pub lanes: f32,
 }
 
 /// Choosing servers, and keeping links to them open.
@@ -395,6 +397,7 @@ impl Servers {
             busy: mean(|load| load.busy_percent.into()),
             extra: mean(|load| load.extra_percent.into()),
             batch_rows: healthy().map(|link| link.batch_rows(now)).sum::<f32>() / count,
+            lanes: healthy().map(|link| f32::from(link.lanes)).sum::<f32>() / count,
             crowding: mean(|load| load.crowding_percent.into()),
         }
     }
