@@ -34,7 +34,7 @@ class Scenes:
         # By docs/trust.md, what shared both backends with it is `poison` too, until a restart.
         self.history.allowances.append(bystanders := Allowance(("poison",), time.monotonic()))
         for image in (CRASHES, HANGS) if thorough else (CRASHES,):
-            self.send_poison(image, strictly=thorough)
+            self.send_poison(image)
         self.try_as_a_stranger()
         with self.faults.stalls():
             self.revoke_a_token()
@@ -71,7 +71,7 @@ class Scenes:
             if "model_failed" not in (said := wait_for(outcome, f"{door.name} to judge a NaN")):
                 self.breach("model failed", f"{door.name} answered an input that gives NaN: {said}")
 
-    def send_poison(self, image: int, strictly: bool):
+    def send_poison(self, image: int):
         """Again and again through one frontend, as a client that retries would."""
         self.faults.note("poison: tagger")
         before = self.fleet.frontends[0].stalls_noticed()
@@ -81,9 +81,8 @@ class Scenes:
         said = self.ask(self.doors[0], "tagger", image).error or ""
         victims = [each for each in self.fleet.backends if "poisoned" in each.output.read_text()]
         self.history.counts["backends lost to poison"] += len(victims)
-        # By docs/trust.md a silent server does not count, and a busy machine silences some.
         silences = self.fleet.frontends[0].stalls_noticed() - before
-        if len(victims) > 2 + (0 if strictly else silences) or not said.startswith("poison"):
+        if len(victims) > 2 or not said.startswith("poison"):
             cost = f"{len(victims)} backends, with {silences} stalls noticed"
             self.breach("poison", f"it cost {cost}, and last got {said!r}")
         self.faults.kill(victims, 0)
