@@ -340,7 +340,7 @@ impl<C: Code, T> Frontend<C, T> {
         if !self.quarantine.lets_through(id, &self.servers) {
             barred.extend(self.servers.all_but(&self.quarantine.detours(id, &self.servers, now)));
         }
-        if task.tried.len() >= MOST_TRIES || now >= task.schedule.last_start {
+        if task.tried.len() >= self.most_tries() || now >= task.schedule.last_start {
             return None;
         }
         let mut places = match task.group {
@@ -353,6 +353,11 @@ impl<C: Code, T> Frontend<C, T> {
         (self.servers.route(&Needs { apart_from: &places, ..needs }, &mut self.rng, now))
             .or_else(|| self.servers.route(&needs, &mut self.rng, now))
             .filter(|route| route.wait <= self.longest_wait_at(id, route, now))
+    }
+
+    /// In lasting overload the next server is as full as the last, and a client is better told soon.
+    fn most_tries(&self) -> usize {
+        if self.budget.is_saturated() { MOST_TRIES / 2 } else { MOST_TRIES }
     }
 
     /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
