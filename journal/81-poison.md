@@ -18,7 +18,7 @@ Counting crashes is not enough. A hang shows only after the client has retried, 
 is on ten servers before any dies. So we count where an input *is*: until it has been answered, two servers,
 running or lost. That one rule covers retries, copies, parity, bursts, hangs and NaN.
 
-- **Silent servers do not count,** or a query could not outlast two freezes. That is safe only if a hang
+- **Silent servers did not count** [at first](#silence-counts-after-all), so that a query could outlast two freezes. That is safe only if a hang
   never silences a server, so a model whose graph has loops or open sizes no longer runs on the serving loop.
 - **Each query costs a look at 1 kB of it.** The whole is hashed only if that sample is like another's.
 - **Probes of slow servers** used to be copies of a fresh query, which spent its second server. They now
@@ -54,8 +54,28 @@ crowded machine used 183 to 216 us a query with it, and 190 to 215 without.
   asked again. With Kestrel's 32 ms in 60 there is no time for that, nor for a second server, and we chose a
   rare wrong "do not retry" over reconstructing a NaN.
 - **Excusing every silent server.** A model that spins makes heartbeats late, and jitter raises false
-  alarms, and each let an input reach a third server. Silence now excuses only a server that was never
-  heard from after the job was overdue, and only for an input that has lost none.
+  alarms, and each let an input reach a third server. Silence then excused only a server that was never
+  heard from after the job was overdue, and only for an input that had lost none. That failed too: see below.
 - A refused member of an open group passed for answered once the group filled, and so was let through again.
 - SHA-256 for the whole input was needed while outputs were shared. For a popular photo it would have
   been a tenth of a millisecond on the query thread, every time.
+
+## Silence counts after all
+
+On a busy machine the audit's crashing input cost three or four backends in 5 of 71 trials. Where we looked, the frontend had
+noticed a stall meanwhile. One late heartbeat was enough: the first server stopped counting, so a parity query went to a second
+and a copy to a third, and then all three ran it. Three losses within 0.1 s pass for an outage, which would explain the fourth.
+A test for its sibling was worse. A process that falls silent and dies before its job is overdue was never counted, and took all 10 servers.
+
+Now every server that has an input counts, and so does every one that dies with it. Queries missed in the simulator with the
+first of those changes, from seed 8111 on:
+
+| | A silent server does not count | It counts until both are silent | **It counts** |
+|---|---|---|---|
+| `storm`, 288,000 queries | 23, 25, 23, 36 | 22, 22, 27, 23 | 27, 27, 30, 50 |
+| `rack-loss`, 577,000 | 4, 7, 0 | 4, 8, 4 | 4, 8, 4 |
+| `slice`, 288,000 | 0, 0, 3 | 1, 0, 0 | 1, 0, 0 |
+| `lean`, 288,000 | 0, 1, 3 | 3, 1, 2 | 3, 1, 2 |
+
+We had feared far more. It costs `storm` about a quarter more misses, 0.012% against 0.009%, where its limit is 0.05%. The
+middle way is free, but two late heartbeats would break the promise just as one did.

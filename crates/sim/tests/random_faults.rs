@@ -127,7 +127,7 @@ fn a_poison_input_reaches_few_servers_and_no_other_is_blamed() {
         let mut workload: Workload = text.parse().unwrap();
         assert_eq!(complaint(&simulate(&workload, &settings)), None, "seed {seed}");
 
-        // A frontend that is restarted may have forgotten, and a silent server does not count.
+        // A frontend that is restarted may have forgotten, and a server that is cut off does not count.
         workload.faults.clear();
         workload.rollouts.clear();
         let reached = simulate(&workload, &settings).poisoned_servers;

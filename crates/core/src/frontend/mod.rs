@@ -337,7 +337,7 @@ impl<C: Code, T> Frontend<C, T> {
     fn route_again(&mut self, id: JobId, now: Time) -> Option<Route> {
         let task = self.tasks.get(id)?;
         let mut barred = task.tried.clone();
-        if !self.quarantine.lets_through(id, &self.servers) {
+        if !self.quarantine.lets_through(id) {
             barred.extend(self.servers.all_but(&self.quarantine.detours(id, &self.servers, now)));
         }
         if task.tried.len() >= self.most_tries() || now >= task.schedule.last_start {
@@ -482,7 +482,7 @@ impl<C: Code, T> Frontend<C, T> {
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
         let room = self.servers.holding(code.digest()).saturating_sub(1);
-        let may_join = self.quarantine.may_join_group(id, &self.servers)
+        let may_join = self.quarantine.may_join_group(id)
             || !self.quarantine.detours(id, &self.servers, now).is_empty();
         if room == 0 || !may_join {
             return;
@@ -772,7 +772,7 @@ impl<C: Code, T> Frontend<C, T> {
             && let Some(tenant) = task.tenant
             && let Some(version) = self.versions.get(task.code.digest())
             && let Some(Role::Parity(size)) = version.best_role(1, task.schedule.expires - now)
-            && self.quarantine.may_join_group(id, &self.servers)
+            && self.quarantine.may_join_group(id)
             && self.budget.spend_resend()
         {
             let group = self.groups.alone(&task.code, tenant, id, task.input.clone());
@@ -817,20 +817,18 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     fn link_down(&mut self, link: LinkId, ending: Ending, now: Time) {
-        let was_alive = self.servers.was_alive(link, now);
-        if was_alive && ending != Ending::Other {
+        let jobs = self.servers.jobs_on(link);
+        // A process that is on its way out falls silent first.
+        let counts =
+            self.servers.was_alive(link, now) || ending == Ending::Vanished && !jobs.is_empty();
+        let ending = if counts { ending } else { Ending::Other };
+        if ending != Ending::Other {
             self.quarantine.server_lost(link, now);
         }
         self.crosscheck.link_down(link);
         // All at once, so that each is known to be a suspect before the first is sent again.
-        let jobs = self.servers.jobs_on(link).into_iter();
-        let end = |job| {
-            // A process that is on its way out falls silent first.
-            let counts =
-                was_alive || ending == Ending::Vanished && self.servers.outlasted(link, job);
-            self.job_gave_nothing(link, job, if counts { ending } else { Ending::Other }, now)
-        };
-        let held: Vec<JobId> = jobs.flat_map(end).collect();
+        let end = |job| self.job_gave_nothing(link, job, ending, now);
+        let held: Vec<JobId> = jobs.into_iter().flat_map(end).collect();
         let lost = self.servers.link_down(link, now);
         for flight in lost {
             self.job_in_trouble(flight.job, now);
@@ -856,7 +854,7 @@ impl<C: Code, T> Frontend<C, T> {
                 return Some(Route { wait, ..known });
             }
         }
-        self.quarantine.lets_through(id, &self.servers).then_some(route)
+        self.quarantine.lets_through(id).then_some(route)
     }
 
     /// Learns from an output, before its task ends.

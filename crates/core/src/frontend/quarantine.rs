@@ -2,7 +2,7 @@
 //!
 //! There is one rule: until the model has answered an input, that input may reach two servers. That
 //! counts those that run it now, alone or in a parity query, and those that died, hung or failed
-//! with it. A server that is silent does not count, since a model that hangs stops no heartbeat.
+//! with it. A server that is silent counts too: it may wake up, or only its heartbeat may be late.
 //!
 //! Servers also die together for other reasons, and take innocent inputs with them. So an input is
 //! called poison only on the word of servers that outlived it, or once it has had another try on a
@@ -166,12 +166,9 @@ impl<C: Code> Record<C> {
     }
 
     /// How many servers it has reached, for all we know.
-    fn reach(&self, servers: &Servers) -> usize {
+    fn reach(&self) -> usize {
         let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
-        // Silence can be a false alarm, which is no risk to take with a suspect.
-        let counts =
-            |job: &&Exposure| !self.lost.is_empty() || !servers.is_frozen(job.place.link, job.job);
-        for job in self.running.iter().filter(|_| !self.answered).filter(counts) {
+        for job in self.running.iter().filter(|_| !self.answered) {
             if !links.contains(&job.place.link) {
                 links.push(job.place.link);
             }
@@ -414,13 +411,13 @@ impl<C: Code> Quarantine<C> {
 impl<C: Code> Quarantine<C> {
     /// Whether the task may go to one more server. If not, it is held until [`landed`](Self::landed)
     /// names it.
-    pub fn lets_through(&mut self, task: JobId, servers: &Servers) -> bool {
+    pub fn lets_through(&mut self, task: JobId) -> bool {
         let Some(carrier) = self.tasks.get(&task) else { return true };
         if carrier.is_parity {
-            return !carrier.failed && self.may_join_group(task, servers);
+            return !carrier.failed && self.may_join_group(task);
         }
         let (id, record) = (carrier.records[0], &self.records[&carrier.records[0]]);
-        let passes = record.answered || self.has_room(record, servers);
+        let passes = record.answered || self.has_room(record);
         if !passes && !record.held.contains(&task) {
             self.record(id).held.push(task);
         }
@@ -428,8 +425,8 @@ impl<C: Code> Quarantine<C> {
     }
 
     /// Whether a parity query that holds the task's input could be sent.
-    pub fn may_join_group(&self, task: JobId, servers: &Servers) -> bool {
-        self.records_of(task).all(|record| self.has_room(record, servers))
+    pub fn may_join_group(&self, task: JobId) -> bool {
+        self.records_of(task).all(|record| self.has_room(record))
     }
 
     /// The servers that a query can go to without its input reaching another: those that are running
@@ -461,7 +458,7 @@ impl<C: Code> Quarantine<C> {
     /// Where a task that is not let through can go all the same: to servers that run repeats of its
     /// input. So a burst has one server for its queries and another for their parity.
     pub fn detours(&self, task: JobId, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
-        let full = self.records_of(task).filter(|record| !self.has_room(record, servers));
+        let full = self.records_of(task).filter(|record| !self.has_room(record));
         let links = full.map(|record| {
             let is_calm = record.is_repeated
                 && record.lost.is_empty()
@@ -481,10 +478,8 @@ impl<C: Code> Quarantine<C> {
         self.records.get(&carrier.records[0])
     }
 
-    fn has_room(&self, record: &Record<C>, servers: &Servers) -> bool {
-        // Nearly every input is far from the limit, and needs no look at its servers.
-        let at_most = record.running.len() + record.lost.len() + record.failed.len();
-        (at_most < MOST_SERVERS || record.reach(servers) < MOST_SERVERS)
+    fn has_room(&self, record: &Record<C>) -> bool {
+        record.reach() < MOST_SERVERS
             && (record.answered
                 || !self.is_barred(record, record.lost.len(), |it| it.lost + it.doubtful))
     }

@@ -277,6 +277,38 @@ fn a_late_heartbeat_from_a_server_that_hangs_does_not_let_the_input_spread() {
 }
 
 #[test]
+fn a_server_that_is_silent_for_a_while_is_still_one_of_the_two() {
+    for (policy, count) in Policy::ALL.into_iter().flat_map(|it| [(it, 1), (it, 5)]) {
+        let h = &mut Harness::new(policy, 10, 5);
+        let start = h.warm_up(10);
+        (0..count).for_each(|client| h.query_with(client, |it| it.input = POISON));
+        for ms in 1..50 {
+            let silent: Vec<_> = h.sent.iter().map(|sent| sent.link).collect();
+            h.run_until(start + ms, &silent);
+        }
+        let reached = BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server));
+        assert!(reached.len() <= 2, "{policy}, {count} at once: {reached:?}");
+    }
+}
+
+#[test]
+fn a_process_that_falls_silent_before_it_dies_is_one_of_the_two() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    h.warm_up(SERVICE_MS);
+    let mut reached = BTreeSet::new();
+    for client in 0..10 {
+        h.query_with(client, |it| it.input = POISON);
+        while let Some(sent) = h.sent.pop() {
+            reached.insert(sent.server);
+            h.run_until(h.now_ms() + 20, &[sent.link]);
+            kill(h, &sent);
+        }
+        h.run_until(h.now_ms() + 1000, &[]);
+    }
+    assert_eq!((reached.len(), h.outcome(9)), (2, Some(&Outcome::Refused(Refusal::Poison))));
+}
+
+#[test]
 fn every_repeat_of_a_new_input_is_covered_though_it_keeps_to_two_servers() {
     let h = &mut Harness::new(Policy::Coded, 10, 5);
     let start = h.warm_up(SERVICE_MS);

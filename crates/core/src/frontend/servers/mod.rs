@@ -305,7 +305,7 @@ impl Servers {
     }
 
     /// Whether its server was still heard from when the job was overdue.
-    pub fn outlasted(&self, id: LinkId, job: JobId) -> bool {
+    fn outlasted(&self, id: LinkId, job: JobId) -> bool {
         let overdue_at = |link: &Link| Some(link.flight(job)?.watch?.overdue_at);
         self.link(id).is_some_and(|link| overdue_at(link).is_some_and(|at| link.last_heard() > at))
     }
