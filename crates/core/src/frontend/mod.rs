@@ -404,7 +404,8 @@ impl<C: Code, T> Frontend<C, T> {
             longest_wait
         };
         let watch = pulse.map(|pulse| Watch {
-            longest_silence: pulse + timing.grace,
+            // Where heartbeats are far apart, there is no hurry to call a late one missed.
+            longest_silence: pulse + timing.grace.max(pulse / 8),
             overdue_at: now + task.schedule.overdue_after(patience),
         });
         // With no idea of the queues, a query is as well off in this one as in any other.
