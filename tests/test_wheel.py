@@ -1,5 +1,6 @@
 """The wheel, as someone gets it who has no checkout."""
 
+import fcntl
 import subprocess
 import sys
 from pathlib import Path
@@ -21,7 +22,10 @@ def run(*command, cwd=ROOT) -> str:
 @pytest.fixture(scope="module")
 def wheel(tmp_path_factory) -> Path:
     dist = tmp_path_factory.mktemp("dist")
-    run(BIN / "maturin", "build", "--release", "--out", dist)
+    # Each test process builds its own, and maturin stages all of them in one file.
+    with (ROOT / "target/wheel.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        run(BIN / "maturin", "build", "--release", "--out", dist)
     [wheel] = dist.iterdir()
     return wheel
 
