@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong.
-If you read only three, take 01, 22 and 26.
+If you read only three, take 01, 72 and 81.
 
 ## The job
 - [01](01-the-main-job.md) The main job, the main number, and the shape of the system
@@ -12,6 +12,11 @@ If you read only three, take 01, 22 and 26.
 - [21](21-noticing-stalls.md) Noticing stalls: pulses, and how few will do
 - [22](22-when-to-rebuild.md) When to send parity, and when to use it
 - [23](23-the-budget-and-overload.md) The budget for extra work, and overload
+- [70](70-owners-for-the-cores-state.md) Giving the frontend's state owners
+- [71](71-learning-real-times.md) Learning real times
+- [72](72-one-rule-for-redundancy.md) One rule for when to send parity, and how much; it replaces 22 and 23
+- [73](73-dealing-the-ring-in-laps.md) No hot stretch: dealing the ring out in laps
+- [74](74-batches.md) Servers that run one batch at a time
 - [57](57-a-client-that-moves-on.md) A client that moves on from a frozen frontend
 - [100](100-receipts.md) Receipts: another frontend collects the output
 - [101](101-when-to-leave-a-frontend.md) When to leave a frontend
