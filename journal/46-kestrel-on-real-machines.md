@@ -1,6 +1,6 @@
 # Kestrel on real machines: the design held, and the neighbours did not
 
-[benchmarks/kestrel.md](../benchmarks/kestrel.md) has all the figures.
+[Entry 67](67-kestrel-at-release-0.1.md) has all the figures.
 
 ## What we feared
 

@@ -92,6 +92,9 @@ If you read only three, take 01, 72 and 81.
 - [63](63-a-lock-in-the-benchmark.md) What gave out first was a lock in the benchmark
 - [64](64-an-honest-benchmark.md) An honest benchmark: parity pays its real time
 - [65](65-random-workloads.md) Random workloads, as a command
+- [66](66-the-survey.md) Finding out before adopting: the survey
+- [67](67-kestrel-at-release-0.1.md) Every full-size run up to release 0.1
+- [68](68-real-machines-with-tls.md) Real machines again: TLS, proxies and photos
 
 ## Looking for bugs
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
