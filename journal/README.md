@@ -90,6 +90,7 @@ If you read only three, take 01, 72 and 81.
 - [47](47-what-grows.md) What grows with the fleet
 - [59](59-loadgen.md) A verdict that is not ours: MLPerf LoadGen
 - [63](63-a-lock-in-the-benchmark.md) What gave out first was a lock in the benchmark
+- [79](79-the-first-rounds-figures.md) The first round's figures, as release 0.1 gave them
 - [64](64-an-honest-benchmark.md) An honest benchmark: parity pays its real time
 - [65](65-random-workloads.md) Random workloads, as a command
 - [66](66-the-survey.md) Finding out before adopting: the survey
