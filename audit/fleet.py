@@ -137,6 +137,7 @@ class Frontend(Proxy):
     def start(self):
         log = self.fleet.folder / "audit-logs" / f"{self.name}-{len(self.lives)}"
         policy, gather_us, margin_ms = map(next, (self.policies, self.gathers_us, self.margins_ms))
+        self.policy = policy
         self.history.counts[f"frontends started with --gather-us {gather_us}"] += 1
         flags = _flags(policy=policy, gather_us=gather_us, margin_ms=margin_ms, audit_log=log)
         super().start(*flags, margin_s=margin_ms / 1e3 + 2 * gather_us / 1e6)

@@ -1,15 +1,17 @@
 """Checks promises 3 and 4: computes every reconstruction again, from its line in the audit log."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 
+from . import reference
 from .responses import TOLERANCE, UNSEEN, Findings
 
-GROUPS_AT_ONCE = 256
+GROUPS_AT_ONCE = 64
 
 
-def check(found: Findings, log: list[dict], versions: dict) -> list[tuple[str, str]]:
+def check(found: Findings, log: list[dict], versions: dict, each=map) -> list[tuple[str, str]]:
+    """`each` may be a pool's `map`."""
     breaches, lines, seats = [], {}, {}
     for line in log:
         problems = list(_check_line(line, found.requests, versions, seats))
@@ -34,11 +36,27 @@ def check(found: Findings, log: list[dict], versions: dict) -> list[tuple[str, s
             key = line["digest"], _size(line), line["slot"]
             alike[key].append((group, images, confidence, scores))
 
-    for (digest, size, slot), claims in alike.items():
-        for start in range(0, len(claims), GROUPS_AT_ONCE):
-            some = claims[start : start + GROUPS_AT_ONCE]
-            breaches += _compute_again(versions[digest], size, slot, some, found.counts)
+    shares = [
+        (
+            versions[digest].bundle.parent.parent,
+            digest,
+            size,
+            slot,
+            claims[at : at + GROUPS_AT_ONCE],
+        )
+        for (digest, size, slot), claims in alike.items()
+        for at in range(0, len(claims), GROUPS_AT_ONCE)
+    ]
+    for more, counts in each(_check_share, shares):
+        breaches += more
+        found.counts.update(counts)
     return breaches
+
+
+def _check_share(share) -> tuple[list, Counter]:
+    folder, digest, *rest = share
+    counts = Counter()
+    return list(_compute_again(reference.versions(folder)[digest], *rest, counts)), counts
 
 
 def _size(line) -> int:

@@ -141,6 +141,9 @@ class Version:
             sums = (windows[:, :, ::2, ::2] * weights).sum((-1, -2))
             return np.clip((sums + self.code["filter"]["bias"][0] + 512) // 1024, 0, 255)
         top, left, height, width = size["window"]
+        if size["tile"] == [height, width]:
+            return images[:, :, top : top + height, left : left + width]
+        images = images.astype(float)
         down = _catmull_rom(images.shape[2], top, height, size["tile"][0])
         across = _catmull_rom(images.shape[3], left, width, size["tile"][1])
         return np.rint(np.rint(down @ images).clip(0, 255) @ across.T).clip(0, 255)
@@ -157,7 +160,7 @@ class Version:
 
 
 def _catmull_rom(pixels: int, start: int, length: int, count: int) -> np.ndarray:
-    """Each new pixel's weights along one axis. With `length` equal to `count`, a plain crop."""
+    """Each new pixel's weights along one axis."""
     places = start + (np.arange(count)[:, None] + 0.5) * length / count - 0.5
     far = np.abs(np.arange(pixels) - places)
     inner, outer = (1.5 * far - 2.5) * far**2 + 1, ((-0.5 * far + 2.5) * far - 4) * far + 2

@@ -62,7 +62,8 @@ class Scenes:
         self.venue.models_open.value = True
 
     def send_nan(self):
-        for door in self.doors:
+        # By docs/trust.md, under `parm` a reconstruction may come before the NaN does.
+        for door in (each.door for each in self.fleet.frontends if each.policy != "parm"):
 
             def outcome(door=door):
                 exchange = self.ask(door, "tagger", GIVES_NAN)

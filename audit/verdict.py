@@ -1,5 +1,6 @@
 """Checks a whole record, and says what it shows."""
 
+import os
 import pickle
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -28,11 +29,12 @@ def _check_client(path, history, plan) -> Findings:
 def judge(folder: Path) -> Findings:
     plan, history = pickle.loads((folder / "history").read_bytes())
     found = Findings(history.counts.copy(), list(history.breaches))
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     paths = list(folder.glob("exchanges/*"))
     with ProcessPoolExecutor(len(paths), CONTEXT, die_with_parent) as pool:
         for part in [pool.submit(_check_client, path, history, plan) for path in paths]:
             found.add(part.result())
-    found.breaches += groups.check(found, read_audit_logs(folder), versions(folder))
+        found.breaches += groups.check(found, read_audit_logs(folder), versions(folder), pool.map)
 
     counts = found.counts
     counts["faults"] = len(history.faults)
