@@ -101,6 +101,10 @@ If you read only three, take 01, 72 and 81.
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
 - [55](55-fuzzing.md) Fuzzing
 - [60](60-the-audit.md) The audit from outside, and what it found
+- [116](116-judging-lateness-to-5-ms.md) Judging lateness to 5 ms, on a machine that is not quiet
+- [117](117-were-the-changed-tests-as-strict.md) Were the changed fault tests as strict?
+- [118](118-the-audit-again.md) The audit again, with proxies, backends, tenants and photos
+- [119](119-as-an-outsider.md) Trying to break a promise as an outsider would
 - [61](61-as-a-new-user.md) Following the README as a new user
 - [62](62-reading-it-all.md) Reading it all: four states that never recovered
 - [120](120-trying-to-break-it.md) Trying to break it again: the twelve findings varied, and their siblings

@@ -1,0 +1,90 @@
+# The audit again, with proxies, backends, tenants and photos
+
+**Problem.** [The first audit](60-the-audit.md) passed seven times while a dozen faults stood outside its reach. It was extended, again
+from the documents alone, to [what they now promise](../audit/promises.md), and [judges lateness to 5 ms](116-judging-lateness-to-5-ms.md).
+
+## Choices
+- **One secured fleet for everything,** so that TLS, roles, tenants, backends and proxies meet the faults together.
+- **Models with random weights.** A dynamically quantised one and a tagger take seconds to make, and need no download. A test shows that
+  the first gives other scores in a batch. `--also` adds a real one: here EfficientNet-Lite0 with an int8 parity model, on real photos.
+- **A backend of our own,** since it must batch, cross answers and die of an input on demand.
+- **Scenes for what random faults would blur,** such as how many servers a poison costs.
+
+## The full runs
+
+`python -m audit --also LITE0 PHOTOS`, on 26 cores that also ran builds, simulations and the test suite, with a load average of 70 to 113.
+The build had no link-time optimisation.
+
+| Main at | 4dd95c9 | f5573b2 |
+|---|--:|--:|
+| Seed | 1108438636 | 93967502 |
+| Queries, and photos on top | 15,038,458 and 153,614 | 15,096,087 and 148,604 |
+| Faults, not counting stalls | 687 | 610 |
+| Exact rows, none wrong | 11,685,927 | 12,124,474 |
+| Reconstructions computed again | 306,045 | 280,764 |
+| ... in groups of one, two or three | 60,964 | 38,722 |
+| ... that did not match | **3** | 0 |
+| Outputs collected by receipt, by the frontends' count | 167,469 | 157,281 |
+| Dropped, answered twice, unmarked, guessed, or across tenants | 0 | 0 |
+| Backends lost to the two poisons | 2 and 2 | 2 and 2 |
+| Requests timed to 5 ms | 1,017,268 | 1,015,800 |
+| ... late by less | 40,306 | 36,504 |
+| ... late by more, and excused by a recorded pause | 4,836 | 3,384 |
+| ... **and not excused** | **217** | **89** |
+| ... of which a backlog could explain | 135 | 79 |
+| Other requests over a second late | **31** | **10** |
+| Requests in which a good input was called `poison` | **64** | **371** |
+| Verdict | **Failed** | **Failed** |
+
+### What broke in the first
+
+1. **217 responses were over 5 ms late beyond the recorded pauses,** by 11 ms at the median and 248 ms at worst. Twelve were answers, and the rest refusals. A pause's
+   backlog could explain 135. Of the other 82, **54 were a proxy's refusals while every frontend was frozen,** about 10 to 25 ms late, some with no wait for a core at all.
+   That looks like the proxy's own doing, and not the machine's. Not mended.
+2. **31 requests on tritonclient's own connections ended over a second late.** They came in bursts at many frontends at once, and most were answers, so the
+   client had probably stalled. Without the kernel's timestamps that cannot be shown, and they count.
+3. **A good image was refused as `poison`,** by every frontend, in 64 requests over 10 s. One server, then three, then three more had been killed within
+   2.5 s. No backend had crashed or hung. Not mended, though the counting of silent servers changed afterwards.
+4. **3 of 1,987 Lite0 reconstructions were off by more than the check allows,** by 0.005, 0.016 and 0.047. All had a shrunken window, which the documents give only
+   to a grey level. Sixteen more tries of such noise moved them by up to 0.004, 0.021 and 0.076, so the check's four tries are probably too few for a model
+   in 8 bits. It is unchanged. Every reconstruction that can be computed exactly matched.
+5. **A frontend under `parm` reconstructed an input that gives NaN.** The documents say that it may, so the check was wrong. It now leaves `parm` out.
+
+### And in the second
+
+- **Good inputs were called `poison` again,** in 371 requests over 33 s, after two racks and then a third had been killed within half a second. So it
+  is no rare accident, and 7b6113c did not mend it. Servers that are killed together still get the inputs that they shared blamed, and clients are told not to retry. **Open.**
+- **89 refusals, and no answer, were over 5 ms late** beyond the recorded pauses: by 7 ms at the median and 62 ms at worst. Ten are beyond what a backlog explains, six of them at a proxy.
+  Ten more requests, timed loosely, were over a second late. **Open.** No full run has had a quiet machine, so we do not know how much of this would be left on one.
+- The check of NaN under `parm` failed as before, since this run began before it was changed.
+
+## The shorter runs
+
+All on three or fewer shared cores. *Middle* is the full plan on 12 servers and 3 frontends.
+
+| Main at | Seed | Form | Queries | Faults | Verdict |
+|---|--:|---|--:|--:|---|
+| b9157cc | 165837833 | short | 65,784 | 0 | Failed: the tagger could not load on a backend, and a proxy took a POST to its liveness path. Both mended. |
+| d4096dc | 361172493 | short | 39,059 | 22 | Failed: that POST, and a backend's short answer got good inputs called `model_failed`. Mended. |
+| 97114ab | 1147166675 | middle | 314,206 | 138 | Failed: the same, and a poison that hung two backends got two bystanders called `poison`. |
+| before 42b43f5 | not kept | short | | | Passed. |
+| 42b43f5 | 788354243 | middle, with Lite0 | 333,719 | 208 | Failed: a backend's misnamed answer got two good inputs called `model_failed` (mended in d917603). Seven were over a second late, in stalls of the audit's own client, which was mended. |
+| d4fd800 | 1801161838 | middle | 877,910 | 308 | Failed: [two responses were late](116-judging-lateness-to-5-ms.md). |
+| 98c07d1 | not kept | short | | | Failed: a poison cost three backends. |
+| f5573b2 | not kept | short | | | Passed. |
+
+The poison's scene was then played alone about 90 times. It cost three backends four times and four once, and in each of the four that were watched for it,
+the frontend had taken a server for silent. A silent server now counts (7b6113c). For five minutes the short form allowed for that instead, which was
+taken back.
+
+## Checks that were changed after a failure
+
+| | |
+|---|---|
+| A good input may be called `poison` after the poison's scene, and `model_failed` while a backend gives NaN | [The documents](../docs/trust.md) came to state both limits. Such refusals are counted. They are real costs: one client's input can get another's photo banned. |
+| No NaN is sent to `parm` | The same. |
+| The short form times nothing closely | `make test` holds no timed tests. |
+| A pause excuses its backlog. The short form excuses a silent server | Both were tried and taken back. |
+
+## What we guessed wrong
+We expected wrong answers from batching, receipts and a restored etcd, and found none. Most of what broke was new code that decides whom to blame.
