@@ -413,22 +413,11 @@ impl<C: Code, T> Frontend<C, T> {
 
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
         let (sent_at, start_by) = (now, last_start);
-        let flight = Flight {
-            job: id,
-            extra,
-            bundle,
-            role,
-            sent_at,
-            expires,
-            watch,
-            written_off: false,
-            stalled: false,
-            to_suspect: false,
-        };
-        self.quarantine.launched(Exposure::of(&flight, route.place));
-        self.servers.launch(link, flight, timing.turn);
         let keep = task.keep();
         let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
+        let flight = Flight::of(&job, expires, watch);
+        self.quarantine.launched(Exposure::of(&flight, route.place));
+        self.servers.launch(link, flight, timing.turn);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
 
@@ -929,20 +918,8 @@ impl<C: Code, T> Frontend<C, T> {
         let patience = if witnesses.len() > 1 { CHECK_TIME } else { Duration::ZERO };
         self.crosscheck.wait_for(id, case);
         let (start_by, extra, pulse, keep) = (expires, true, None, None);
-        let flight = Flight {
-            job: id,
-            extra,
-            bundle,
-            role,
-            sent_at,
-            expires,
-            watch: None,
-            written_off: true,
-            stalled: false,
-            to_suspect: false,
-        };
-        self.servers.launch(link, flight, Duration::ZERO);
         let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
+        self.servers.launch(link, Flight::of(&job, expires, None), Duration::ZERO);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
 

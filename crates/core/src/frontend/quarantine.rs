@@ -134,6 +134,16 @@ impl Exposure {
     }
 }
 
+fn distinct_links<'a>(jobs: impl Iterator<Item = &'a Exposure>) -> SmallVec<[LinkId; 2]> {
+    let mut links = SmallVec::new();
+    for job in jobs {
+        if !links.contains(&job.place.link) {
+            links.push(job.place.link);
+        }
+    }
+    links
+}
+
 struct Loss {
     job: Exposure,
     server: Arc<str>,
@@ -167,12 +177,7 @@ impl<C: Code> Record<C> {
 
     /// How many servers it has reached, for all we know.
     fn reach(&self) -> usize {
-        let mut links: SmallVec<[LinkId; 4]> = SmallVec::new();
-        for job in self.running.iter().filter(|_| !self.answered) {
-            if !links.contains(&job.place.link) {
-                links.push(job.place.link);
-            }
-        }
+        let links = distinct_links(self.running.iter().filter(|_| !self.answered));
         self.lost.len() + self.failed.len() + links.len()
     }
 
@@ -438,13 +443,7 @@ impl<C: Code> Quarantine<C> {
         if record.lost.is_empty() {
             // Once it looks like hanging, each repeat would hang one more of their lanes.
             let is_late = record.live(servers).any(|job| now > job.expires);
-            let mut links = SmallVec::new();
-            for job in record.live(servers).filter(|_| !is_late) {
-                if !links.contains(&job.place.link) {
-                    links.push(job.place.link);
-                }
-            }
-            links
+            distinct_links(record.live(servers).filter(|_| !is_late))
         } else if record.lost.len() == MOST_SERVERS
             && record.running.is_empty()
             && (!self.is_poison(record) || record.lost.iter().any(|it| it.may_be_appealed(now)))

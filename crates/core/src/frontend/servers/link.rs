@@ -8,7 +8,7 @@ use super::ServerInfo;
 use super::health::Condition;
 use super::queue::Queue;
 use crate::frontend::{Health, LinkId};
-use crate::protocol::{JobId, Load};
+use crate::protocol::{Job, JobId, Load};
 use crate::{Digest, Role, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -67,6 +67,23 @@ pub struct Flight {
     pub stalled: bool,
     /// Its server was under suspicion already when it was sent.
     pub to_suspect: bool,
+}
+
+impl Flight {
+    pub fn of<I>(job: &Job<I>, expires: Time, watch: Option<Watch>) -> Self {
+        Self {
+            job: job.id,
+            bundle: job.bundle,
+            role: job.role,
+            extra: job.extra,
+            sent_at: job.sent_at,
+            expires,
+            watch,
+            written_off: false,
+            stalled: false,
+            to_suspect: false,
+        }
+    }
 }
 
 /// The signs that a job is in trouble.
