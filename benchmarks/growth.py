@@ -103,10 +103,10 @@ def measure(binary: Path, servers: int, qps_per_frontend: int) -> dict:
             f"{kind}_etcd_connections": round(len(to_etcd) / len(links), 1),
             f"{kind}_etcd_bytes_s": round(sum(s.bytes_both_ways for s in to_etcd) / len(links)),
         }
-    # A server's packets each end a job or are a pulse.
+    # A server's packets each end a job or are a heartbeat.
     sent = [sum(s.packets_sent for s in between(it, "server", "frontend")) for it in (loaded, idle)]
     return row | {
-        "pulses_s_per_server": round((sent[0] - qps * summary["work"]) / servers, 1),
+        "heartbeats_s_per_server": round((sent[0] - qps * summary["work"]) / servers, 1),
         "idle_packets_s_per_server": round(sent[1] / servers, 2),
         "ready_s": round(summary["hosts"][0]["ready_s"], 1),
         "missed": summary["missed"],

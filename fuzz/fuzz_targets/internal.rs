@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{self, Frontend, Query, Ring, ServerInfo};
-use tailcut_core::protocol::{News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{Update, ToFrontend, ToServer, Version};
 use tailcut_core::server::{self, PeerId, Server};
 use tailcut_core::{Output, Role, Time};
 use tailcut_wire::{Decode, Link};
@@ -97,13 +97,13 @@ fn feed_frontend(messages: Vec<ToFrontend<Output>>) {
         if let Some((count, mut message)) = messages.next() {
             // No fuzzer guesses a digest or a job's id, so most messages are given true ones.
             let mut link = links[count % links.len()];
-            match &mut message.news {
-                News::Serving { bundles, .. } => bundles.push(BUNDLE.digest()),
-                News::Done { job, bundle, .. } if bundle.0[0] != 0xff && !jobs.is_empty() => {
+            match &mut message.update {
+                Update::Serving { bundles, .. } => bundles.push(BUNDLE.digest()),
+                Update::Done { job, bundle, .. } if bundle.0[0] != 0xff && !jobs.is_empty() => {
                     *bundle = BUNDLE.digest();
                     (link, *job) = jobs.remove(job.0 as usize % jobs.len());
                 }
-                News::Dropped { job, .. } if !jobs.is_empty() => {
+                Update::Dropped { job, .. } if !jobs.is_empty() => {
                     (link, *job) = jobs.remove(job.0 as usize % jobs.len());
                 }
                 _ => {}

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Output, Role};
 use tailcut_wire::{Link, now};
 use tempfile::TempDir;
@@ -128,7 +128,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         start_by: now() + start_within,
         extra: false,
         patience: Duration::from_secs(3600),
-        pulse: None,
+        heartbeat: None,
         keep: None,
     }
 }
@@ -139,14 +139,14 @@ fn send(link: &mut Link<TcpStream>, message: ToServer<Bytes>) {
 }
 
 /// The server's next word about a job.
-fn hear(link: &mut Link<TcpStream>) -> News<Output> {
+fn hear(link: &mut Link<TcpStream>) -> Update<Output> {
     loop {
         let mut heard: Option<ToFrontend<_>> = None;
         let read = link.receive(&mut [0], |message| heard = Some(message)).unwrap();
         assert!(read > 0, "the server said nothing");
-        match heard.map(|message| message.news) {
-            None | Some(News::Serving { .. }) => {}
-            Some(news) => return news,
+        match heard.map(|message| message.update) {
+            None | Some(Update::Serving { .. }) => {}
+            Some(update) => return update,
         }
     }
 }
@@ -158,7 +158,7 @@ fn a_thawed_server_drops_what_expired_or_was_cancelled_meanwhile() {
     let mut link = Link::new(server.connect("address"));
     let start = Instant::now();
     send(&mut link, ToServer::Run(job(0, PATIENCE)));
-    assert!(matches!(hear(&mut link), News::Done { .. }));
+    assert!(matches!(hear(&mut link), Update::Done { .. }));
     // The server knows our clock only to within this.
     let round_trip = start.elapsed();
 
@@ -171,9 +171,9 @@ fn a_thawed_server_drops_what_expired_or_was_cancelled_meanwhile() {
     sleep(round_trip + Duration::from_millis(200));
     server.signal(Signal::CONT);
 
-    assert_eq!(hear(&mut link), News::Dropped { job: JobId(1), why: DropReason::Busy });
-    assert_eq!(hear(&mut link), News::Dropped { job: JobId(2), why: DropReason::Cancelled });
-    assert!(matches!(hear(&mut link), News::Done { job: JobId(3), .. }));
+    assert_eq!(hear(&mut link), Update::Dropped { job: JobId(1), why: DropReason::Busy });
+    assert_eq!(hear(&mut link), Update::Dropped { job: JobId(2), why: DropReason::Cancelled });
+    assert!(matches!(hear(&mut link), Update::Done { job: JobId(3), .. }));
 }
 
 #[test]
@@ -181,14 +181,14 @@ fn a_server_told_to_stop_finishes_its_job_first() {
     let fleet = Fleet::new();
     let mut server = fleet.server(&["--inject-median-ms=300"]);
     let mut link = Link::new(server.connect("address"));
-    let pulse = Some(Duration::from_millis(1));
-    send(&mut link, ToServer::Run(Job { pulse, ..job(1, PATIENCE) }));
-    let mut news = hear(&mut link);
+    let heartbeat = Some(Duration::from_millis(1));
+    send(&mut link, ToServer::Run(Job { heartbeat, ..job(1, PATIENCE) }));
+    let mut update = hear(&mut link);
     server.signal(Signal::TERM);
-    while news == News::Pulse {
-        news = hear(&mut link);
+    while update == Update::Heartbeat {
+        update = hear(&mut link);
     }
-    assert!(matches!(news, News::Done { .. }), "{news:?}");
+    assert!(matches!(update, Update::Done { .. }), "{update:?}");
     server.wait_for_clean_exit();
 }
 
@@ -240,8 +240,8 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let fleet = Fleet::new();
     let _registered = fleet.server(&[&format!("--advertise={}", listener.local_addr().unwrap())]);
-    let say = |link: &mut Link<TcpStream>, news: News<Output>| {
-        link.send(&ToFrontend { load: Default::default(), news }).unwrap();
+    let say = |link: &mut Link<TcpStream>, update: Update<Output>| {
+        link.send(&ToFrontend { load: Default::default(), update }).unwrap();
         link.flush().unwrap();
     };
     let server = std::thread::spawn(move || {
@@ -249,7 +249,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
             let mut link = Link::new(listener.accept().unwrap().0);
             say(
                 &mut link,
-                News::Serving {
+                Update::Serving {
                     version: Version::NEWEST,
                     lanes: 1,
                     bundles: vec![job(0, PATIENCE).bundle],
@@ -275,7 +275,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     frontend.signal(Signal::TERM);
     until(|| TcpStream::connect(frontend.ready["http"].as_str().unwrap()).is_err());
     let (queued, ran) = (Duration::ZERO, Duration::ZERO);
-    say(&mut link, News::Done { job: id, bundle, output: vec![0.5; 10].into(), queued, ran });
+    say(&mut link, Update::Done { job: id, bundle, output: vec![0.5; 10].into(), queued, ran });
     let response = read_response(client);
     assert!(response.contains("exact"), "{response}");
     frontend.wait_for_clean_exit();

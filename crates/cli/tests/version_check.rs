@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::Digest;
-use tailcut_core::protocol::{News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{ToFrontend, ToServer, Update, Version};
 use tailcut_fleet::store::{Address, StoreArgs};
 use tailcut_fleet::{Host, Member, Node, NodeArgs};
 use tailcut_wire::Link;
@@ -42,21 +42,21 @@ impl Host for Impostor {}
 fn answer(socket: TcpStream, runtime: &mut Runtime, mark: Digest, jobs: &AtomicUsize) {
     socket.set_nodelay(true).unwrap();
     let mut link = Link::new(socket);
-    let mut replies = vec![News::Serving {
+    let mut replies = vec![Update::Serving {
         version: Version::NEWEST,
         lanes: 50,
         bundles: vec![demo(1).digest()],
     }];
     loop {
-        for news in replies.drain(..) {
-            let _ = link.send(&ToFrontend { load: Default::default(), news });
+        for update in replies.drain(..) {
+            let _ = link.send(&ToFrontend { load: Default::default(), update });
         }
         let _ = link.flush();
         let heard = link.receive(&mut [0; 4096], |message: ToServer<Bytes>| {
             if let ToServer::Run(job) = message {
                 let output = runtime.run(job.role, &job.input).unwrap();
                 let (queued, ran) = Default::default();
-                replies.push(News::Done { job: job.id, bundle: mark, output, queued, ran });
+                replies.push(Update::Done { job: job.id, bundle: mark, output, queued, ran });
                 jobs.fetch_add(1, Relaxed);
             }
         });

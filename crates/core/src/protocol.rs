@@ -1,7 +1,7 @@
 //! What frontends and model servers say to each other.
 //!
-//! A server opens each connection with [`News::Serving`], and ends every job it receives with
-//! exactly one [`News::Done`] or [`News::Dropped`].
+//! A server opens each connection with [`Update::Serving`], and ends every job it receives with
+//! exactly one [`Update::Done`] or [`Update::Dropped`].
 
 use std::fmt;
 use std::ops::Deref;
@@ -127,15 +127,26 @@ pub struct Job<I> {
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
     /// While it holds this job, the server stays silent for no longer than this.
-    pub pulse: Option<Duration>,
+    pub heartbeat: Option<Duration>,
     pub keep: Option<Keep>,
 }
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep } =
+        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep } =
             self;
-        Job { id, bundle, role, input: map(input), sent_at, start_by, patience, extra, pulse, keep }
+        Job {
+            id,
+            bundle,
+            role,
+            input: map(input),
+            sent_at,
+            start_by,
+            patience,
+            extra,
+            heartbeat,
+            keep,
+        }
     }
 }
 
@@ -144,7 +155,7 @@ pub enum ToServer<I> {
     Run(Job<I>),
     /// Drops the job if it is still queued. Started work cannot be cancelled.
     Cancel(JobId),
-    /// Asks for the output of another frontend's job. The answer is [`News::Collected`], or a
+    /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
     /// Other servers have shown an output of this one to be wrong. It is to serve nobody any more.
@@ -155,7 +166,7 @@ pub enum ToServer<I> {
 #[derive(Clone, Debug, PartialEq)]
 pub struct ToFrontend<O> {
     pub load: Load,
-    pub news: News<O>,
+    pub update: Update<O>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -184,7 +195,7 @@ pub struct Opening {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum News<O> {
+pub enum Update<O> {
     /// What the server can run, sent again whenever that changes. A draining server lists no bundles.
     Serving {
         /// What the server understands on this link.
@@ -210,7 +221,7 @@ pub enum News<O> {
         found: Option<(Digest, O)>,
     },
     /// Nothing has finished, but the server is alive.
-    Pulse,
+    Heartbeat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Config, Policy, Ring, ServerInfo};
-use tailcut_core::protocol::{Job, JobId, Load, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{Job, JobId, Load, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Digest, Role};
 use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request};
 use tailcut_wire::{Link, LinkError};
@@ -69,13 +69,13 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
     let bundle = bundle();
     socket.set_nodelay(true)?;
     let mut link = Link::new(socket);
-    let say = |link: &mut Link<_>, news: News<tailcut_core::Output>| {
-        link.send(&ToFrontend { load: Load::default(), news })?;
+    let say = |link: &mut Link<_>, update: Update<tailcut_core::Output>| {
+        link.send(&ToFrontend { load: Load::default(), update })?;
         link.flush()
     };
     say(
         &mut link,
-        News::Serving { version: Version::NEWEST, lanes: 100, bundles: vec![bundle.digest()] },
+        Update::Serving { version: Version::NEWEST, lanes: 100, bundles: vec![bundle.digest()] },
     )?;
     loop {
         let mut messages: Vec<ToServer<Bytes>> = Vec::new();
@@ -99,7 +99,7 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
             let (queued, ran) = (Duration::ZERO, Duration::ZERO);
             say(
                 &mut link,
-                News::Done { job: id, bundle: digest, output: output.into(), queued, ran },
+                Update::Done { job: id, bundle: digest, output: output.into(), queued, ran },
             )?;
         }
     }

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::Output;
-use tailcut_core::protocol::{DropReason, News, ToServer};
+use tailcut_core::protocol::{DropReason, ToServer, Update};
 use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
@@ -233,8 +233,8 @@ impl Driver {
             match action {
                 Action::Send { peer, mut message } => {
                     // While draining we offer nothing, yet the core still takes what comes.
-                    if let (News::Serving { bundles, .. }, true) =
-                        (&mut message.news, self.draining)
+                    if let (Update::Serving { bundles, .. }, true) =
+                        (&mut message.update, self.draining)
                     {
                         bundles.clear();
                     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tailcut_core::Role;
-use tailcut_core::protocol::{DropReason, News};
+use tailcut_core::protocol::{DropReason, Update};
 use tailcut_core::server::Action;
 use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::{JobCounts, ServerSnapshot};
@@ -27,17 +27,17 @@ impl Meter {
         match action {
             Action::Start { role: Role::Model, .. } => jobs.model_runs += 1,
             Action::Start { role: Role::Parity(_), .. } => jobs.parity_runs += 1,
-            Action::Send { message, .. } => match message.news {
-                News::Done { queued, ran, .. } => {
+            Action::Send { message, .. } => match message.update {
+                Update::Done { queued, ran, .. } => {
                     jobs.queued.record(queued);
                     jobs.ran.record(ran);
                 }
-                News::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
-                News::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
-                News::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
-                News::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
-                News::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
-                News::Serving { .. } | News::Collected { .. } | News::Pulse => {}
+                Update::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
+                Update::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
+                Update::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
+                Update::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+                Update::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
+                Update::Serving { .. } | Update::Collected { .. } | Update::Heartbeat => {}
             },
         }
     }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use tailcut_core::Output;
-use tailcut_core::protocol::{DropReason, News, ToFrontend};
+use tailcut_core::protocol::{DropReason, ToFrontend, Update};
 use tailcut_core::server::PeerId;
 
 /// Anything smaller leaves at once. A large output waits while its link holds more than this.
@@ -26,10 +26,10 @@ impl Sluice {
     /// Gives back what can leave now. With no room to wait, that is word that we are busy.
     pub fn hold(&mut self, peer: PeerId, message: Message) -> Option<Message> {
         let bytes = bytes_of(&message);
-        match message.news {
+        match message.update {
             _ if bytes <= SMALL_BYTES => Some(message),
-            News::Done { job, .. } if bytes > self.room => {
-                Some(Message { news: News::Dropped { job, why: DropReason::Busy }, ..message })
+            Update::Done { job, .. } if bytes > self.room => {
+                Some(Message { update: Update::Dropped { job, why: DropReason::Busy }, ..message })
             }
             _ => {
                 self.room -= bytes;
@@ -56,8 +56,8 @@ impl Sluice {
 }
 
 fn bytes_of(message: &Message) -> usize {
-    match &message.news {
-        News::Done { output, .. } => output.bytes(),
+    match &message.update {
+        Update::Done { output, .. } => output.bytes(),
         _ => 0,
     }
 }

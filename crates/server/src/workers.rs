@@ -1,4 +1,4 @@
-//! Threads for models that would keep the serving loop from sending its pulses.
+//! Threads for models that would keep the serving loop from sending its heartbeats.
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender};

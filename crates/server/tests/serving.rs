@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
-use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Output, Role};
 use tailcut_server::{DelayArgs, DelayFault, Handle, Settings};
 use tailcut_wire::{Link, now};
@@ -88,25 +88,25 @@ impl Frontend {
         self.send(jobs.into_iter().map(ToServer::Run));
     }
 
-    fn hear(&mut self) -> News<Scores> {
+    fn hear(&mut self) -> Update<Scores> {
         let mut heard: Option<ToFrontend<Scores>> = None;
         loop {
             let read = self.0.receive(&mut [0], |message| heard = Some(message)).unwrap();
             assert!(read > 0, "the server said nothing");
             if let Some(message) = heard {
-                return message.news;
+                return message.update;
             }
         }
     }
 
     fn hear_bundles(&mut self) -> Vec<Digest> {
-        let News::Serving { bundles, .. } = self.hear() else { panic!("expected the bundles") };
+        let Update::Serving { bundles, .. } = self.hear() else { panic!("expected the bundles") };
         bundles
     }
 
     /// Hears `job` end with what its bundle gives when run directly.
     fn hear_done(&mut self, job: &Job<Bytes>, direct: &mut Runtime) -> Duration {
-        let News::Done { job: id, bundle, output, ran, .. } = self.hear() else {
+        let Update::Done { job: id, bundle, output, ran, .. } = self.hear() else {
             panic!("expected an output")
         };
         assert_eq!((id, bundle), (job.id, job.bundle));
@@ -127,13 +127,13 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         start_by: now() + HOUR,
         extra: false,
         patience: Duration::from_secs(3600),
-        pulse: None,
+        heartbeat: None,
         keep: None,
     }
 }
 
-fn dropped(id: u64, why: DropReason) -> News<Scores> {
-    News::Dropped { job: JobId(id), why }
+fn dropped(id: u64, why: DropReason) -> Update<Scores> {
+    Update::Dropped { job: JobId(id), why }
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
         let mut jobs: Vec<_> = (0..100).map(|id| job(id, &bundle, role(id))).collect();
         frontend.run(jobs.clone());
         while !jobs.is_empty() {
-            let News::Done { job, bundle, output, .. } = frontend.hear() else { panic!() };
+            let Update::Done { job, bundle, output, .. } = frontend.hear() else { panic!() };
             let job = jobs.remove(jobs.iter().position(|sent| sent.id == job).unwrap());
             assert_eq!(bundle, job.bundle);
             assert_eq!(*output, *direct.run(job.role, &job.input).unwrap());
@@ -198,7 +198,7 @@ fn the_queue_is_bounded() {
     let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
     let mut frontend = server.connect();
     frontend.run((0..1000).map(|id| job(id, &bundle, Role::Model)));
-    assert!(matches!(frontend.hear(), News::Dropped { why: DropReason::Busy, .. }));
+    assert!(matches!(frontend.hear(), Update::Dropped { why: DropReason::Busy, .. }));
 }
 
 #[test]
@@ -220,12 +220,12 @@ fn an_ejected_server_serves_nobody() {
 }
 
 #[test]
-fn pulses_flow_while_a_job_is_held() {
+fn heartbeats_flow_while_a_job_is_held() {
     let server = Server::start(&one_lane(FOREVER_MS));
     let mut frontend = server.connect();
-    let pulse = Some(Duration::from_millis(2));
-    frontend.run([Job { pulse, ..job(1, &bundle(1), Role::Model) }]);
-    (0..3).for_each(|_| assert_eq!(frontend.hear(), News::Pulse));
+    let heartbeat = Some(Duration::from_millis(2));
+    frontend.run([Job { heartbeat, ..job(1, &bundle(1), Role::Model) }]);
+    (0..3).for_each(|_| assert_eq!(frontend.hear(), Update::Heartbeat));
 }
 
 #[test]
@@ -260,8 +260,8 @@ fn hear_change(frontend: &mut Frontend, jobs: &[Job<Bytes>], bundles: &[Digest])
     let mut jobs = jobs.iter();
     for _ in 0..=jobs.len() {
         match frontend.hear() {
-            News::Serving { bundles: announced, .. } => assert_eq!(announced, bundles),
-            News::Done { job: id, bundle, output, .. } => {
+            Update::Serving { bundles: announced, .. } => assert_eq!(announced, bundles),
+            Update::Done { job: id, bundle, output, .. } => {
                 let job = jobs.next().unwrap();
                 assert_eq!((id, bundle), (job.id, job.bundle));
                 assert_eq!(*output, *direct.run(job.role, &job.input).unwrap());

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand_distr::Exp1;
 use tailcut_core::Time;
 use tailcut_core::frontend::{self, LinkId};
-use tailcut_core::protocol::{News, ToFrontend, ToServer};
+use tailcut_core::protocol::{ToFrontend, ToServer, Update};
 use tailcut_core::server::{self, PeerId};
 use tailcut_workload::Node;
 
@@ -48,9 +48,10 @@ impl Packet {
 impl World<'_> {
     pub fn transmit(&mut self, connection: usize, packet: Packet) {
         if self.is_measuring() {
-            let pulse = matches!(packet, Packet::ToFrontend(ToFrontend { news: News::Pulse, .. }));
+            let heartbeat =
+                matches!(packet, Packet::ToFrontend(ToFrontend { update: Update::Heartbeat, .. }));
             self.counters.messages += 1;
-            self.counters.pulses += u64::from(pulse);
+            self.counters.heartbeats += u64::from(heartbeat);
         }
         let delay = self.network_delay();
         let arrival =

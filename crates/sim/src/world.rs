@@ -61,7 +61,7 @@ pub enum Event {
 pub struct Counters {
     pub spent: Spent,
     pub poisoned: BTreeSet<usize>,
-    pub pulses: u64,
+    pub heartbeats: u64,
     pub messages: u64,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
@@ -220,7 +220,7 @@ impl<'a> World<'a> {
             pings: per_call(|stats| stats.pings),
             collected: per_call(|stats| stats.collected),
             resent: per_call(|stats| stats.resent),
-            health_messages: summary.counts.per_query(self.counters.pulses as f64),
+            health_messages: summary.counts.per_query(self.counters.heartbeats as f64),
             messages: summary.counts.per_query(self.counters.messages as f64),
             most_frontend_links: self.counters.most_frontend_links,
             most_server_links: self.counters.most_server_links,

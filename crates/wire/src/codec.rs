@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, News, Opening, Tag, ToFrontend, ToServer, Version,
+    DropReason, Job, JobId, Keep, Load, Opening, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
@@ -39,7 +39,7 @@ const CANCEL: u8 = 2;
 const SERVING: u8 = 3;
 const DONE: u8 = 4;
 const DROPPED: u8 = 5;
-const PULSE: u8 = 6;
+const HEARTBEAT: u8 = 6;
 const COLLECT: u8 = 20;
 const COLLECTED: u8 = 21;
 const EJECT: u8 = 14;
@@ -70,9 +70,9 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.start_by.as_nanos());
                 put_duration(out, job.patience);
                 out.put_u8(job.extra.into());
-                out.put_u8(job.pulse.is_some().into());
-                if let Some(pulse) = job.pulse {
-                    put_duration(out, pulse);
+                out.put_u8(job.heartbeat.is_some().into());
+                if let Some(heartbeat) = job.heartbeat {
+                    put_duration(out, heartbeat);
                 }
                 if version >= Version::V3 {
                     out.put_u8(job.keep.is_some().into());
@@ -115,7 +115,7 @@ impl Decode for ToServer<Bytes> {
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
-                pulse: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
+                heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 keep: if version >= Version::V3 && get_flag(rest)? {
                     let tag = get_tag(rest)?;
                     Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })
@@ -136,13 +136,13 @@ impl Decode for ToServer<Bytes> {
 impl Encode for ToFrontend<Output> {
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
         put_load(out, &self.load, version);
-        match &self.news {
-            News::Serving { lanes, bundles, version: _ } => {
+        match &self.update {
+            Update::Serving { lanes, bundles, version: _ } => {
                 out.put_u8(SERVING);
                 out.put_u16_le(*lanes);
                 out.extend(bundles.iter().flat_map(|bundle| bundle.0));
             }
-            News::Done { job, bundle, output, queued, ran } => {
+            Update::Done { job, bundle, output, queued, ran } => {
                 out.put_u8(if output.others.is_some() { DONE_WITH_OTHERS } else { DONE });
                 out.put_u64_le(job.0);
                 out.put_slice(&bundle.0);
@@ -151,7 +151,7 @@ impl Encode for ToFrontend<Output> {
                 put_output(out, output);
             }
             // It only ever answers a `Collect`, so the peer knows it.
-            News::Collected { tag, found } => {
+            Update::Collected { tag, found } => {
                 out.put_u8(COLLECTED);
                 out.put_slice(&tag.0);
                 out.put_u8(found.is_some().into());
@@ -161,7 +161,7 @@ impl Encode for ToFrontend<Output> {
                     put_output(out, output);
                 }
             }
-            News::Dropped { job, why } => {
+            Update::Dropped { job, why } => {
                 out.put_u8(DROPPED);
                 out.put_u64_le(job.0);
                 out.put_u8(match why {
@@ -172,7 +172,7 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Failed | DropReason::Lost => 3,
                 });
             }
-            News::Pulse => out.put_u8(PULSE),
+            Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
 }
@@ -184,20 +184,20 @@ impl Decode for ToFrontend<Output> {
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
         let load = get_load(rest, version)?;
-        let news = match rest.try_get_u8()? {
-            SERVING => News::Serving {
+        let update = match rest.try_get_u8()? {
+            SERVING => Update::Serving {
                 version,
                 lanes: rest.try_get_u16_le()?,
                 bundles: get_chunks(rest).map(Digest).collect(),
             },
-            tag @ (DONE | DONE_WITH_OTHERS) => News::Done {
+            tag @ (DONE | DONE_WITH_OTHERS) => Update::Done {
                 job: JobId(rest.try_get_u64_le()?),
                 bundle: get_digest(rest)?,
                 queued: get_duration(rest)?,
                 ran: get_duration(rest)?,
                 output: get_output(tag == DONE_WITH_OTHERS, rest)?,
             },
-            COLLECTED if version >= Version::V3 => News::Collected {
+            COLLECTED if version >= Version::V3 => Update::Collected {
                 tag: get_tag(rest)?,
                 found: if get_flag(rest)? {
                     Some((get_digest(rest)?, get_output(get_flag(rest)?, rest)?))
@@ -205,7 +205,7 @@ impl Decode for ToFrontend<Output> {
                     None
                 },
             },
-            DROPPED => News::Dropped {
+            DROPPED => Update::Dropped {
                 job: JobId(rest.try_get_u64_le()?),
                 why: match rest.try_get_u8()? {
                     0 => DropReason::Busy,
@@ -216,10 +216,10 @@ impl Decode for ToFrontend<Output> {
                     _ => return Err(LinkError::Malformed),
                 },
             },
-            PULSE => News::Pulse,
+            HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };
-        if rest.is_empty() { Ok(Self { load, news }) } else { Err(LinkError::Malformed) }
+        if rest.is_empty() { Ok(Self { load, update }) } else { Err(LinkError::Malformed) }
     }
 }
 

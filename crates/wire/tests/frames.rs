@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, News, Opening, Tag, ToFrontend, ToServer, Version,
+    DropReason, Job, JobId, Keep, Load, Opening, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -78,7 +78,7 @@ fn duration() -> impl Strategy<Value = Duration> {
 fn request() -> impl Strategy<Value = Request> {
     let job = (any::<([u64; 3], [u8; 32], bool, bool, Vec<u8>)>(), prop::option::of(duration()));
     let keep = prop::option::of((tag(), any::<u64>()));
-    let run = (job, keep).prop_map(|((fields, pulse), keep)| {
+    let run = (job, keep).prop_map(|((fields, heartbeat), keep)| {
         let ([id, sent_at, start_by], bundle, parity, extra, input) = fields;
         ToServer::Run(Job {
             id: JobId(id),
@@ -88,8 +88,8 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
-            patience: pulse.unwrap_or_default(),
-            pulse,
+            patience: heartbeat.unwrap_or_default(),
+            heartbeat,
             keep: keep.map(|(tag, until)| Keep { tag, until: Time::from_nanos(until) }),
         })
     });
@@ -104,20 +104,20 @@ fn reply() -> impl Strategy<Value = Reply> {
     use DropReason::{Busy, Cancelled, Failed, NotServing};
     let digest = || any::<[u8; 32]>().prop_map(Digest);
     let job = || any::<u64>().prop_map(JobId);
-    let news = prop_oneof![
-        (any::<u16>(), vec(digest(), 0..4)).prop_map(|(lanes, bundles)| News::Serving {
+    let update = prop_oneof![
+        (any::<u16>(), vec(digest(), 0..4)).prop_map(|(lanes, bundles)| Update::Serving {
             version: Version::NEWEST,
             lanes,
             bundles
         }),
         (job(), digest(), output(), duration(), duration()).prop_map(
-            |(job, bundle, output, queued, ran)| News::Done { job, bundle, output, queued, ran }
+            |(job, bundle, output, queued, ran)| Update::Done { job, bundle, output, queued, ran }
         ),
         (job(), prop::sample::select(vec![Busy, Cancelled, NotServing, Failed]))
-            .prop_map(|(job, why)| News::Dropped { job, why }),
+            .prop_map(|(job, why)| Update::Dropped { job, why }),
         (tag(), prop::option::of((digest(), output())))
-            .prop_map(|(tag, found)| News::Collected { tag, found }),
-        Just(News::Pulse),
+            .prop_map(|(tag, found)| Update::Collected { tag, found }),
+        Just(Update::Heartbeat),
     ];
     let opening = (duration(), any::<(u16, bool)>()).prop_map(|(wait, (room, is_batch))| Opening {
         wait,
@@ -133,7 +133,7 @@ fn reply() -> impl Strategy<Value = Reply> {
             opening,
         },
     );
-    (load, news).prop_map(|(load, news)| ToFrontend { load, news })
+    (load, update).prop_map(|(load, update)| ToFrontend { load, update })
 }
 
 proptest! {

@@ -32,7 +32,7 @@ fn megabyte(id: u64) -> Request {
         start_by: Time::ZERO,
         extra: false,
         patience: Duration::from_secs(3600),
-        pulse: None,
+        heartbeat: None,
         keep: None,
     })
 }

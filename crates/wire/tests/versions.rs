@@ -4,7 +4,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use tailcut_core::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Digest, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
 
@@ -14,7 +14,7 @@ type Reply = ToFrontend<Output>;
 const DIGEST: &str = "abababababababababababababababababababababababababababababababab";
 const SERVING: &str = "0100 02 03  03 0400 DIGEST";
 const CANCEL: &str = "02 0700000000000000";
-const PULSE: &str = "0100 02 03  06";
+const HEARTBEAT: &str = "0100 02 03  06";
 
 fn hex(text: &str) -> Vec<u8> {
     let digits = text.replace("DIGEST", DIGEST).replace(' ', "");
@@ -43,11 +43,11 @@ fn requests_keep_their_version_2_bytes() {
         (job.sent_at.as_nanos(), job.start_by.as_nanos(), job.patience.as_nanos()),
         (1, 2, 3)
     );
-    assert_eq!((job.extra, job.pulse, &job.input[..]), (false, None, &[8, 9][..]));
+    assert_eq!((job.extra, job.heartbeat, &job.input[..]), (false, None, &[8, 9][..]));
 
     let job = run("01", "01 01 0400000000000000 0809");
     assert!(job.role != Role::Model && job.extra);
-    assert_eq!((job.pulse.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
+    assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
 
     let mut bytes = Vec::new();
@@ -58,23 +58,25 @@ fn requests_keep_their_version_2_bytes() {
 
 #[test]
 fn replies_keep_their_version_2_bytes() {
-    let Reply { load, news, .. } = old(SERVING);
+    let Reply { load, update, .. } = old(SERVING);
     assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));
-    assert!(matches!(news, News::Serving { version: Version::V2, lanes: 4, bundles, .. }
+    assert!(matches!(update, Update::Serving { version: Version::V2, lanes: 4, bundles, .. }
         if bundles == [Digest([0xab; 32])]));
 
     let done = "0100 02 03  04 0700000000000000 DIGEST 0500000000000000 0600000000000000 0000803f";
     assert!(
-        matches!(old::<Reply>(done).news, News::Done { job: JobId(7), output, queued, ran, .. }
+        matches!(old::<Reply>(done).update, Update::Done { job: JobId(7), output, queued, ran, .. }
         if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
     );
 
     use DropReason::{Busy, Cancelled, Failed, NotServing};
     for (byte, reason) in [Busy, Cancelled, NotServing, Failed].into_iter().enumerate() {
         let dropped: Reply = old(&format!("0100 02 03  05 0700000000000000 0{byte}"));
-        assert!(matches!(dropped.news, News::Dropped { job: JobId(7), why, .. } if why == reason));
+        assert!(
+            matches!(dropped.update, Update::Dropped { job: JobId(7), why, .. } if why == reason)
+        );
     }
-    old::<Reply>(PULSE);
+    old::<Reply>(HEARTBEAT);
 }
 
 /// A peer that says its script a byte at a time, and then waits.
@@ -155,7 +157,7 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
         converse::<Reply>(Link::dialled, said(98, &["6300 00 00  06"]), old::<Request>(CANCEL))
             .err(),
         converse::<Reply>(Link::dialled, said(1, &[SERVING]), old::<Request>(CANCEL)).err(),
-        converse::<Request>(Link::accepted, said(1, &[]), old::<Reply>(PULSE)).err(),
+        converse::<Request>(Link::accepted, said(1, &[]), old::<Reply>(HEARTBEAT)).err(),
     ];
     for end in ends {
         assert!(end.unwrap().to_string().contains("one release at a time"));

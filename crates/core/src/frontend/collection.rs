@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Action, Answer, Disconnect, LinkId, Query, Refusal, Ring};
-use crate::protocol::{News, Tag, ToServer};
+use crate::protocol::{Tag, ToServer, Update};
 use crate::{Code, Digest, Role, Time};
 
 /// Our links are numbered from here, far above the subset's.
@@ -131,9 +131,15 @@ impl<C: Code, T> Collection<C, T> {
         Some(link.id)
     }
 
-    pub fn hear(&mut self, id: LinkId, news: News<C::Output>, now: Time, out: &mut Actions<C, T>) {
+    pub fn hear(
+        &mut self,
+        id: LinkId,
+        update: Update<C::Output>,
+        now: Time,
+        out: &mut Actions<C, T>,
+    ) {
         let Some(link) = self.links.iter_mut().find(|link| link.id == id) else { return };
-        if let News::Collected { tag, found } = news {
+        if let Update::Collected { tag, found } = update {
             return self.take_output(id, tag, found, now, out);
         }
         let was_greeted = std::mem::replace(&mut link.greeted, true);

@@ -55,7 +55,7 @@ pub use tenants::Tenant;
 use timers::{Timer, Timers};
 use versions::{Occasion, Versions};
 
-use crate::protocol::{DropReason, Job, JobId, News, ToFrontend, ToServer};
+use crate::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
 use crate::{Code, Digest, Role, SizeId, Time};
 
 /// A task goes to no more servers than this, however many turn it away or fail.
@@ -154,7 +154,7 @@ impl<C: Code, T> Frontend<C, T> {
                 self.tasks.abandon(is_gone).into_iter().for_each(|id| self.abandon(id, now));
             }
             Event::Message { link, message } if self.collection.owns(link) => {
-                self.collection.hear(link, message.news, now, &mut self.actions);
+                self.collection.hear(link, message.update, now, &mut self.actions);
             }
             Event::LinkDown(link) if self.collection.owns(link) => self.collection.link_down(link),
             Event::Message { link, message } => self.hear(link, message, now),
@@ -391,7 +391,7 @@ impl<C: Code, T> Frontend<C, T> {
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
         let longest_wait = self.longest_wait_at(id, &route, now);
-        let pulse = task.plan.heartbeat;
+        let heartbeat = task.plan.heartbeat;
         let task = self.tasks.get_mut(id).expect("it was just there");
         task.tried.push(link);
 
@@ -403,9 +403,9 @@ impl<C: Code, T> Frontend<C, T> {
         } else {
             longest_wait
         };
-        let watch = pulse.map(|pulse| Watch {
+        let watch = heartbeat.map(|heartbeat| Watch {
             // Where heartbeats are far apart, there is no hurry to call a late one missed.
-            longest_silence: pulse + timing.grace.max(pulse / 8),
+            longest_silence: heartbeat + timing.grace.max(heartbeat / 8),
             overdue_at: now + task.schedule.overdue_after(patience),
         });
         // With no idea of the queues, a query is as well off in this one as in any other.
@@ -414,7 +414,8 @@ impl<C: Code, T> Frontend<C, T> {
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
         let (sent_at, start_by) = (now, last_start);
         let keep = task.keep();
-        let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
+        let job =
+            Job { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep };
         let flight = Flight::of(&job, expires, watch);
         self.quarantine.launched(Exposure::of(&flight, route.place));
         self.servers.launch(link, flight, timing.turn);
@@ -565,13 +566,13 @@ impl<C: Code, T> Frontend<C, T> {
         if !self.servers.heard(link, message.load, now) {
             return;
         }
-        match message.news {
-            News::Serving { lanes, bundles, .. } => {
+        match message.update {
+            Update::Serving { lanes, bundles, .. } => {
                 if self.servers.serving(link, lanes, bundles) {
                     self.upkeep(now);
                 }
             }
-            News::Done { job, bundle, output, queued, ran } => {
+            Update::Done { job, bundle, output, queued, ran } => {
                 if let Some(fault) = self.fault_in(link, job, bundle, &output) {
                     return self.cut_off(link, fault, now);
                 }
@@ -579,8 +580,8 @@ impl<C: Code, T> Frontend<C, T> {
                 self.vet(link, job, &output, now);
                 self.take_output(job, output, now);
             }
-            News::Dropped { job, why } => self.job_dropped(link, job, why, now),
-            News::Pulse | News::Collected { .. } => {}
+            Update::Dropped { job, why } => self.job_dropped(link, job, why, now),
+            Update::Heartbeat | Update::Collected { .. } => {}
         }
     }
 
@@ -917,8 +918,9 @@ impl<C: Code, T> Frontend<C, T> {
         // A spot check takes no lane that a query could want. A dispute is worth a wait.
         let patience = if witnesses.len() > 1 { CHECK_TIME } else { Duration::ZERO };
         self.crosscheck.wait_for(id, case);
-        let (start_by, extra, pulse, keep) = (expires, true, None, None);
-        let job = Job { id, bundle, role, input, sent_at, start_by, patience, extra, pulse, keep };
+        let (start_by, extra, heartbeat, keep) = (expires, true, None, None);
+        let job =
+            Job { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep };
         self.servers.launch(link, Flight::of(&job, expires, None), Duration::ZERO);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }

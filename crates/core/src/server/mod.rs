@@ -15,15 +15,15 @@ use lanes::{Lanes, is_same_model};
 use retained::Retained;
 use times::Kind;
 
-use crate::protocol::{DropReason, Job, JobId, Keep, News, Tag, ToFrontend, ToServer, Version};
+use crate::protocol::{DropReason, Job, JobId, Keep, Tag, ToFrontend, ToServer, Update, Version};
 use crate::{Digest, PeerClock, Role, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
 const QUEUED_PER_LANE: usize = 256;
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
-/// No peer can make us pulse faster than this.
-const SHORTEST_PULSE: Duration = Duration::from_micros(500);
+/// No peer can ask for heartbeats faster than this.
+const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 
 /// One model server. Call [`handle`](Self::handle) for every waiting event and then for
 /// [`Event::Tick`], drain [`poll_action`](Self::poll_action), and sleep until an event or
@@ -43,19 +43,19 @@ pub struct Server<I, O> {
 struct Peer {
     id: PeerId,
     clock: PeerClock,
-    /// When it should hear from us again, if we hold a job that asked for pulses.
-    pulse: Option<Pulse>,
+    /// When it should hear from us again, if we hold a job that asked for heartbeats.
+    heartbeat: Option<Heartbeat>,
 }
 
-/// Waking up costs about as much as the message does, so a pulse leaves a little early if we are
+/// Waking up costs about as much as the message does, so a heartbeat leaves a little early if we are
 /// awake anyway.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Pulse {
+struct Heartbeat {
     latest: Time,
     earliest: Time,
 }
 
-impl Pulse {
+impl Heartbeat {
     fn within(silence: Duration, now: Time) -> Self {
         Self { latest: now + silence, earliest: now + silence * 7 / 8 }
     }
@@ -67,7 +67,7 @@ struct Held {
     id: JobId,
     received: Time,
     extra: bool,
-    pulse: Option<Duration>,
+    heartbeat: Option<Duration>,
     /// On our own clock.
     keep: Option<Keep>,
 }
@@ -127,7 +127,7 @@ impl<I, O: Clone> Server<I, O> {
         match event {
             Event::Connected(id) => {
                 let clock = PeerClock::default();
-                self.peers.push(Peer { id, clock, pulse: None });
+                self.peers.push(Peer { id, clock, heartbeat: None });
                 self.announce(id, now);
             }
             Event::Disconnected(id) => {
@@ -170,9 +170,9 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        let pulses = self.peers.iter().filter_map(|peer| Some(peer.pulse?.latest));
+        let heartbeats = self.peers.iter().filter_map(|peer| Some(peer.heartbeat?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
-        pulses.chain(expiries).chain(self.retained.next_sweep()).min()
+        heartbeats.chain(expiries).chain(self.retained.next_sweep()).min()
     }
 
     pub fn is_ejected(&self) -> bool {
@@ -208,7 +208,7 @@ impl<I, O: Clone> Server<I, O> {
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
                 from,
-                News::Dropped { job: job.id, why: DropReason::NotServing },
+                Update::Dropped { job: job.id, why: DropReason::NotServing },
                 now,
             );
         }
@@ -225,11 +225,13 @@ impl<I, O: Clone> Server<I, O> {
                     .wait
                 > start_by
         {
-            return self.tell(from, News::Dropped { job: job.id, why: DropReason::Busy }, now);
+            return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
         }
-        let pulse = job.pulse.map(|pulse| pulse.max(SHORTEST_PULSE));
-        peer.pulse = peer.pulse.into_iter().chain(pulse.map(|it| Pulse::within(it, now))).min();
-        let held = Held { peer: from, id: job.id, received: now, extra: job.extra, pulse, keep };
+        let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
+        peer.heartbeat =
+            peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
+        let held =
+            Held { peer: from, id: job.id, received: now, extra: job.extra, heartbeat, keep };
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
     }
@@ -258,14 +260,14 @@ impl<I, O: Clone> Server<I, O> {
         let result = if self.is_ejected { Err(DropReason::NotServing) } else { result };
         self.pass_on(&running.job, result.as_ref().ok(), now);
         let job = running.job.id;
-        let news = match result {
+        let update = match result {
             Ok((bundle, output)) => {
                 let queued = running.started - running.job.received;
-                News::Done { job, bundle, output, queued, ran: now - running.started }
+                Update::Done { job, bundle, output, queued, ran: now - running.started }
             }
-            Err(why) => News::Dropped { job, why },
+            Err(why) => Update::Dropped { job, why },
         };
-        self.tell(running.job.peer, news, now);
+        self.tell(running.job.peer, update, now);
     }
 
     fn collect(&mut self, peer: PeerId, tag: Tag, now: Time) {
@@ -275,14 +277,18 @@ impl<I, O: Clone> Server<I, O> {
             && held.any(|job| job.keep.is_some_and(|keep| keep.tag == tag))
             && self.retained.reserve(tag, peer);
         drop(held);
-        self.tell(peer, if is_coming { News::Pulse } else { News::Collected { tag, found } }, now);
+        self.tell(
+            peer,
+            if is_coming { Update::Heartbeat } else { Update::Collected { tag, found } },
+            now,
+        );
     }
 
     /// A job has ended. Its output goes to the frontend that came for it, or is kept in case one does.
     fn pass_on(&mut self, job: &Held, result: Option<&(Digest, O)>, now: Time) {
         let Some(keep @ Keep { tag, until }) = job.keep else { return };
         match (self.retained.take_collector(tag), result.filter(|_| now <= until).cloned()) {
-            (Some(peer), found) => self.tell(peer, News::Collected { tag, found }, now),
+            (Some(peer), found) => self.tell(peer, Update::Collected { tag, found }, now),
             (None, Some((bundle, output))) => self.retained.keep(keep, bundle, output),
             (None, None) => {}
         }
@@ -292,8 +298,8 @@ impl<I, O: Clone> Server<I, O> {
         self.retained.sweep(now);
         self.drop_expired(now);
         for index in 0..self.peers.len() {
-            if self.peers[index].pulse.is_some_and(|pulse| pulse.earliest <= now) {
-                self.tell(self.peers[index].id, News::Pulse, now);
+            if self.peers[index].heartbeat.is_some_and(|heartbeat| heartbeat.earliest <= now) {
+                self.tell(self.peers[index].id, Update::Heartbeat, now);
             }
         }
     }
@@ -307,7 +313,7 @@ impl<I, O: Clone> Server<I, O> {
             self.queue.iter().position(&unwanted).and_then(|index| self.queue.remove(index))
         {
             self.pass_on(&job, None, now);
-            self.tell(job.peer, News::Dropped { job: job.id, why }, now);
+            self.tell(job.peer, Update::Dropped { job: job.id, why }, now);
         }
     }
 
@@ -315,20 +321,20 @@ impl<I, O: Clone> Server<I, O> {
         let lanes = self.lanes.count() as u16;
         self.tell(
             peer,
-            News::Serving { version: Version::NEWEST, lanes, bundles: self.bundles.clone() },
+            Update::Serving { version: Version::NEWEST, lanes, bundles: self.bundles.clone() },
             now,
         );
     }
 
-    /// Any message shows that we are alive, so each one puts off the peer's next pulse.
-    fn tell(&mut self, to: PeerId, news: News<O>, now: Time) {
+    /// Any message shows that we are alive, so each one puts off the peer's next heartbeat.
+    fn tell(&mut self, to: PeerId, update: Update<O>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
         let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
-        let pulse = held().filter(|job| job.peer == to).filter_map(|job| job.pulse).min();
-        peer.pulse = pulse.map(|pulse| Pulse::within(pulse, now));
+        let heartbeat = held().filter(|job| job.peer == to).filter_map(|job| job.heartbeat).min();
+        peer.heartbeat = heartbeat.map(|heartbeat| Heartbeat::within(heartbeat, now));
 
         let others = held().filter(|job| job.peer != to).count();
         let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);
-        self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, news } });
+        self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 }

@@ -31,7 +31,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         start_by: at(SKEW_MS + start_by_ms),
         patience: Duration::MAX,
         extra: false,
-        pulse: Some(Duration::from_millis(50)),
+        heartbeat: Some(Duration::from_millis(50)),
         keep: None,
     };
     Event::Message { peer: PEER, message: ToServer::Run(job) }
@@ -44,13 +44,13 @@ fn finished() -> Event<u64, ()> {
 fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
     let describe = |action| match action {
         Action::Start { input, .. } => format!("start {input}"),
-        Action::Send { message, .. } => match message.news {
-            News::Serving { .. } => "serving".into(),
-            News::Done { job, .. } => format!("done {}", job.0),
-            News::Dropped { job, why } => format!("{why:?} {}", job.0),
-            News::Collected { found: Some(_), .. } => "collected".into(),
-            News::Collected { found: None, .. } => "not found".into(),
-            News::Pulse => "pulse".into(),
+        Action::Send { message, .. } => match message.update {
+            Update::Serving { .. } => "serving".into(),
+            Update::Done { job, .. } => format!("done {}", job.0),
+            Update::Dropped { job, why } => format!("{why:?} {}", job.0),
+            Update::Collected { found: Some(_), .. } => "collected".into(),
+            Update::Collected { found: None, .. } => "not found".into(),
+            Update::Heartbeat => "heartbeat".into(),
         },
     };
     std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()
@@ -121,7 +121,7 @@ fn the_queue_is_bounded_however_patient_its_jobs_are() {
 }
 
 #[test]
-fn it_pulses_only_while_it_holds_a_job() {
+fn it_sends_heartbeats_only_while_it_holds_a_job() {
     let mut server = server(1);
     assert_eq!(server.next_tick(), None);
     server.handle(run(1, 0, 5), at(0));
@@ -129,12 +129,12 @@ fn it_pulses_only_while_it_holds_a_job() {
     assert_eq!(server.next_tick(), Some(at(50)));
     server.handle(Event::Tick, at(50));
     server.handle(finished(), at(70));
-    assert_eq!(drain(&mut server, 70), ["pulse", "done 1"]);
+    assert_eq!(drain(&mut server, 70), ["heartbeat", "done 1"]);
     assert_eq!(server.next_tick(), None);
 }
 
 #[test]
-fn a_pulse_that_is_nearly_due_leaves_with_other_work() {
+fn a_heartbeat_that_is_nearly_due_leaves_with_other_work() {
     let mut server = server(4);
     server.handle(run(1, 0, 5), at(0));
     drain(&mut server, 0);
@@ -143,7 +143,7 @@ fn a_pulse_that_is_nearly_due_leaves_with_other_work() {
     assert_eq!(drain(&mut server, 30), ["start 2"]);
     server.handle(run(3, 45, 50), at(45));
     server.handle(Event::Tick, at(45));
-    assert_eq!(drain(&mut server, 45), ["start 3", "pulse"]);
+    assert_eq!(drain(&mut server, 45), ["start 3", "heartbeat"]);
     assert_eq!(server.next_tick(), Some(at(95)));
 }
 
@@ -177,7 +177,7 @@ fn run_kept(id: u64, sent_ms: u64, until_ms: u64) -> Event<u64, ()> {
         unreachable!()
     };
     let keep = Some(Keep { tag: tag(id), until: at(SKEW_MS + until_ms) });
-    Event::Message { peer, message: ToServer::Run(Job { keep, pulse: None, ..job }) }
+    Event::Message { peer, message: ToServer::Run(Job { keep, heartbeat: None, ..job }) }
 }
 
 fn tag(id: u64) -> Tag {
@@ -212,7 +212,7 @@ fn a_dead_frontends_jobs_run_on_for_the_first_that_comes_for_them() {
     [1, 2].into_iter().for_each(|id| server.handle(run_kept(id, 0, 60), at(0)));
     drain(&mut server, 0);
     server.handle(Event::Disconnected(PEER), at(1));
-    assert_eq!(collect(&mut server, 1, 1, 2), ["pulse"]);
+    assert_eq!(collect(&mut server, 1, 1, 2), ["heartbeat"]);
     assert_eq!(collect(&mut server, 2, 1, 2), ["not found"]);
     server.handle(finished(), at(20));
     assert_eq!(drain(&mut server, 20), ["start 2", "collected"]);

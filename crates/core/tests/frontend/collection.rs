@@ -2,7 +2,7 @@
 
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Claim, Event, Policy, Refusal, ServerId};
-use tailcut_core::protocol::{News, Tag};
+use tailcut_core::protocol::{Tag, Update};
 
 use crate::harness::{Harness, Outcome};
 
@@ -17,7 +17,7 @@ fn moved(servers: &[&str]) -> Harness {
 }
 
 fn answer(harness: &mut Harness, asked: usize, found: Option<(Digest, i64)>) {
-    harness.tell(harness.asked_to_collect[asked], News::Collected { tag: TAG, found });
+    harness.tell(harness.asked_to_collect[asked], Update::Collected { tag: TAG, found });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::*;
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, News, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
@@ -196,15 +196,15 @@ impl Harness {
 
     pub fn reply(&mut self, sent: &Sent, bundle: Digest, output: i64) {
         let (queued, ran) = (Duration::ZERO, self.now - sent.job.sent_at);
-        self.tell(sent.link, News::Done { job: sent.job.id, bundle, output, queued, ran });
+        self.tell(sent.link, Update::Done { job: sent.job.id, bundle, output, queued, ran });
     }
 
     pub fn turn_away(&mut self, sent: &Sent) {
-        self.tell(sent.link, News::Dropped { job: sent.job.id, why: DropReason::Busy });
+        self.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Busy });
     }
 
-    pub fn tell(&mut self, link: LinkId, news: News<i64>) {
-        self.handle(Event::Message { link, message: ToFrontend { load: self.load, news } });
+    pub fn tell(&mut self, link: LinkId, update: Update<i64>) {
+        self.handle(Event::Message { link, message: ToFrontend { load: self.load, update } });
     }
 
     /// Runs the clock to `ms`, with every server alive but those in `frozen`.
@@ -213,7 +213,7 @@ impl Harness {
             self.pause(1);
             for link in self.servers.keys().copied().collect::<Vec<_>>() {
                 if !frozen.contains(&link) {
-                    self.tell(link, News::Pulse);
+                    self.tell(link, Update::Heartbeat);
                 }
             }
             if self.frontend.next_tick().is_some_and(|tick| tick <= self.now) {
@@ -235,7 +235,7 @@ impl Harness {
             let sent = std::mem::take(&mut self.sent);
             self.complete(&sent[0]);
             for Sent { link, job, .. } in &sent[1..] {
-                self.tell(*link, News::Dropped { job: job.id, why: DropReason::Cancelled });
+                self.tell(*link, Update::Dropped { job: job.id, why: DropReason::Cancelled });
             }
         }
         self.outcomes.clear();
@@ -264,7 +264,7 @@ impl Harness {
                     let bundles = self.versions.iter().map(|code| code.digest()).collect();
                     self.tell(
                         link,
-                        News::Serving { version: Version::NEWEST, lanes: LANES, bundles },
+                        Update::Serving { version: Version::NEWEST, lanes: LANES, bundles },
                     );
                 }
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),

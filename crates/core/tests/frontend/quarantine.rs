@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Policy, Refusal};
-use tailcut_core::protocol::{DropReason, News, Version};
+use tailcut_core::protocol::{DropReason, Update, Version};
 
 use crate::harness::{Harness, LANES, Outcome, Sent};
 
@@ -41,9 +41,9 @@ fn send_poison(h: &mut Harness, rounds: i64, count: i64, harm: fn(&mut Harness, 
 fn crash(h: &mut Harness, sent: &Sent) {
     let held: Vec<_> =
         h.sent.extract_if(.., |it| it.link == sent.link && it.job.id != sent.job.id).collect();
-    h.tell(sent.link, News::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
+    h.tell(sent.link, Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
     for Sent { link, job, .. } in held.iter().chain([sent]) {
-        h.tell(*link, News::Dropped { job: job.id, why: DropReason::Lost });
+        h.tell(*link, Update::Dropped { job: job.id, why: DropReason::Lost });
     }
 }
 
@@ -53,7 +53,7 @@ fn kill(h: &mut Harness, sent: &Sent) {
 }
 
 fn fail(h: &mut Harness, sent: &Sent) {
-    h.tell(sent.link, News::Dropped { job: sent.job.id, why: DropReason::Failed });
+    h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Failed });
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_sick_server_does_not_get_an_input_blamed() {
     h.query(2);
     let sick = &h.jobs(2)[0];
     fail(h, sick);
-    h.tell(sick.link, News::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
+    h.tell(sick.link, Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
     h.run_until(100, &[]);
     assert_eq!(h.outcome(2), Some(&Outcome::Refused(Refusal::Deadline)));
 }

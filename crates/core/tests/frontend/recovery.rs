@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::frontend::{Event, Health, Policy, Tenant};
-use tailcut_core::protocol::{DropReason, News, Version};
+use tailcut_core::protocol::{DropReason, Update, Version};
 
 use crate::harness::{Harness, LANES, Outcome, Sent};
 
@@ -27,7 +27,7 @@ fn odd_query(h: &mut Harness, input: i64, rng: &mut Pcg32) -> i64 {
 }
 
 fn odd_ending(h: &mut Harness, sent: &Sent, rng: &mut Pcg32) {
-    let drop = |why| News::Dropped { job: sent.job.id, why };
+    let drop = |why| Update::Dropped { job: sent.job.id, why };
     match rng.random_range(0..16) {
         0 => h.tell(sent.link, drop(DropReason::Busy)),
         1 => h.tell(sent.link, drop(DropReason::NotServing)),
@@ -37,7 +37,7 @@ fn odd_ending(h: &mut Harness, sent: &Sent, rng: &mut Pcg32) {
         6 => {
             h.tell(
                 sent.link,
-                News::Serving { version: Version::NEWEST, lanes: LANES, bundles: Vec::new() },
+                Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: Vec::new() },
             );
             h.handle(Event::LinkDown(sent.link));
         }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Health, LinkId, Policy, Refusal};
-use tailcut_core::protocol::{DropReason, News, Version};
+use tailcut_core::protocol::{DropReason, Update, Version};
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome, Sent};
 
@@ -20,7 +20,7 @@ fn a_silent_server_has_its_job_sent_again_and_is_avoided_until_it_speaks() {
 
     (2..10).for_each(|input| h.query(input));
     assert_eq!(h.sent.iter().filter(|sent| sent.link == frozen).count(), 1);
-    h.tell(frozen, News::Pulse);
+    h.tell(frozen, Update::Heartbeat);
     assert_eq!(count(&h, Health::Silent), 0);
 }
 
@@ -88,7 +88,10 @@ fn a_model_that_has_slowed_is_relearned_even_if_most_servers_are_out() {
     let mut h = Harness::new(Policy::Resend, 5, 5);
     let mut now = h.warm_up(10);
     for link in (1..=3).map(LinkId) {
-        h.tell(link, News::Serving { version: Version::NEWEST, lanes: LANES, bundles: Vec::new() });
+        h.tell(
+            link,
+            Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: Vec::new() },
+        );
     }
     for input in 1..100 {
         h.query(input);
@@ -109,7 +112,7 @@ fn a_server_that_fails_every_job_at_once_does_not_draw_all_the_traffic() {
         for input in 10 * burst..10 * (burst + 1) {
             h.query(input);
             for Sent { link, job, .. } in h.jobs(input).iter().filter(|sent| sent.server == 0) {
-                h.tell(*link, News::Dropped { job: job.id, why: DropReason::Failed });
+                h.tell(*link, Update::Dropped { job: job.id, why: DropReason::Failed });
             }
         }
         now += 10;
@@ -117,7 +120,7 @@ fn a_server_that_fails_every_job_at_once_does_not_draw_all_the_traffic() {
         let sent = std::mem::take(&mut h.sent);
         sent.iter().filter(|sent| sent.server != 0).for_each(|sent| h.complete(sent));
         for check in std::mem::take(&mut h.sent) {
-            let failed = News::Dropped { job: check.job.id, why: DropReason::Failed };
+            let failed = Update::Dropped { job: check.job.id, why: DropReason::Failed };
             if check.server == 0 { h.tell(check.link, failed) } else { h.complete(&check) }
         }
     }
@@ -137,7 +140,7 @@ fn a_query_that_fails_everywhere_puts_no_server_under_suspicion() {
     let mut h = Harness::new(Policy::Resend, 3, 3);
     (1..10).for_each(|input| h.query(input));
     while let Some(Sent { link, job, .. }) = h.sent.pop() {
-        h.tell(link, News::Dropped { job: job.id, why: DropReason::Failed });
+        h.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
     }
     assert!((1..10).all(|it| h.outcome(it) == Some(&Outcome::Refused(Refusal::ModelFailed))));
     assert_eq!(count(&h, Health::Healthy), 3);

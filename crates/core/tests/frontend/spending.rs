@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Policy, Refusal};
-use tailcut_core::protocol::{Load, News, Version};
+use tailcut_core::protocol::{Load, Update, Version};
 
 use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome};
 
@@ -78,7 +78,11 @@ fn an_idle_fleet_uses_a_server_with_fewer_lanes_too() {
     h.answer(0);
     h.tell(
         small,
-        News::Serving { version: Version::NEWEST, lanes: 2, bundles: vec![h.versions[0].digest()] },
+        Update::Serving {
+            version: Version::NEWEST,
+            lanes: 2,
+            bundles: vec![h.versions[0].digest()],
+        },
     );
     for input in 1..50 {
         h.query(input);

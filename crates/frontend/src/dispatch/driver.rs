@@ -232,7 +232,7 @@ impl Driver {
 
     fn handle(&mut self, event: Event<Bundle, Client>, now: Time) {
         if let (Some(tracer), Event::Message { link, message }) = (&mut self.tracer, &event) {
-            tracer.heard(*link, &message.news, now);
+            tracer.heard(*link, &message.update, now);
         }
         self.core.handle(event, now);
         while let Some(action) = self.core.poll_action() {

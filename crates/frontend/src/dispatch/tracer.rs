@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::json;
 use tailcut_core::Time;
 use tailcut_core::frontend::{JobStatus, LinkId, Refusal, ServerInfo};
-use tailcut_core::protocol::{DropReason, JobId, News};
+use tailcut_core::protocol::{DropReason, JobId, Update};
 use tailcut_observe::trace::{Exporter, Parent, Span, Trace};
 
 use super::Prediction;
@@ -81,10 +81,10 @@ impl Tracer {
         self.jobs.push_back(Job { link, id, server, query, group, slot, sent: now, ended: None });
     }
 
-    pub fn heard<O>(&mut self, link: LinkId, news: &News<O>, now: Time) {
-        let (id, ending) = match *news {
-            News::Done { job, queued, ran, .. } => (job, Ending::Done { queued, ran }),
-            News::Dropped { job, why } => (job, Ending::Dropped(why)),
+    pub fn heard<O>(&mut self, link: LinkId, update: &Update<O>, now: Time) {
+        let (id, ending) = match *update {
+            Update::Done { job, queued, ran, .. } => (job, Ending::Done { queued, ran }),
+            Update::Dropped { job, why } => (job, Ending::Dropped(why)),
             _ => return,
         };
         if let Some(job) = self.jobs.iter_mut().rfind(|job| (job.link, job.id) == (link, id)) {

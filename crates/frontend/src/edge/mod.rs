@@ -61,7 +61,7 @@ use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
 
 /// How long open connections still take requests once the listeners have closed.
-const LAST_CALL: Duration = Duration::from_millis(100);
+const LAST_REQUESTS: Duration = Duration::from_millis(100);
 
 /// What every connection shares.
 struct Edge {
@@ -145,7 +145,7 @@ pub async fn serve(
     acceptor.close(http, Protocol::Http);
     acceptor.close(grpc, Protocol::Grpc);
     drop(acceptor);
-    wait_for_requests(Instant::now() + LAST_CALL).await;
+    wait_for_requests(Instant::now() + LAST_REQUESTS).await;
     stop.send_replace(true);
     // Each connection holds a receiver.
     stop.closed().await;

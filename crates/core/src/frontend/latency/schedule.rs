@@ -27,10 +27,10 @@ pub struct Timing {
 pub struct Schedule {
     pub timing: Timing,
     pub began: Time,
-    /// From then to the last call.
+    /// From then to `safe_start`.
     pub slack: Duration,
     /// The last moment at which a new job can be relied on to finish in time.
-    pub last_call: Time,
+    pub safe_start: Time,
     /// A job that starts later than this is almost sure to be wasted.
     pub last_start: Time,
     /// No reconstruction is released earlier, as an exact output may well come by then.
@@ -49,7 +49,7 @@ impl Schedule {
             timing,
             began: now,
             slack,
-            last_call: now + slack,
+            safe_start: now + slack,
             // Even a query that looks hopeless gets a chance, or a wrong estimate would stay wrong.
             last_start: (expires - timing.quick).max(now + allowed / 8),
             overdue_at: (now + timing.overdue.max(allowed * 4 / 5)).min(expires),
@@ -71,7 +71,7 @@ impl Schedule {
     /// The longest queue after which a job is still well more likely than not to be on time.
     pub fn risky_wait(&self, now: Time) -> Duration {
         let even_odds = self.expires - self.timing.median;
-        ((even_odds - (even_odds - self.last_call) / 2) - now).max(self.safe_wait())
+        ((even_odds - (even_odds - self.safe_start) / 2) - now).max(self.safe_wait())
     }
 
     /// The longest queue that costs a job nothing. The other half of the slack is kept for trouble.
