@@ -8,7 +8,7 @@ PHOTO_DEMO := .venv/demo-photos
 PREVIOUS := bc3ff6e
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
-SOURCES := $(shell find crates -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
+SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
 
 # Trust the certificates that cargo does, or installs fail behind a company's proxy.
 export UV_TLS_CA_STORE ?= system

@@ -13,7 +13,7 @@ changes the label, so accuracy cannot tell a rare cross-group or mixed-version d
 
 The checker takes each member's image from the clients' own record, runs the answer's version on them, encodes, runs the
 parity model and decodes. A frontend that used any other output cannot match, whatever it logs. So each planted bad decode in
-`crates/bench/tests/checker.rs` comes twice: once with an audit log that owns up, and once with one that hides it.
+`lab/bench/tests/checker.rs` comes twice: once with an audit log that owns up, and once with one that hides it.
 
 It is a pure function of records, so a run can be checked again later (`tailcut check`), or in parts from several hosts.
 

@@ -15,7 +15,7 @@ We built only the last.
 | Prometheus's data | It needs a Prometheus, and a scrape every 15 s misses a freeze. |
 | **`tailcut watch`** | It reads the store and each node's metrics port, and nodes need nothing new. The same list of nodes gives Prometheus its targets. |
 
-The demo serves the same page and adds one script. Its controls are in `crates/bench`, and are signals
+The demo serves the same page and adds one script. Its controls are in `lab/bench`, and are signals
 to its own children. A request to them must be a POST with a header that no other site can make a
 browser send, to a loopback name, so neither a form nor DNS rebinding gets through.
 
