@@ -479,8 +479,10 @@ impl<C: Code, T> Frontend<C, T> {
             return;
         }
 
+        // A group that must be full takes whoever comes, though they share a server.
+        let must_fill = self.config.policy.fills_groups();
         let filling = self.groups.filling(code.digest(), tenant);
-        let group = match filling.filter(|&group| self.fits_in(id, group, seat.trial)) {
+        let group = match filling.filter(|&it| must_fill || self.fits_in(id, it, seat.trial)) {
             Some(group) => group,
             None if self.budget.can_spend() || self.config.policy.is_blind() => {
                 filling.into_iter().for_each(|previous| self.seal(previous, now));
@@ -494,9 +496,9 @@ impl<C: Code, T> Frontend<C, T> {
         };
         task.group = Some(group);
         joined.join(id, task.input.clone());
-        if joined.members().len() >= seat.members.min(room) {
+        if joined.members().len() >= if must_fill { seat.members } else { seat.members.min(room) } {
             self.seal(group, now);
-        } else if !self.config.policy.fills_groups() {
+        } else if !must_fill {
             self.timers.set(seal_at, Timer::Seal(group));
         }
     }

@@ -174,3 +174,16 @@ fn a_member_whose_client_has_gone_still_helps_to_rebuild_another() {
     h.run_until(DEADLINE_MS, &[]);
     assert_eq!((h.outcome(1), h.outcome(100)), (None, Some(&Outcome::Rebuilt(100))));
 }
+
+#[test]
+fn under_parm_only_full_groups_leave_though_members_share_a_server() {
+    for servers in [3, 10] {
+        let h = &mut Harness::new(Policy::Parm, servers, 5);
+        // A repeat goes to the server that already runs its input.
+        (0..4).for_each(|client| {
+            h.query_with(client, |it| it.input = [1, 1, 10, 100][client as usize])
+        });
+        let parity = h.sent.iter().filter(|it| it.job.role.is_parity());
+        assert_eq!(Vec::from_iter(parity.map(|it| it.job.input)), [112], "{servers} servers");
+    }
+}
