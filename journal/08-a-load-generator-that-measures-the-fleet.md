@@ -27,7 +27,7 @@ by other work (load average 198) that the fleet itself missed 69%.
   tokio's timers round up to 1 ms.
 - **No fork during a run.** `PR_SET_PDEATHSIG` is usually set between `fork` and `exec`, but a fork marks the log's
   hundreds of megabytes copy-on-write under the load threads, at the very moment a rack restarts. Nodes are spawned without
-  one, as `tailcut tether`, which sets the signal and then becomes the node. A node is never stopped before it has done so.
+  one, as `tailcut die-with-parent`, which sets the signal and then becomes the node. A node is never stopped before it has done so.
 - **Ports are held, not guessed.** The runner keeps each bound without listening, so a dead node's port cannot go to
   another run before its restart.
 - **`work` is a file's length.** Servers append one byte for each inference to a file in memory. A periodic report would

@@ -28,7 +28,7 @@ pub fn start(serves_queries: bool) -> Result<()> {
 }
 
 /// Says why the command failed.
-pub fn last_words(error: &anyhow::Error) {
+pub fn fatal(error: &anyhow::Error) {
     if format() == "json" {
         return tracing::error!("{error:#}");
     }

@@ -8,7 +8,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use tailcut_bench::cluster::tether;
+use tailcut_bench::cluster::die_with_parent;
 use tailcut_bench::commands::{bench, check, demo, up};
 use tailcut_fleet::commands;
 
@@ -33,7 +33,7 @@ enum Command {
     /// Checks the saved record of a benchmark again.
     Check(check::Args),
     #[command(hide = true)]
-    Tether(tether::Args),
+    DieWithParent(die_with_parent::Args),
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
@@ -70,7 +70,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(args) => up::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Check(args) => check::run(args),
-        Command::Tether(args) => tether::run(args),
+        Command::DieWithParent(args) => die_with_parent::run(args),
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
@@ -102,7 +102,7 @@ fn main() -> ExitCode {
     let command = parse();
     let serves_queries = matches!(command, Ok(Command::Server(_) | Command::Frontend(_)));
     let result = log::start(serves_queries).and_then(|()| run(command?));
-    let result = result.inspect_err(log::last_words);
+    let result = result.inspect_err(log::fatal);
     tailcut_observe::log::flush();
     if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailcut_core::Time;
 use tailcut_core::client::{
-    Action, CallId, Cargo, Client, Config, Event, FromClient, FromFrontend,
+    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Payload,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
 
@@ -12,7 +12,7 @@ const DEADLINE: Duration = Duration::from_millis(60);
 
 struct Words;
 
-impl Cargo for Words {
+impl Payload for Words {
     type Caller = u64;
     type Request = ();
     type Receipt = &'static str;

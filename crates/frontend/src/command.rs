@@ -207,8 +207,8 @@ impl Host for View {
         self.dispatcher.suspects.clone()
     }
 
-    fn beware(&self, suspects: Vec<Suspect>) {
-        self.dispatcher.beware(suspects);
+    fn set_suspects(&self, suspects: Vec<Suspect>) {
+        self.dispatcher.set_suspects(suspects);
     }
 }
 

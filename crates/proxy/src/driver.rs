@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_core::Time;
 use tailcut_core::client::{
-    Action, CallId, Cargo, Client, Config, Event, FromClient, FromFrontend, Reply, Status,
+    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Payload, Reply, Status,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_frontend::edge::relay::intake::{Error, Reason};
@@ -28,7 +28,7 @@ const COMMANDS_PER_TURN: usize = 128;
 
 pub struct Relayed;
 
-impl Cargo for Relayed {
+impl Payload for Relayed {
     type Caller = oneshot::Sender<Outcome>;
     type Request = Arc<Request>;
     type Receipt = Bytes;

@@ -50,14 +50,14 @@ impl Dialer {
 
 /// A server's end. The default lets everyone in.
 #[derive(Clone, Default)]
-pub struct Doorman(Option<Reloading<ServerConfig>>);
+pub struct Acceptor(Option<Reloading<ServerConfig>>);
 
-impl Doorman {
+impl Acceptor {
     pub fn new(certificates: Option<&Path>) -> Result<Self> {
         Ok(Self(certificates.map(|dir| follow(dir, server_config)).transpose()?))
     }
 
-    pub async fn admit(&self, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
         let Some(config) = &self.0 else { return Ok(socket.into_std()?.into()) };
         socket.set_nodelay(true)?;
         let handshake = TlsAcceptor::from(config.get().clone()).accept(socket);

@@ -2,7 +2,7 @@
 //!
 //! - Clients reach a frontend through [`EdgeTls`], and show one of its [`Tokens`]. A proxy
 //!   checks the frontend with [`CallerTls`].
-//! - Frontends and servers prove themselves to each other, with a [`Dialer`] and a [`Doorman`].
+//! - Frontends and servers prove themselves to each other, with a [`Dialer`] and an [`Acceptor`].
 //!   What comes of it is a [`Stream`].
 //! - [`Exposure`] keeps a node on loopback unless it has these.
 //!
@@ -20,7 +20,7 @@ mod tokens;
 
 pub use caller::CallerTls;
 pub use certificates::Pems;
-pub use cluster::{Dialer, Doorman};
+pub use cluster::{Acceptor, Dialer};
 pub use edge::EdgeTls;
 pub use exposure::Exposure;
 pub use reload::Reloading;

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use tailcut_core::protocol::Version;
-use tailcut_secure::{Dialer, Doorman, Stream};
+use tailcut_secure::{Acceptor, Dialer, Stream};
 use tailcut_wire::{Decode, Encode, Heard, Link, LinkError, Links, now, prepare_socket};
 use tokio::net::TcpListener;
 
@@ -33,10 +33,10 @@ async fn connected() -> [Links<Blob, Stream>; 2] {
     let made = Command::new("sh").args(["-c", script]).current_dir(&dir).output().unwrap();
     assert!(made.status.success(), "{made:?}");
     let dir = Some(dir.path());
-    let (dialer, doorman) = (Dialer::new(dir).unwrap(), Doorman::new(dir).unwrap());
+    let (dialer, acceptor) = (Dialer::new(dir).unwrap(), Acceptor::new(dir).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let admit = async { doorman.admit(listener.accept().await?.0).await };
+    let admit = async { acceptor.accept(listener.accept().await?.0).await };
     let (near, far) = tokio::try_join!(dialer.dial(&address), admit).unwrap();
     [near, far].map(|stream| {
         prepare_socket(stream.socket()).unwrap();

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailcut_fleet::{Member, Node, NodeArgs};
 use tailcut_observe::metrics::{MetricsArgs, MetricsPort, ServerSnapshot};
-use tailcut_secure::{Doorman, Exposure};
+use tailcut_secure::{Acceptor, Exposure};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::shelf::Shelf;
+use crate::manager::ModelManager;
 use crate::{DelayFault, Handle, Settings};
 
 /// How long after saying that it drains a server still takes jobs: many round trips.
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn serve(args: Args) -> anyhow::Result<()> {
     let certificates = args.node.store.credentials.cluster_tls.as_deref();
     args.exposure.check(args.listen, &[("--cluster-tls", certificates.is_some())])?;
-    let doorman = Doorman::new(certificates)?;
+    let acceptor = Acceptor::new(certificates)?;
     // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
     args.settings.device.check()?;
     let (server, stopped) = crate::start(&args.settings)?;
@@ -69,19 +69,19 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let address = listener.local_addr()?;
-    let shelf = Shelf::new(server.clone());
+    let manager = ModelManager::new(server.clone());
     let metrics = MetricsPort::open(&args.metrics, &args.exposure).await?;
     let ready = serde_json::json!({ "address": address, "metrics": metrics.address });
     let mut member = args.member(address)?;
     member.metrics = Some(metrics.advertised(&member.address));
-    let node = Node::start(&args.node, member, shelf.clone())?;
+    let node = Node::start(&args.node, member, manager.clone())?;
 
     let work = async {
         let announce = async {
             node.joined().await;
             tailcut_observe::log::announce(ready);
         };
-        tokio::join!(server.accept(listener, doorman), shelf.tidy(), announce)
+        tokio::join!(server.accept(listener, acceptor), manager.unload_unused(), announce)
     };
     let joined = || node.has_joined() && (server.is_greeted() || !node.awaits_frontend());
     let snapshot = async || Some(ServerSnapshot { joined: joined(), ..server.snapshot().await? });

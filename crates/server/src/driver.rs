@@ -21,7 +21,7 @@ use tokio::sync::{oneshot, watch};
 use crate::delay::{Delay, DelayFault};
 use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
-use crate::sluice::Sluice;
+use crate::send_queue::SendQueue;
 use crate::workers::Workers;
 use crate::{Settings, batch};
 
@@ -70,7 +70,7 @@ struct Work {
 pub struct Driver {
     core: Server<Work, Output>,
     links: Links<ToServer<Bytes>, Stream>,
-    sluice: Sluice,
+    send_queue: SendQueue,
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
     /// Started, and waiting for their turn on this thread.
@@ -103,7 +103,7 @@ impl Driver {
                 .measuring_outputs(Output::bytes)
                 .queueing_at_most(room, |work: &Work| work.input.len()),
             links,
-            sluice: Sluice::new(room.max(MAX_OUTPUT_BYTES)),
+            send_queue: SendQueue::new(room.max(MAX_OUTPUT_BYTES)),
             commands,
             models: Vec::new(),
             inline: VecDeque::new(),
@@ -122,7 +122,8 @@ impl Driver {
     pub fn run(mut self) -> io::Result<()> {
         while !(self.stopping && self.core.is_idle()) {
             // One batch at a time, so that a burst delays no message for long.
-            if self.inline.is_empty() && !self.sluice.can_release(|it| self.links.backlog(it.0)) {
+            if self.inline.is_empty() && !self.send_queue.can_release(|it| self.links.backlog(it.0))
+            {
                 self.links.wait()?;
             } else {
                 let batch = batch::take(&mut self.inline);
@@ -143,7 +144,7 @@ impl Driver {
     /// Frees lanes first, so that new jobs are judged against what is really running.
     fn hear(&mut self) {
         while let Ok(command) = self.commands.try_recv() {
-            self.obey(command);
+            self.execute(command);
         }
         while let Some(Outcome { lane, result }) = self.delay.release(now()) {
             self.core.handle(Event::Finished { lane, result }, now());
@@ -173,7 +174,7 @@ impl Driver {
         }
     }
 
-    fn obey(&mut self, command: Command) {
+    fn execute(&mut self, command: Command) {
         match command {
             Command::Connected(socket) => {
                 self.peers_seen += 1;
@@ -238,7 +239,7 @@ impl Driver {
                     {
                         bundles.clear();
                     }
-                    if let Some(message) = self.sluice.hold(peer, message) {
+                    if let Some(message) = self.send_queue.hold(peer, message) {
                         self.links.send(peer.0, &message);
                     }
                 }
@@ -259,7 +260,8 @@ impl Driver {
                 }
             }
         }
-        while let Some((peer, message)) = self.sluice.release(|peer| self.links.backlog(peer.0)) {
+        while let Some((peer, message)) = self.send_queue.release(|peer| self.links.backlog(peer.0))
+        {
             self.links.send(peer.0, &message);
         }
         if let Some(log) = &mut self.work_log {

@@ -11,7 +11,7 @@ use anyhow::Context;
 use tailcut_bundle::{Bundle, Device};
 use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
-use tailcut_secure::Doorman;
+use tailcut_secure::Acceptor;
 use tailcut_wire::{Links, prepare_socket};
 use tailcut_workload::WorkLog;
 use tokio::net::{TcpListener, TcpStream};
@@ -141,11 +141,11 @@ impl Handle {
     }
 
     /// Takes frontends' connections until it is dropped.
-    pub async fn accept(&self, listener: TcpListener, doorman: Doorman) {
+    pub async fn accept(&self, listener: TcpListener, acceptor: Acceptor) {
         loop {
             match listener.accept().await {
                 // A task each, so that a stranger who stays silent holds up nobody.
-                Ok((socket, _)) => drop(tokio::spawn(self.clone().admit(socket, doorman.clone()))),
+                Ok((socket, _)) => drop(tokio::spawn(self.clone().admit(socket, acceptor.clone()))),
                 Err(error) => {
                     // Most likely we are out of descriptors, and retrying at once would only spin.
                     tracing::warn!("cannot accept a connection: {error}");
@@ -155,8 +155,8 @@ impl Handle {
         }
     }
 
-    async fn admit(self, socket: TcpStream, doorman: Doorman) {
-        let admitted = doorman.admit(socket).await;
+    async fn admit(self, socket: TcpStream, acceptor: Acceptor) {
+        let admitted = acceptor.accept(socket).await;
         match admitted.and_then(|stream| prepare_socket(stream.socket()).map(|()| stream)) {
             Ok(stream) => self.mailbox.post(Command::Connected(stream)),
             // Not a warning, or any stranger could fill the log. A frontend warns at its own end.

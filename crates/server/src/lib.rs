@@ -3,7 +3,7 @@
 //! One thread runs the serving loop (`driver`), which owns every link and never blocks. A job goes
 //! from there to its `model`, on the loop itself or on one of the `workers`, and then waits out any
 //! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
-//! reaches the loop through a [`Handle`]. The `shelf` holds the bundles that the fleet wants.
+//! reaches the loop through a [`Handle`]. The `manager` holds the bundles that the fleet wants.
 //! A model is `embedded`, under a `watchdog`, or else the workers pass each job to a `backend`.
 
 mod backend;
@@ -13,11 +13,11 @@ mod delay;
 mod driver;
 mod embedded;
 mod handle;
+mod manager;
 mod meter;
 mod model;
 mod probes;
-mod shelf;
-mod sluice;
+mod send_queue;
 mod watchdog;
 mod workers;
 

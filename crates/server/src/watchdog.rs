@@ -32,7 +32,7 @@ impl Watchdog {
         let ((started, starts), watched) = (mpsc::sync_channel(1), watches.clone());
         thread::Builder::new()
             .name("watchdog".into())
-            .spawn(move || patrol(&watched, &starts, limit))?;
+            .spawn(move || enforce(&watched, &starts, limit))?;
         Ok(Self { watches, started })
     }
 
@@ -49,7 +49,7 @@ impl Watchdog {
     }
 }
 
-fn patrol(watches: &[Watch], starts: &Receiver<()>, limit: Duration) {
+fn enforce(watches: &[Watch], starts: &Receiver<()>, limit: Duration) {
     let mut is_busy = false;
     while is_busy || starts.recv().is_ok() {
         is_busy = watches.iter().filter(|watch| watch.tick()).count() > 0;

@@ -135,7 +135,7 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
 
     /// Sleeps until a link, the timer or the waker stirs, and reads all that is waiting.
     pub fn wait(&mut self) -> io::Result<()> {
-        self.read_links(self.has_news().then_some(Duration::ZERO))
+        self.read_links(self.has_events().then_some(Duration::ZERO))
     }
 
     /// Reads all that is waiting, without sleeping.
@@ -154,7 +154,7 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         (self.bytes_sent, self.bytes_received)
     }
 
-    pub fn has_news(&self) -> bool {
+    pub fn has_events(&self) -> bool {
         !self.heard.is_empty()
     }
 

@@ -67,7 +67,7 @@ fn a_frozen_peer_costs_its_link_and_never_blocks() {
         sender.end_turn(None).unwrap();
     }
     assert!(matches!(sender.next_heard(), Some(Heard::Closed(0, LinkError::Backlog))));
-    assert!(!sender.has_news());
+    assert!(!sender.has_events());
 }
 
 #[test]

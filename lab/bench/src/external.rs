@@ -50,7 +50,7 @@ impl External {
         raise_open_file_limit()?;
         std::fs::create_dir_all(setup.dir)?;
 
-        // It is not tethered, since it has processes of its own to stop. Its stdin ends when we do.
+        // It is not killed with us, since it has processes of its own to stop. Its stdin ends when we do.
         let mut shell = Command::new("sh");
         shell.args(["-c", command]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
         let mut program = shell.spawn().context("cannot start the `--external` program")?;

@@ -25,7 +25,7 @@ pub trait System {
 
 impl System for Cluster {
     fn frontends(&self) -> Vec<SocketAddr> {
-        self.entrances()
+        self.endpoints()
     }
 
     fn apply(&mut self, node: Node, change: Change) -> Result<()> {

@@ -77,7 +77,7 @@ impl World<'_> {
         input: u64,
         outcome: Result<Answer<SymbolCode>, Refusal>,
     ) {
-        let Some(Accepted { request, version, escort }) =
+        let Some(Accepted { request, version, proxy_call }) =
             self.frontends[frontend].accepted.remove(&input)
         else {
             return self.violation(frontend, "answered a query twice");
@@ -85,7 +85,7 @@ impl World<'_> {
         let condition = &self.frontends[frontend].condition;
         let (cut, excused) = (condition.cut, condition.last_held_up >= START + request.due);
         if !excused
-            && escort.is_none()
+            && proxy_call.is_none()
             && self.latency(&request) > self.workload.deadline() + 2 * HOP
         {
             self.violation(frontend, "responded after the deadline");
@@ -111,8 +111,8 @@ impl World<'_> {
             }
             Ending::Reconstructed { good: size.agreement.into() }
         });
-        match escort {
-            Some(escort) => self.respond_to_proxy(&escort, ending, refusal),
+        match proxy_call {
+            Some(proxy_call) => self.respond_to_proxy(&proxy_call, ending, refusal),
             None => self.record(&request, if cut { Ending::Unanswered } else { ending }),
         }
     }
@@ -122,17 +122,17 @@ impl World<'_> {
     }
 
     /// Accounts for the queries that are still open when the run ends.
-    pub fn close_the_books(&mut self) {
+    pub fn settle_open_queries(&mut self) {
         for frontend in 0..self.frontends.len() {
             let node = &mut self.frontends[frontend];
             let held_up_lately = node.condition.paused
                 || self.now - node.condition.last_held_up <= self.workload.deadline();
             let backlog = std::mem::take(&mut node.condition.backlog);
-            for (_, Accepted { request, escort, .. }) in std::mem::take(&mut node.accepted) {
+            for (_, Accepted { request, proxy_call, .. }) in std::mem::take(&mut node.accepted) {
                 if !held_up_lately {
                     self.violation(frontend, "dropped a query");
                 }
-                if escort.is_none() {
+                if proxy_call.is_none() {
                     self.record(&request, Ending::Unanswered);
                 }
             }

@@ -12,7 +12,7 @@ use tailcut_workload::{Ending, Node};
 use crate::clients::Request;
 use crate::faults::Condition;
 use crate::network::{Connection, Packet};
-use crate::proxies::Escort;
+use crate::proxies::ProxyCall;
 use crate::symbols::{Symbol, SymbolCode};
 use crate::world::{self, World};
 
@@ -34,7 +34,7 @@ pub struct FrontendNode {
 pub struct Accepted {
     pub request: Request,
     pub version: usize,
-    pub escort: Option<Escort>,
+    pub proxy_call: Option<ProxyCall>,
 }
 
 impl World<'_> {
@@ -59,7 +59,7 @@ impl World<'_> {
         }
         self.close_channels_of(index);
         let accepted = std::mem::take(&mut self.frontends[index].accepted);
-        for lost in accepted.into_values().filter(|accepted| accepted.escort.is_none()) {
+        for lost in accepted.into_values().filter(|accepted| accepted.proxy_call.is_none()) {
             self.record(&lost.request, Ending::Broken);
         }
     }
@@ -76,22 +76,23 @@ impl World<'_> {
         &mut self,
         index: usize,
         request: Request,
-        escort: Option<Escort>,
+        proxy_call: Option<ProxyCall>,
     ) -> Option<Node> {
         let node = &mut self.frontends[index];
-        let (version, arrived) =
-            escort.as_ref().map_or((node.version, self.now), |it| (it.receipt.version, it.arrived));
+        let (version, arrived) = proxy_call
+            .as_ref()
+            .map_or((node.version, self.now), |it| (it.receipt.version, it.arrived));
         let query = Query {
             client: request.input,
             code: self.codes[version].clone(),
             input: Symbol::One(request.input),
-            claim: escort.as_ref().map(|escort| escort.claim(request.input)),
+            claim: proxy_call.as_ref().map(|proxy_call| proxy_call.claim(request.input)),
             deadline: arrived + self.workload.deadline(),
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
         };
-        node.accepted.insert(request.input, Accepted { request, version, escort });
+        node.accepted.insert(request.input, Accepted { request, version, proxy_call });
         self.tell_frontend(index, Event::Query(query))
     }
 

@@ -5,7 +5,9 @@ use std::hash::BuildHasher;
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
-use tailcut_core::client::{self, Action, CallId, Cargo, Client, Config, FromClient, FromFrontend};
+use tailcut_core::client::{
+    self, Action, CallId, Client, Config, FromClient, FromFrontend, Payload,
+};
 use tailcut_core::frontend::{Claim, LinkId, Refusal, ServerId};
 use tailcut_core::protocol::Tag;
 use tailcut_core::{PeerClock, Time};
@@ -16,7 +18,7 @@ use crate::world::{Event, START, World};
 
 pub struct Symbolic;
 
-impl Cargo for Symbolic {
+impl Payload for Symbolic {
     type Caller = Request;
     type Request = Request;
     type Receipt = Receipt;
@@ -60,14 +62,14 @@ impl Relayed {
 }
 
 /// What a frontend knows of a query that came from a proxy.
-pub struct Escort {
+pub struct ProxyCall {
     channel: usize,
     id: CallId,
     pub receipt: Receipt,
     pub arrived: Time,
 }
 
-impl Escort {
+impl ProxyCall {
     pub fn claim(&self, input: u64) -> Claim {
         let halves = [input, FxBuildHasher.hash_one(self.receipt.version)];
         let tag = Tag(std::array::from_fn(|at| halves[at / 8].to_le_bytes()[at % 8]));
@@ -184,8 +186,9 @@ impl World<'_> {
             FromClient::Call { id, request, receipt, arrived, sent_at } => {
                 let arrived = clock.prompt_arrival(sent_at, self.now) - (sent_at - arrived);
                 let fresh = Receipt { version: node.version, servers: SmallVec::new() };
-                let escort = Escort { channel, id, receipt: receipt.unwrap_or(fresh), arrived };
-                self.submit(frontend, request, Some(escort))
+                let proxy_call =
+                    ProxyCall { channel, id, receipt: receipt.unwrap_or(fresh), arrived };
+                self.submit(frontend, request, Some(proxy_call))
             }
             // A real frontend that wakes saves some work by this.
             FromClient::Cancel(_) => None,
@@ -196,14 +199,17 @@ impl World<'_> {
     pub fn send_receipt(&mut self, frontend: usize, tag: Tag, server: usize) {
         let input = u64::from_le_bytes(std::array::from_fn(|at| tag.0[at]));
         let accepted = self.frontends[frontend].accepted.get_mut(&input);
-        let Some(escort) = accepted.and_then(|accepted| accepted.escort.as_mut()) else { return };
-        escort.receipt.servers.push(ServerId::of(&server.to_string()));
-        let (channel, id, receipt) = (escort.channel, escort.id, escort.receipt.clone());
+        let Some(proxy_call) = accepted.and_then(|accepted| accepted.proxy_call.as_mut()) else {
+            return;
+        };
+        proxy_call.receipt.servers.push(ServerId::of(&server.to_string()));
+        let (channel, id, receipt) =
+            (proxy_call.channel, proxy_call.id, proxy_call.receipt.clone());
         let timeout = self.workload.deadline();
         self.relay(channel, Relayed::ToProxy(FromFrontend::Receipt { id, receipt, timeout }));
     }
 
-    pub fn respond_to_proxy(&mut self, to: &Escort, response: Ending, refusal: Option<Refusal>) {
+    pub fn respond_to_proxy(&mut self, to: &ProxyCall, response: Ending, refusal: Option<Refusal>) {
         let message = FromFrontend::Response { id: to.id, response, refusal };
         self.relay(to.channel, Relayed::ToProxy(message));
     }

@@ -206,7 +206,7 @@ impl<'a> World<'a> {
     }
 
     fn report(mut self) -> Report {
-        self.close_the_books();
+        self.settle_open_queries();
         let mut summary = self.clients.tally.summary(self.counters.spent, self.servers.len());
         summary.violations = self.clients.violations;
         summary.rollouts_finished = self.rollouts_finished();

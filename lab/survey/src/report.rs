@@ -22,7 +22,7 @@ pub struct Report {
     pub missed_today: f64,
     seen: Vec<String>,
     pub forecasts: Vec<Forecast>,
-    cautions: Vec<String>,
+    warnings: Vec<String>,
 }
 
 impl Report {
@@ -44,12 +44,12 @@ impl Report {
             missed_today,
             seen: seen(log, fit),
             forecasts,
-            cautions: cautions(log, fit),
+            warnings: warnings(log, fit),
         };
         report.verdict = report.verdict();
         // `plain` routes by load, which is no worse than what a usual balancer does.
         if report.forecasts[0].missed > 2.0 * missed_today + target_missed {
-            report.cautions.push(
+            report.warnings.push(
                 "Even `plain` is forecast to do far worse than today, so the fit is poor. Is `--lanes` \
                  too low, or the traffic steadier than independent users make it?".into(),
             );
@@ -149,7 +149,7 @@ impl Report {
             rows = wrap("tr", &rows),
             legend = self.legend(),
             seen = wrap("li", &self.seen),
-            cautions = wrap("li", &self.cautions),
+            warnings = wrap("li", &self.warnings),
         );
         let code = |(index, part)| {
             if index % 2 == 1 { format!("<code>{part}</code>") } else { String::from(part) }
@@ -167,7 +167,7 @@ impl fmt::Display for Report {
             writeln!(f, "{policy:<10}{missed:>10}{machines:>20}{fewest:>17}")?;
         }
         writeln!(f, "{}\n", self.legend())?;
-        self.seen.iter().chain(&self.cautions).try_for_each(|line| writeln!(f, "- {line}"))
+        self.seen.iter().chain(&self.warnings).try_for_each(|line| writeln!(f, "- {line}"))
     }
 }
 
@@ -203,32 +203,32 @@ fn seen(log: &Log, fit: &Fit) -> Vec<String> {
     seen
 }
 
-fn cautions(log: &Log, fit: &Fit) -> Vec<String> {
-    let mut cautions = vec![
+fn warnings(log: &Log, fit: &Fit) -> Vec<String> {
+    let mut warnings = vec![
         "Take a forecast to be good to a factor of two. `auto` assumes a parity model like that of \
          `--bundle`, which `tailcut train` makes for yours."
             .to_owned(),
     ];
     let stalls = fit.own_stalls.as_ref().map_or(0, |stalls| stalls.count);
     if stalls < ENOUGH_STALLS {
-        cautions.push(format!("Only {stalls} stalls were seen, and {ENOUGH_STALLS} are needed to be sure of them. Watch for longer."));
+        warnings.push(format!("Only {stalls} stalls were seen, and {ENOUGH_STALLS} are needed to be sure of them. Watch for longer."));
     }
     if fit.one_offs > 0 {
         let often = if fit.one_offs == 1 { "once" } else { "twice" };
-        cautions.push(format!("Most servers stalled together {often}, as at a cold start. The forecast leaves that out, since no rate can be told from it."));
+        warnings.push(format!("Most servers stalled together {often}, as at a cold start. The forecast leaves that out, since no rate can be told from it."));
     }
     let failed = log
         .share(|request| !request.answered && request.end - request.start < fit.inference.median_s);
     if failed > 0.0 {
-        cautions.push(format!("{} of requests failed at once, as on a server that is down. The forecast has no such outage.", percent(failed)));
+        warnings.push(format!("{} of requests failed at once, as on a server that is down. The forecast has no such outage.", percent(failed)));
     }
     if log.skipped > 0 {
-        cautions.push(format!(
+        warnings.push(format!(
             "{} lines were left out: they named no one server, or were bad requests.",
             log.skipped
         ));
     }
-    cautions
+    warnings
 }
 
 /// To two significant digits.
@@ -265,7 +265,7 @@ mod tests {
             missed_today,
             seen: Vec::new(),
             forecasts: missed.map(forecast).into(),
-            cautions: Vec::new(),
+            warnings: Vec::new(),
         };
         report.verdict()
     }

@@ -8,7 +8,7 @@ use crate::Time;
 use crate::frontend::{LinkId, Refusal};
 
 /// What a client carries and never looks into.
-pub trait Cargo {
+pub trait Payload {
     /// The right to answer one call. It moves in and out again, so there is no second outcome.
     type Caller;
     type Request: Clone;
@@ -20,7 +20,7 @@ pub trait Cargo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
-pub enum Event<C: Cargo> {
+pub enum Event<C: Payload> {
     Call {
         id: CallId,
         caller: C::Caller,
@@ -43,7 +43,7 @@ pub enum Event<C: Cargo> {
     Tick,
 }
 
-pub enum Action<C: Cargo> {
+pub enum Action<C: Payload> {
     /// Try once, and report failure as [`Event::LinkDown`]. Messages sent meanwhile must be queued.
     Connect {
         link: LinkId,
@@ -61,13 +61,13 @@ pub enum Action<C: Cargo> {
     },
 }
 
-pub struct Reply<C: Cargo> {
+pub struct Reply<C: Payload> {
     pub frontend: Arc<str>,
     pub response: C::Response,
 }
 
 /// Times are on the client's clock. They let a frontend that wakes see how stale its socket is.
-pub enum FromClient<C: Cargo> {
+pub enum FromClient<C: Payload> {
     Call {
         id: CallId,
         request: C::Request,
@@ -83,7 +83,7 @@ pub enum FromClient<C: Cargo> {
     },
 }
 
-pub enum FromFrontend<C: Cargo> {
+pub enum FromFrontend<C: Payload> {
     /// The frontend has read all that it could. It says so when pinged, when it begins to drain,
     /// and now and then while a long request holds up a ping.
     Alive {

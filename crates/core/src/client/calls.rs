@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::{CallId, Cargo, Reply};
+use super::{CallId, Payload, Reply};
 use crate::Time;
 use crate::frontend::LinkId;
 
-pub struct Call<C: Cargo> {
+pub struct Call<C: Payload> {
     pub caller: C::Caller,
     pub request: C::Request,
     pub arrived: Time,
@@ -28,7 +28,7 @@ pub struct Call<C: Cargo> {
     pub refusal: Option<Reply<C>>,
 }
 
-impl<C: Cargo> Call<C> {
+impl<C: Payload> Call<C> {
     pub fn new(
         caller: C::Caller,
         request: C::Request,
@@ -50,12 +50,12 @@ impl<C: Cargo> Call<C> {
     }
 }
 
-pub struct Calls<C: Cargo> {
+pub struct Calls<C: Payload> {
     calls: BTreeMap<CallId, (Call<C>, Time)>,
     checks: BTreeSet<(Time, CallId)>,
 }
 
-impl<C: Cargo> Calls<C> {
+impl<C: Payload> Calls<C> {
     pub fn new() -> Self {
         Self { calls: BTreeMap::new(), checks: BTreeSet::new() }
     }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use rustc_hash::FxSeededState;
 
-use super::{Action, Cargo, FromClient};
+use super::{Action, FromClient, Payload};
 use crate::Time;
 use crate::frontend::LinkId;
 
@@ -85,7 +85,7 @@ impl Frontend {
         }
     }
 
-    pub fn ping<C: Cargo>(&mut self, now: Time) -> Action<C> {
+    pub fn ping<C: Payload>(&mut self, now: Time) -> Action<C> {
         self.pinged_at = Some(now);
         Action::Send { link: self.link, message: FromClient::Ping { sent_at: now } }
     }
@@ -107,7 +107,7 @@ impl Frontend {
         std::mem::replace(&mut self.state, State::Silent) != State::Silent
     }
 
-    fn connect<C: Cargo>(&mut self, now: Time) -> [Action<C>; 2] {
+    fn connect<C: Payload>(&mut self, now: Time) -> [Action<C>; 2] {
         (self.state, self.has_spoken) = (State::Connecting, false);
         [Action::Connect { link: self.link, address: self.address.clone() }, self.ping(now)]
     }
@@ -183,7 +183,12 @@ impl Frontends {
 
     /// A frontend that was well is dialled again at once, since it may only have closed an idle
     /// connection, and may be the only one.
-    pub fn link_down<C: Cargo>(&mut self, link: LinkId, now: Time, out: &mut VecDeque<Action<C>>) {
+    pub fn link_down<C: Payload>(
+        &mut self,
+        link: LinkId,
+        now: Time,
+        out: &mut VecDeque<Action<C>>,
+    ) {
         self.last_link += 1;
         let fresh = LinkId(self.last_link);
         let Some(frontend) = self.get_mut(link) else { return };
@@ -203,7 +208,7 @@ impl Frontends {
     }
 
     /// Opens, retries and closes connections to follow the list. Returns those that are stuck.
-    pub fn upkeep<C: Cargo>(&mut self, now: Time, out: &mut VecDeque<Action<C>>) -> Vec<LinkId> {
+    pub fn upkeep<C: Payload>(&mut self, now: Time, out: &mut VecDeque<Action<C>>) -> Vec<LinkId> {
         self.next_upkeep = now + UPKEEP_EVERY;
         self.mark_wanted(now);
         for frontend in self.connected.extract_if(.., |it| !it.wanted && it.open_calls == 0) {

@@ -14,7 +14,7 @@ mod round_trips;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use api::{Action, CallId, Cargo, Event, FromClient, FromFrontend, Reply, Stats, Status};
+pub use api::{Action, CallId, Event, FromClient, FromFrontend, Payload, Reply, Stats, Status};
 use budget::Budget;
 use calls::{Call, Calls};
 use frontends::{Frontends, Health};
@@ -55,7 +55,7 @@ impl Config {
 
 /// One client. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and sleep
 /// until the next event or [`next_tick`](Self::next_tick).
-pub struct Client<C: Cargo> {
+pub struct Client<C: Payload> {
     patience: Option<f32>,
     usual_timeout: Duration,
     frontends: Frontends,
@@ -81,7 +81,7 @@ struct Schedule {
     last_hope: Time,
 }
 
-impl<C: Cargo> Client<C> {
+impl<C: Payload> Client<C> {
     pub fn new(config: Config) -> Self {
         Self {
             patience: config.patience,

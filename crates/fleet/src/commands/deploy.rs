@@ -82,7 +82,7 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
             || node.problems.contains_key(digest) && node.has_seen(&model.name, model.epoch)
     };
     let nodes = super::wait_for_nodes(&*store.open()?, FIRST_LOAD, has_tried).await?;
-    for warning in warnings::failed_loads(model, &nodes).chain(warnings::homeless(model, &nodes)) {
+    for warning in warnings::failed_loads(model, &nodes).chain(warnings::unplaced(model, &nodes)) {
         eprintln!("warning: {warning}");
     }
     let loading = nodes.iter().filter(|node| !has_tried(node)).count();

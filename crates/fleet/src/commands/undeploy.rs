@@ -40,14 +40,14 @@ async fn remove_version(store: &dyn Store, name: &str, version: &str, force: boo
     let model = model?;
     let digest = &model.version(version)?.digest;
     if model.is_live(version) {
-        let Some(heir) = model.heir(version) else {
+        let Some(successor) = model.successor(version) else {
             return remove_model(store, name, force).await;
         };
         ensure!(
             force,
             "version `{version}` of `{name}` is serving\n\
              hint: end or start a `tailcut rollout` first, or pass `--force` to give its traffic to \
-             version `{heir}`"
+             version `{successor}`"
         );
         vacate(store, name, version).await?;
     }

@@ -101,7 +101,7 @@ pub trait Host: Send + Sync + 'static {
     }
 
     /// Those that they have named, whenever that changes.
-    fn beware(&self, _suspects: Vec<Suspect>) {}
+    fn set_suspects(&self, _suspects: Vec<Suspect>) {}
 }
 
 /// One model's loaded versions.

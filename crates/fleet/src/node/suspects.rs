@@ -14,6 +14,6 @@ pub async fn follow(store: Arc<dyn Store>, own_key: String, host: Arc<dyn Host>)
         batch.drain(..).for_each(|change| change.apply_to(&mut entries));
         entries.remove(&own_key);
         let lists = entries.values().flat_map(|json| serde_json::from_str::<Vec<Suspect>>(json));
-        host.beware(lists.flatten().collect());
+        host.set_suspects(lists.flatten().collect());
     }
 }

@@ -80,7 +80,7 @@ impl Model {
 
     /// The version that takes over if this live one is undeployed: the other end of the rollout,
     /// else the one that served before, else the last by name.
-    pub fn heir(&self, version: &str) -> Option<&str> {
+    pub fn successor(&self, version: &str) -> Option<&str> {
         let before = match &self.outcome {
             Some(Outcome::Finished { from, .. }) => Some(from),
             _ => None,
@@ -90,19 +90,24 @@ impl Model {
         candidates.chain(self.versions.keys().rev()).map(String::as_str).find(|it| *it != version)
     }
 
-    /// Moves all traffic from `version` to its heir, with no canary.
+    /// Moves all traffic from `version` to its successor, with no canary.
     pub fn vacate(mut self, version: &str, servers: usize) -> Self {
-        let heir = self.heir(version).filter(|_| self.is_live(version)).map(str::to_owned);
-        let Some(heir) = heir else { return self };
+        let successor =
+            self.successor(version).filter(|_| self.is_live(version)).map(str::to_owned);
+        let Some(successor) = successor else { return self };
         match &mut self.rollout {
             // No rollout can finish without servers, and there is no traffic to spare.
-            _ if servers == 0 => (self.current, self.rollout, self.outcome) = (heir, None, None),
+            _ if servers == 0 => {
+                (self.current, self.rollout, self.outcome) = (successor, None, None)
+            }
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => {}
             Some(rollout) if rollout.to == version => {
                 rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() };
             }
             Some(rollout) => rollout.plan.hold_s = Some(0),
-            None => self.begin(heir, Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, false),
+            None => {
+                self.begin(successor, Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, false)
+            }
         }
         self
     }

@@ -62,7 +62,7 @@ impl Status {
         for status @ ModelStatus { model, settings, .. } in &models {
             warnings.extend(warnings::bad_canary(status));
             warnings.extend(
-                warnings::homeless(model, &nodes).or(warnings::too_few_racks(model, &nodes)),
+                warnings::unplaced(model, &nodes).or(warnings::too_few_racks(model, &nodes)),
             );
             warnings.extend(warnings::ignored_settings(&model.name, settings, &nodes));
             warnings.extend(warnings::unserved(model, &nodes));

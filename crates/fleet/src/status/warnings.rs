@@ -79,7 +79,7 @@ pub fn unserved(model: &Model, nodes: &[Report]) -> Option<String> {
         .then(|| format!("no server has loaded `{name}` yet, so its queries are refused"))
 }
 
-pub fn homeless(model: &Model, nodes: &[Report]) -> Option<String> {
+pub fn unplaced(model: &Model, nodes: &[Report]) -> Option<String> {
     let (mut servers, name) =
         (nodes.iter().filter(|node| node.is_server()).peekable(), &model.name);
     servers.peek()?;

@@ -99,19 +99,19 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) -> io::Result<()> {
-        let stirring = watch(&self.links)?;
+        let readiness = watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
         let mut open = true;
         while open || !self.core.is_idle() {
             tokio::select! {
-                ready = stirring.readable() => {
+                ready = readiness.readable() => {
                     ready?.clear_ready();
                     self.links.check()?;
                     self.hear();
                 }
                 count = inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if open => {
                     open = count > 0;
-                    commands.drain(..).try_for_each(|command| self.obey(command))?;
+                    commands.drain(..).try_for_each(|command| self.execute(command))?;
                 }
                 Some(encoded) = self.encoder.release() => {
                     let (link, messages) = encoded?;
@@ -129,7 +129,7 @@ impl Driver {
         Ok(())
     }
 
-    fn obey(&mut self, command: Command) -> io::Result<()> {
+    fn execute(&mut self, command: Command) -> io::Result<()> {
         match command {
             Command::Query(query) if query.client.reply.is_closed() => {}
             Command::Query(mut query) => {
@@ -172,7 +172,7 @@ impl Driver {
         }
         loop {
             self.links.end_turn(self.core.next_tick())?;
-            if !self.links.has_news() {
+            if !self.links.has_events() {
                 return Ok(());
             }
             // A write failed, and that link's jobs must go elsewhere.

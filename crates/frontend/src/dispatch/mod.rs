@@ -169,7 +169,7 @@ impl Dispatcher {
     }
 
     /// Replaces what the other frontends suspect.
-    pub fn beware(&self, suspects: Vec<Suspect>) {
+    pub fn set_suspects(&self, suspects: Vec<Suspect>) {
         self.send(Command::Suspects(suspects));
     }
 

@@ -145,7 +145,7 @@ impl Acceptor {
             socket.peek(&mut first).await.ok()?;
             if first != [TLS_HANDSHAKE] && matches!(protocol, Protocol::Http) {
                 let error = Error::bad_input("this port speaks TLS; use https://");
-                send_last_words(&mut socket, &error).await;
+                send_error(&mut socket, &error).await;
                 linger(socket).await;
                 return None;
             }
@@ -178,7 +178,7 @@ impl Acceptor {
              or raise `--max-connections`",
         );
         tokio::spawn(async move {
-            send_last_words(&mut socket, &error).await;
+            send_error(&mut socket, &error).await;
             let _ = timeout(LINGER, linger(socket)).await;
             drop(turn);
         });
@@ -223,7 +223,7 @@ impl Acceptor {
                  with an empty line",
                 self.edge.settings.read_timeout_ms
             );
-            send_last_words(&mut socket, &Error::new(Reason::Stalled, advice)).await;
+            send_error(&mut socket, &Error::new(Reason::Stalled, advice)).await;
         }
     }
 
@@ -233,7 +233,7 @@ impl Acceptor {
             let (arrived, busy) = (Instant::now(), activity.start_request());
             if grpc::is_stream(&request) {
                 let (_busy, stopping) = (activity.start_request().into(), self.stopping.clone());
-                request.extensions_mut().insert(grpc::Lifeline { _busy, stopping });
+                request.extensions_mut().insert(grpc::StreamContext { _busy, stopping });
             }
             let edge = self.edge.clone();
             async move {
@@ -296,7 +296,7 @@ impl Acceptor {
 }
 
 /// Writes an error for a client whose request hyper never got to see.
-async fn send_last_words(socket: &mut impl Socket, error: &Error) {
+async fn send_error(socket: &mut impl Socket, error: &Error) {
     let (status, _) = error.reason.statuses();
     let body = error.to_json();
     let response = format!(

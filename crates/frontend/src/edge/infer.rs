@@ -9,7 +9,7 @@ use tailcut_fleet::Defaults;
 
 use super::batch::Batch;
 use super::error::Error;
-use super::relay::Escort;
+use super::relay::ProxyCall;
 use super::reply::Reply;
 use super::request::Question;
 use super::selection::reserve;
@@ -37,7 +37,7 @@ impl Edge {
             self.count_late(bundle, batch.rows(), caller);
             return Err(Error::too_late("read"));
         }
-        Escort::current().inspect(|escort| escort.set_deadline(deadline));
+        ProxyCall::current().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         let rows = self.ask(&batch, caller.tenant, due).await;
         self.compare_versions(&batch, &rows, due - caller.arrived);
         let explain = |error| self.access.explain(caller.tenant, error);
@@ -72,12 +72,12 @@ impl Edge {
         let min_confidence =
             options.min_confidence.unwrap_or_else(|| self.defaults(bundle).min_confidence);
         // Every row is queued before the first is awaited.
-        let escort = Escort::current();
+        let proxy_call = ProxyCall::current();
         let submit = |input| {
-            let track = |escort: &Arc<Escort>| escort.track(bundle, tenant, &input);
+            let track = |proxy_call: &Arc<ProxyCall>| proxy_call.track(bundle, tenant, &input);
             self.dispatcher.submit(Request {
                 bundle: bundle.clone(),
-                tracking: escort.as_ref().map(track),
+                tracking: proxy_call.as_ref().map(track),
                 input,
                 tenant,
                 deadline,
@@ -116,17 +116,17 @@ impl Edge {
     }
 
     /// Parses here if that is no `work` to speak of, since a worker is two thread switches away.
-    /// The request's `timeout` is in the very body that waits to be parsed, so `glance` must find it,
+    /// The request's `timeout` is in the very body that waits to be parsed, so `peek` must find it,
     /// or else its model's default.
     pub(super) async fn parse<T: Send + 'static>(
         &self,
         work: Option<Work>,
         caller: Caller,
-        glance: impl FnOnce() -> Option<Duration>,
+        peek: impl FnOnce() -> Option<Duration>,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(work) = work else { return job() };
-        let mut deadline = caller.arrived + glance().unwrap_or_else(|| self.settings.deadline());
+        let mut deadline = caller.arrived + peek().unwrap_or_else(|| self.settings.deadline());
         // One that is too late already is still worth a few milliseconds, to count its rows.
         if work == Work::Tensor && deadline <= Instant::now() + TIMER_SLACK {
             deadline += self.settings.read_timeout();

@@ -94,7 +94,9 @@ impl Edge {
     /// The models as the request in hand should see them: one that has been to another frontend
     /// keeps its version, or its output could not be collected.
     fn catalog(&self) -> Catalog {
-        self.catalog.preferring(relay::Escort::current().and_then(|escort| escort.earlier_bundle()))
+        self.catalog.preferring(
+            relay::ProxyCall::current().and_then(|proxy_call| proxy_call.earlier_bundle()),
+        )
     }
 }
 

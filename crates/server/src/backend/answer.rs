@@ -16,7 +16,7 @@ pub struct Wanted<'a> {
 /// No input could have caused such an answer, so it is the backend's own fault.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Misshapen(pub String);
+pub struct Malformed(pub String);
 
 #[derive(Deserialize)]
 struct Described {
@@ -42,13 +42,13 @@ impl<'a> Wanted<'a> {
     /// `binary` is what followed the JSON. The outputs may come in any order.
     pub fn read(&self, mut answer: Value, mut binary: &[u8]) -> Result<Output> {
         let described: Vec<Described> = serde_json::from_value(answer["outputs"].take())
-            .with_context(|| Misshapen("its answer does not describe its outputs".into()))?;
+            .with_context(|| Malformed("its answer does not describe its outputs".into()))?;
         let tensors = described.iter().map(|output| output.tensor(&mut binary));
         let tensors = tensors.collect::<Result<Vec<_>>>()?;
         let find = |name: &str, datatype| {
             let place = described.iter().position(|it| it.name == name && it.datatype == datatype);
             place.map(|place| &tensors[place]).with_context(|| {
-                Misshapen(format!("its answer has no {datatype} tensor named `{name}`"))
+                Malformed(format!("its answer has no {datatype} tensor named `{name}`"))
             })
         };
         let scores = self.scores.map(|name| find(name, Element::Fp32)).transpose()?;

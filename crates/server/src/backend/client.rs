@@ -14,7 +14,7 @@ use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
-use super::answer::{Misshapen, Wanted};
+use super::answer::{Malformed, Wanted};
 use super::tensors::{self, Encoding, Tensor};
 
 /// Says where the JSON ends and the binary tensors begin.
@@ -149,7 +149,7 @@ impl Client {
         ensure!(answer["id"] == id, Crossed { answered: answer["id"].clone(), asked: id });
         ensure!(
             name.is_in(&answer),
-            Misshapen(format!(
+            Malformed(format!(
                 "it answered as version {} of {}",
                 answer["model_version"], answer["model_name"]
             ))

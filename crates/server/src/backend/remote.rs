@@ -13,7 +13,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::answer::{Misshapen, Wanted};
+use super::answer::{Malformed, Wanted};
 use super::client::{Crossed, Name, Status, Unreachable};
 use super::tensors::{self, Encoding};
 use crate::probes::{self, Probe, Wrong};
@@ -219,7 +219,7 @@ impl Models {
         }
         let mut probes = self.rounds.iter().flatten();
         let probe = probes.find(|probe| probe.role.is_parity() == role.is_parity());
-        if error.is::<Crossed>() || error.is::<Misshapen>() {
+        if error.is::<Crossed>() || error.is::<Malformed>() {
             self.withdraw(error);
             DropReason::NotServing
         } else if error.downcast_ref().is_some_and(Status::is_busy) {
@@ -271,11 +271,11 @@ self.fastest_probe_us.fetch_min(start.elapsed().as_micros() as u64, SeqCst);
         let (found, expected) = (output.len(), self.bundle.output_values(role));
         ensure!(
             found == expected,
-            Misshapen(format!("it gave {found} scores, and the bundle's file gives {expected}"))
+            Malformed(format!("it gave {found} scores, and the bundle's file gives {expected}"))
         );
         ensure!(
             role.is_parity() || self.bundle.others(&output).is_some(),
-            Misshapen("an output does not fill its shape".into())
+            Malformed("an output does not fill its shape".into())
         );
         ensure!(self.bundle.is_plausible(role, &output), Implausible);
         Ok(output)

@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use super::port::LOOPBACK;
 use super::process::Process;
 use super::relay::Relay;
-use super::{READY_LIMIT, Setup, tether};
+use super::{READY_LIMIT, Setup, die_with_parent};
 use crate::interrupt;
 
 pub struct ControlPlane {
@@ -80,7 +80,7 @@ impl ControlPlane {
     fn launch(&mut self, member: usize, wipe: bool) -> Result<()> {
         let etcd = self.etcd.as_ref().context("this fleet has no etcd")?;
         let plain = etcd.command(member);
-        let mut command = tether::command(plain.get_program())?;
+        let mut command = die_with_parent::command(plain.get_program())?;
         command.args(plain.get_args());
         if wipe {
             command.args(self.runtime.block_on(etcd.wipe(member))?);

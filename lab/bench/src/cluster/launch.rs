@@ -14,10 +14,10 @@ use tailcut_fleet::store::Address;
 use tailcut_workload::{Client, Node, Spent, WorkLog, Workload};
 
 use super::control::ControlPlane;
-use super::port::{Doors, LOOPBACK, Port};
+use super::port::{Addresses, LOOPBACK, Port};
 use super::process::Process;
 use super::relay::Relay;
-use super::{Setup, tether};
+use super::{Setup, die_with_parent};
 
 /// Where a node lives. It stays the same through restarts.
 pub struct Home {
@@ -40,19 +40,19 @@ impl Home {
         will_be_cut: bool,
         client: Client,
         control: &ControlPlane,
-        doors: &mut Doors,
+        addresses: &mut Addresses,
     ) -> Result<Self> {
         // A frontend's stock clients are on its own host.
         let is_reached = matches!(node, Node::Server(_)) || client == Client::Tailcut;
-        let host = doors.host.clone().filter(|_| is_reached);
-        let door = if host.is_some() { doors.next() } else { LOOPBACK };
-        let main = Port::reserve_at(if will_be_cut { LOOPBACK } else { door })?;
+        let host = addresses.host.clone().filter(|_| is_reached);
+        let public = if host.is_some() { addresses.next() } else { LOOPBACK };
+        let main = Port::reserve_at(if will_be_cut { LOOPBACK } else { public })?;
         let grpc = matches!(node, Node::Frontend(_)).then(Port::reserve).transpose()?;
         let (store, disk) = (control.address.clone(), control.disk(node));
         let mut home =
             Self { main, grpc, relay: None, store_relays: Vec::new(), store, host, disk };
         if will_be_cut {
-            home.relay = Some(Relay::start(door, home.main.address)?);
+            home.relay = Some(Relay::start(public, home.main.address)?);
             home.store_relays = control.relays()?;
             let endpoints = home.store_relays.iter().map(|relay| relay.address.to_string());
             if let Address::Etcd { endpoints: direct, .. } = &mut home.store {
@@ -126,7 +126,7 @@ impl Launcher {
 
     pub fn launch(&mut self, node: Node, home: &Home) -> Result<Process> {
         self.launches += 1;
-        let mut command = tether::command(std::env::current_exe()?)?;
+        let mut command = die_with_parent::command(std::env::current_exe()?)?;
         match (node, &home.grpc) {
             (Node::Server(index), _) => self.server(&mut command, index, home),
             (Node::Frontend(_), Some(grpc)) => self.frontend(&mut command, node, home, grpc),

@@ -1,12 +1,12 @@
 //! A fleet of real processes on this machine, and the faults that can be done to it.
 
 mod control;
+pub mod die_with_parent;
 mod launch;
 mod port;
 mod process;
 mod proxies;
 mod relay;
-pub mod tether;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -25,7 +25,7 @@ use tailcut_workload::{Change, Client, FaultEvent, Node, Workload};
 use self::control::ControlPlane;
 pub use self::launch::rack_name;
 use self::launch::{Home, Launcher};
-use self::port::Doors;
+use self::port::Addresses;
 use self::process::{Footprint, Process};
 use self::proxies::Proxies;
 use crate::record::Usage;
@@ -114,11 +114,11 @@ impl Cluster {
         let servers = setup.servers_here();
         let frontends: Vec<_> = setup.frontends_here().map(Node::Frontend).collect();
         let control = ControlPlane::start(setup, faults)?;
-        let (mut homes, mut doors) = (BTreeMap::new(), Doors::new(setup.split));
+        let (mut homes, mut addresses) = (BTreeMap::new(), Addresses::new(setup.split));
         for &node in servers.iter().chain(&frontends) {
             let will_be_cut =
                 faults.iter().any(|event| event.node == node && event.change == Change::Cut);
-            let home = Home::reserve(node, will_be_cut, setup.client, &control, &mut doors)
+            let home = Home::reserve(node, will_be_cut, setup.client, &control, &mut addresses)
                 .with_context(|| format!("cannot get a port for {node}"));
             homes.insert(node, home?);
         }
@@ -192,7 +192,7 @@ impl Cluster {
     }
 
     /// Where this host's clients connect, in order.
-    pub fn entrances(&self) -> Vec<SocketAddr> {
+    pub fn endpoints(&self) -> Vec<SocketAddr> {
         Some(self.proxies.addresses())
             .filter(|it| !it.is_empty())
             .unwrap_or_else(|| self.frontends())

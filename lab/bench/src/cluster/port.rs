@@ -8,13 +8,13 @@ use crate::split::Split;
 pub const LOOPBACK: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// Says where the next socket that other hosts must reach is to listen.
-pub struct Doors {
+pub struct Addresses {
     /// How other hosts know this one. Without it, all is on loopback.
     pub host: Option<String>,
     next_port: Option<u16>,
 }
 
-impl Doors {
+impl Addresses {
     pub fn new(split: Option<&Split>) -> Self {
         let host = split.and_then(|split| split.host.clone());
         Self { host, next_port: split.and_then(|split| split.first_port) }

@@ -22,7 +22,7 @@ pub struct Process {
     child: Child,
     log: PathBuf,
     lines_read: usize,
-    /// The tether is to the spawning thread, so the process may not move to one that outlives it.
+    /// It dies with the thread that spawned it, so it may not move to one that outlives it.
     _not_send: PhantomData<*const ()>,
 }
 
@@ -33,7 +33,7 @@ pub struct Footprint {
 }
 
 impl Process {
-    /// `command` comes from [`tether::command`](super::tether::command). Its stderr is added to `log`.
+    /// `command` comes from [`super::die_with_parent::command`]. Its stderr is added to `log`.
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         let stderr = File::options().create(true).append(true).open(log)?;
         // In a group of its own it does not hear the terminal's Ctrl-C, which is ours to handle.
@@ -45,7 +45,7 @@ impl Process {
         self.child.id()
     }
 
-    /// Waits for the line that a node prints once it listens. The tether's line comes first.
+    /// Waits for the line that a node prints once it listens. An empty line comes first.
     pub fn wait_until_listening(&mut self) -> Result<()> {
         self.wait_for_lines(2)
     }
@@ -68,7 +68,7 @@ impl Process {
             };
             let mut text = [0; 1024];
             match stdout.read(&mut text)? {
-                0 => bail!("it exited, saying:\n{}", self.last_words()),
+                0 => bail!("it exited, saying:\n{}", self.log_tail()),
                 length => {
                     self.lines_read += text[..length].iter().filter(|&&byte| byte == b'\n').count()
                 }
@@ -78,7 +78,7 @@ impl Process {
     }
 
     pub fn pause(&mut self) -> Result<()> {
-        // Stopped before it is tethered, it would outlive us.
+        // Stopped before it has asked to die with us, it would outlive us.
         self.wait_for_lines(1)?;
         self.signal(Signal::STOP)
     }
@@ -100,10 +100,10 @@ impl Process {
     /// The same, with the end of its log.
     pub fn crash(&mut self) -> Option<String> {
         let status = self.exit_status()?;
-        Some(format!("{status}\n{}", self.last_words()).trim_end().to_owned())
+        Some(format!("{status}\n{}", self.log_tail()).trim_end().to_owned())
     }
 
-    fn last_words(&self) -> String {
+    fn log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(8)..].join("\n")

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::port::Port;
 use super::process::{Footprint, Process};
-use super::{Setup, tether};
+use super::{Setup, die_with_parent};
 
 #[derive(Default)]
 pub struct Proxies(Vec<(Port, Process)>);
@@ -17,8 +17,8 @@ impl Proxies {
         let start = |home| {
             let port = Port::reserve()?;
             let mut command = match setup.other_proxy {
-                None => tether::command(std::env::current_exe()?)?,
-                Some(_) => tether::command("sh")?,
+                None => die_with_parent::command(std::env::current_exe()?)?,
+                Some(_) => die_with_parent::command("sh")?,
             };
             match setup.other_proxy {
                 None => command.arg("proxy"),

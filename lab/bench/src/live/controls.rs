@@ -62,14 +62,14 @@ impl<'a> Controls<'a> {
             _ if !is_from_our_page(&request) => {
                 web::error(StatusCode::FORBIDDEN, "only the demo's own page may use the controls")
             }
-            _ => match self.obey(request).await {
+            _ => match self.handle(request).await {
                 Ok(result) => web::json(&result),
                 Err(error) => web::error(StatusCode::BAD_REQUEST, &format!("{error:#}")),
             },
         }
     }
 
-    async fn obey(&self, request: Request) -> Result<Value> {
+    async fn handle(&self, request: Request) -> Result<Value> {
         let path = request.uri().path().to_owned();
         match path.split('/').skip(2).collect::<Vec<_>>()[..] {
             ["hello"] => {

@@ -24,23 +24,23 @@ use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported::Extension;
 
 /// Encoders put the parameters before the tensors, and so within this much of the start.
-const GLANCE_BYTES: usize = 1 << 10;
+const PEEK_BYTES: usize = 1 << 10;
 
 /// What the start of a request says, for one that is too large to parse here.
-pub struct Glance {
+pub struct Peeked {
     model: String,
     pub id: String,
     pub timeout: Option<Duration>,
 }
 
-pub fn glance(message: &Bytes) -> Glance {
+pub fn peek(message: &Bytes) -> Peeked {
     let (mut start, mut options) = (ModelInferRequest::default(), Options::default());
     // This fails at the cut, and keeps the fields before it.
-    _ = start.merge(message.slice(..message.len().min(GLANCE_BYTES)));
+    _ = start.merge(message.slice(..message.len().min(PEEK_BYTES)));
     if let Some(timeout) = start.parameters.get("timeout") {
         _ = options.set("timeout", &text(timeout));
     }
-    Glance { model: start.model_name, id: start.id, timeout: options.timeout }
+    Peeked { model: start.model_name, id: start.id, timeout: options.timeout }
 }
 
 /// Gives the response that `write` makes of the request's reply.
@@ -53,7 +53,7 @@ pub(super) async fn answer<T: Send + 'static>(
     let (work, Call { message, caller, timeout }) = (call.work(), call);
     let (catalog, whole, max_batch) = (edge.catalog(), message.clone(), edge.settings.max_batch);
     let sooner = || {
-        let Glance { model, timeout: own, .. } = glance(&message);
+        let Peeked { model, timeout: own, .. } = peek(&message);
         own.into_iter().chain(timeout).min().or(edge.catalog.defaults_of(&model).deadline())
     };
     let request =

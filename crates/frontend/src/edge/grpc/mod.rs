@@ -25,7 +25,7 @@ use tonic::metadata::MetadataValue;
 use tonic_prost::ProstCodec;
 
 use self::health::Probe;
-pub use self::stream::Lifeline;
+pub use self::stream::StreamContext;
 use super::body::Encoding;
 use super::error::{Error, Reason};
 use super::settings::MAX_TIMEOUT;
@@ -71,12 +71,12 @@ pub fn describe(error: &Error) -> tonic::Status {
 }
 
 /// The sooner of a call's deadline and its request's `timeout`, without parsing all of it.
-pub fn glance_at_timeout(head: &Parts, message: &Bytes) -> Option<Duration> {
-    let named = head.uri.path().ends_with("Infer").then(|| infer::glance(message).timeout);
+pub fn peek_timeout(head: &Parts, message: &Bytes) -> Option<Duration> {
+    let named = head.uri.path().ends_with("Infer").then(|| infer::peek(message).timeout);
     named.flatten().into_iter().chain(call_timeout(&head.headers).ok()?).min()
 }
 
-/// Whether the call needs a [`Lifeline`].
+/// Whether the call needs a [`StreamContext`].
 pub fn is_stream<B>(request: &hyper::Request<B>) -> bool {
     request.uri().path().ends_with(stream::METHOD)
 }

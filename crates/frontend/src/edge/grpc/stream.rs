@@ -21,7 +21,7 @@ use crate::edge::activity::Busy;
 use crate::edge::body::too_large;
 use crate::edge::error::{Error, Reason};
 use crate::edge::memory::{Memory, SMALL_BYTES};
-use crate::edge::relay::Escort;
+use crate::edge::relay::ProxyCall;
 use crate::edge::{Caller, Edge};
 
 pub const METHOD: &str = "ModelStreamInfer";
@@ -32,7 +32,7 @@ const PREFIX_BYTES: usize = 5;
 
 /// What a stream needs of its connection, which it finds among the request's extensions.
 #[derive(Clone)]
-pub struct Lifeline {
+pub struct StreamContext {
     /// Keeps the connection from looking idle, and so a drain from cutting it short.
     pub _busy: Arc<Busy>,
     pub stopping: watch::Receiver<bool>,
@@ -41,7 +41,7 @@ pub struct Lifeline {
 pub fn answer(edge: Arc<Edge>, request: hyper::Request<impl RequestBody>) -> Response {
     let (sender, mut responses) = mpsc::channel(16);
     // On a task of its own, since hyper stops polling the body of a client that does not read.
-    let serving = tokio::spawn(Escort::keep(async move {
+    let serving = tokio::spawn(ProxyCall::keep(async move {
         let ending = serve(&edge, request, sender).await;
         ending.inspect_err(|error| edge.dispatcher.meter.count_error(error.reason.word()))
     }));
@@ -59,9 +59,9 @@ async fn serve(
     client: mpsc::Sender<ModelStreamInferResponse>,
 ) -> Result<(), Error> {
     let (mut head, body) = request.into_parts();
-    let mut lifeline = head.extensions.remove::<Lifeline>();
+    let mut context = head.extensions.remove::<StreamContext>();
     let mut stop = pin!(async {
-        let Some(Lifeline { stopping, .. }) = &mut lifeline else {
+        let Some(StreamContext { stopping, .. }) = &mut context else {
             return std::future::pending().await;
         };
         _ = stopping.wait_for(|&stopping| stopping).await;
@@ -108,13 +108,13 @@ async fn respond(
     framed: Bytes,
     arrived: Instant,
 ) -> ModelStreamInferResponse {
-    let mut id = infer::glance(&framed.slice(PREFIX_BYTES..)).id;
+    let mut id = infer::peek(&framed.slice(PREFIX_BYTES..)).id;
     let outcome = async {
         // The token may have been withdrawn since the stream began.
         let caller = Caller { tenant: edge.access.tenant(headers)?, arrived };
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
         let call = unpack(edge, headers, framed, caller, None).await?;
-        id = infer::glance(&call.message).id;
+        id = infer::peek(&call.message).id;
         infer::answer(edge, headers, call, infer::response).await
     };
     let (mut response, error_message) = match outcome.await {

@@ -207,11 +207,11 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
 }
 
 /// The `timeout` of a request, without parsing all of it.
-pub fn glance_at_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
+pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
     match route(head).ok()? {
         Route::Model { action: Action::Infer, .. } => {
             let length = head.headers.get(&JSON_LENGTH).and_then(|it| decode::json_length(it).ok());
-            parameters::glance_at_timeout(length.and_then(|it| body.get(..it)).unwrap_or(body))
+            parameters::peek_timeout(length.and_then(|it| body.get(..it)).unwrap_or(body))
         }
         _ => photo::timeout_in(head.uri.query()?),
     }
@@ -258,8 +258,8 @@ async fn infer(
     let (whole, max_batch) = (body.clone(), edge.settings.max_batch);
     let model = bundle.clone();
     let parse = move || decode::request(model, &whole, json_length, max_batch);
-    let glance = || parameters::glance_at_timeout(json).or(edge.defaults(&bundle).deadline());
-    let mut request = edge.parse(work, caller, glance, parse).await?;
+    let peek = || parameters::peek_timeout(json).or(edge.defaults(&bundle).deadline());
+    let mut request = edge.parse(work, caller, peek, parse).await?;
     request.options().pinned = pinned;
     let envelope =
         Envelope { body, caller, timeout: None, trace_parent: Parent::of(&head.headers) };

@@ -13,7 +13,7 @@ use crate::edge::error::Error;
 use crate::edge::options::Options;
 
 /// The tensor is the only large part of an honest request, so all else is this close to an end.
-const GLANCE_BYTES: usize = 4 << 10;
+const PEEK_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Parameters {
@@ -55,8 +55,8 @@ impl<'de> Visitor<'de> for Parameters {
 
 /// The `timeout` of a request that is too large to parse here. It only decides how long the request
 /// may wait for a worker, so a body that misleads us harms nobody else.
-pub fn glance_at_timeout(json: &[u8]) -> Option<Duration> {
-    let reach = json.len().min(GLANCE_BYTES);
+pub fn peek_timeout(json: &[u8]) -> Option<Duration> {
+    let reach = json.len().min(PEEK_BYTES);
     [&json[..reach], &json[json.len() - reach..]].into_iter().find_map(|end| {
         let end = String::from_utf8_lossy(end);
         let value = end.rsplit_once("\"timeout\"")?.1.trim_start().strip_prefix(':')?;

@@ -52,11 +52,11 @@ impl Intake {
         match protocol {
             Protocol::Http => {
                 let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
-                http::glance_at_timeout(head, &self.plain(body.clone(), encoding).await?)
+                http::peek_timeout(head, &self.plain(body.clone(), encoding).await?)
             }
             Protocol::Grpc => {
                 let (message, encoding) = grpc::unframe(&head.headers, body.clone()).ok()?;
-                grpc::glance_at_timeout(head, &self.plain(message, encoding).await?)
+                grpc::peek_timeout(head, &self.plain(message, encoding).await?)
             }
         }
     }

@@ -28,7 +28,7 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use self::frames::{FromProxy, Headers, Reader, RequestHead, ResponseHead, ToProxy, malformed};
-pub(super) use self::receipt::Escort;
+pub(super) use self::receipt::ProxyCall;
 use super::{Edge, Protocol, grpc, http};
 
 /// Requests whose responses have not been written. Beyond this we stop reading.
@@ -40,7 +40,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 enum Outgoing {
     Frame(ToProxy, Bytes, OwnedSemaphorePermit),
-    Receipt(Arc<Escort>),
+    Receipt(Arc<ProxyCall>),
 }
 
 /// The response that accepts a proxy's connection, if that is what the request asks for.
@@ -65,7 +65,7 @@ pub(super) async fn serve(
     let session = Session { edge, outbox, places, calls: Arc::default(), pinged: Notify::new() };
     let frame = |message| match message {
         Outgoing::Frame(head, body, _place) => (head, body),
-        Outgoing::Receipt(escort) => (escort.frame(), Bytes::new()),
+        Outgoing::Receipt(proxy_call) => (proxy_call.frame(), Bytes::new()),
     };
     let drained = async {
         stop.await;
@@ -117,8 +117,9 @@ impl Session<'_> {
                         + (sent_at - Time::from_nanos(arrived));
                     let arrived = Instant::now().checked_sub(age);
                     let arrived = arrived.ok_or_else(|| malformed("a call is impossibly old"))?;
-                    let escort = Escort::new(id, arrived, receipt.as_deref(), self.outbox.clone());
-                    self.take_call(id, request, arrived, escort, &mut reader).await?;
+                    let proxy_call =
+                        ProxyCall::new(id, arrived, receipt.as_deref(), self.outbox.clone());
+                    self.take_call(id, request, arrived, proxy_call, &mut reader).await?;
                     if self.edge.draining.load(Relaxed) {
                         self.pinged.notify_one();
                     }
@@ -133,7 +134,7 @@ impl Session<'_> {
         id: u64,
         head: RequestHead,
         arrived: Instant,
-        escort: Escort,
+        proxy_call: ProxyCall,
         reader: &mut Reader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
         let place = self.take_place().await;
@@ -141,7 +142,7 @@ impl Session<'_> {
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
-        let call = tokio::spawn(escort.accompany(async move {
+        let call = tokio::spawn(proxy_call.scope(async move {
             let (response, body) = match head.protocol {
                 Protocol::Http => {
                     take_apart(http::handle(&edge, request, arrived, std::future::pending()).await)

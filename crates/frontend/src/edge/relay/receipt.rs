@@ -28,7 +28,7 @@ const MOST_JOBS: usize = 8192;
 
 tokio::task_local! {
     /// Set while a proxy's request is handled, so that the routes need not know of proxies.
-    static ESCORT: Arc<Escort>;
+    static CURRENT: Arc<ProxyCall>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +40,7 @@ struct Receipt {
 }
 
 /// Goes with one request from a proxy, and keeps its receipt up to date.
-pub struct Escort {
+pub struct ProxyCall {
     id: u64,
     arrived: Instant,
     outbox: UnboundedSender<Outgoing>,
@@ -54,7 +54,7 @@ struct State {
     queued: bool,
 }
 
-impl Escort {
+impl ProxyCall {
     pub(super) fn new(
         id: u64,
         arrived: Instant,
@@ -68,21 +68,21 @@ impl Escort {
         Self { id, arrived, outbox, state }
     }
 
-    pub(super) fn accompany<F: Future>(self, handling: F) -> impl Future<Output = F::Output> {
-        ESCORT.scope(Arc::new(self), handling)
+    pub(super) fn scope<F: Future>(self, handling: F) -> impl Future<Output = F::Output> {
+        CURRENT.scope(Arc::new(self), handling)
     }
 
-    /// Lets the current escort, if there is one, follow its request to another task.
+    /// Lets the current call, if there is one, follow its request to another task.
     pub fn keep<F: Future>(handling: F) -> impl Future<Output = F::Output> {
         match Self::current() {
-            Some(escort) => Either::Left(ESCORT.scope(escort, handling)),
+            Some(proxy_call) => Either::Left(CURRENT.scope(proxy_call, handling)),
             None => Either::Right(handling),
         }
     }
 
     /// `None` for a request that did not come from a proxy.
     pub fn current() -> Option<Arc<Self>> {
-        ESCORT.try_with(Arc::clone).ok()
+        CURRENT.try_with(Arc::clone).ok()
     }
 
     /// The version that the request was given before, if it has been to another frontend.
@@ -108,8 +108,8 @@ impl Escort {
 
         let earlier = jobs.iter().rev().filter(|(of, _)| *of == row).take(SERVERS_ASKED);
         let claim = Claim { tag, servers: earlier.map(|&(_, server)| ServerId(server)).collect() };
-        let escort = self.clone();
-        Tracking { claim, on_sent: Box::new(move |server| escort.note(row, server)) }
+        let proxy_call = self.clone();
+        Tracking { claim, on_sent: Box::new(move |server| proxy_call.note(row, server)) }
     }
 
     fn note(self: &Arc<Self>, row: u32, server: ServerId) {

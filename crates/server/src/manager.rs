@@ -21,7 +21,7 @@ const LINGER: u32 = 9;
 const STRAY_AFTER: u32 = 2;
 
 #[derive(Clone)]
-pub struct Shelf {
+pub struct ModelManager {
     server: Handle,
     held: Arc<Mutex<Held>>,
 }
@@ -45,13 +45,13 @@ struct Lingering {
     idle: u32,
 }
 
-impl Shelf {
+impl ModelManager {
     pub fn new(server: Handle) -> Self {
         Self { server, held: Arc::default() }
     }
 
     /// Runs until it is dropped.
-    pub async fn tidy(&self) {
+    pub async fn unload_unused(&self) {
         let mut removed = Vec::new();
         loop {
             tokio::time::sleep(ROUND).await;
@@ -94,7 +94,7 @@ fn return_freed_memory() {
     }
 }
 
-impl Host for Shelf {
+impl Host for ModelManager {
     fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
         self.server.withdrawn()
     }
@@ -146,23 +146,25 @@ mod tests {
     fn an_old_version_stays_for_as_long_as_it_gets_jobs() {
         let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
         let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
-        let shelf = Shelf::new(crate::start(&settings.unwrap()).unwrap().0);
+        let manager = ModelManager::new(crate::start(&settings.unwrap()).unwrap().0);
         let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
         let [old, new] = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
-        shelf.load(&old).unwrap();
-        shelf.load(&new).unwrap();
-        shelf.keep([new.digest().to_string()].into(), [].into());
+        manager.load(&old).unwrap();
+        manager.load(&new).unwrap();
+        manager.keep([new.digest().to_string()].into(), [].into());
 
-        let model = shelf.held.lock().unwrap().models[0].clone();
+        let model = manager.held.lock().unwrap().models[0].clone();
         for round in 1..2 * LINGER {
             let (model, input) = (model.clone(), vec![0; old.input_bytes(Role::Model)].into());
             Inference { lane: 0, model, role: Role::Model, input }.run(0, drop);
-            assert!(shelf.remove_unused().is_empty());
-            assert_eq!(shelf.strays().contains(old.digest_hex()), round > STRAY_AFTER);
+            assert!(manager.remove_unused().is_empty());
+            assert_eq!(manager.strays().contains(old.digest_hex()), round > STRAY_AFTER);
         }
-        assert!((1..LINGER).all(|_| shelf.remove_unused().is_empty()) && shelf.strays().is_empty());
-        let removed = shelf.remove_unused();
+        assert!(
+            (1..LINGER).all(|_| manager.remove_unused().is_empty()) && manager.strays().is_empty()
+        );
+        let removed = manager.remove_unused();
         assert_eq!(Vec::from_iter(removed.iter().map(|model| model.digest())), [old.digest()]);
-        assert!(shelf.remove_unused().is_empty());
+        assert!(manager.remove_unused().is_empty());
     }
 }

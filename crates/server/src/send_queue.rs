@@ -12,13 +12,13 @@ const SMALL_BYTES: usize = 64 << 10;
 
 type Message = ToFrontend<Output>;
 
-pub struct Sluice {
+pub struct SendQueue {
     waiting: VecDeque<(PeerId, Message)>,
     /// How many more bytes may wait.
     room: usize,
 }
 
-impl Sluice {
+impl SendQueue {
     pub fn new(room: usize) -> Self {
         Self { waiting: VecDeque::new(), room }
     }

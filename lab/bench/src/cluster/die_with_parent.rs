@@ -2,7 +2,7 @@
 //!
 //! Only the child can ask the kernel for that. Asking between `fork` and `exec` would need a real
 //! fork, which stalls the load threads while their memory is mapped for copying. So every node is
-//! spawned cheaply as `tailcut tether`, which asks, and then becomes the node.
+//! spawned cheaply as `tailcut die-with-parent`, which asks, and then becomes the node.
 
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -24,7 +24,7 @@ pub struct Args {
 /// line once that is certain.
 pub fn command(program: impl AsRef<OsStr>) -> io::Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg("tether").arg(std::process::id().to_string()).arg(program).arg("--");
+    command.arg("die-with-parent").arg(std::process::id().to_string()).arg(program).arg("--");
     Ok(command)
 }
 
