@@ -8,8 +8,10 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use tailcut_bundle::{Bundle, Dataset, Size, Split, demo_dir};
+use tailcut_bundle::{Bundle, Dataset, Manifest, Size, Split, demo_dir};
 use tailcut_workload::Workload;
+
+use crate::stamp::Stamp;
 
 /// The images are held in memory and kept in the record, so their number and size are bounded.
 const MAX_IMAGES: usize = 10_000;
@@ -54,6 +56,8 @@ pub struct Images {
     pub each: Vec<Bytes>,
     /// Whether they are JPEG and PNG files, and not tensors.
     pub are_photos: bool,
+    /// Whether each query's tensor gets a [`Stamp`], so that no two are the same.
+    pub are_stamped: bool,
 }
 
 impl Images {
@@ -66,7 +70,11 @@ impl Images {
         } else {
             tensors(bundle, data, seed)
         };
-        Ok(Self { each: each?, are_photos })
+        Ok(Self { each: each?, are_photos, are_stamped: !are_photos })
+    }
+
+    pub(crate) fn stamp(&self, manifest: &Manifest) -> Option<Stamp> {
+        self.are_stamped.then(|| Stamp::new(&manifest.input))
     }
 
     /// Each image as `bundle` should run it.

@@ -19,4 +19,5 @@ pub mod report;
 mod rollouts;
 pub mod run;
 pub mod split;
+mod stamp;
 mod system;

@@ -125,7 +125,7 @@ impl Run {
         Record {
             workload: WORKLOAD.into(),
             bundles: BUNDLES.iter().map(|bundle| bundle.digest().to_string()).collect(),
-            images: assets::Images { each: IMAGES.clone(), are_photos: false },
+            images: assets::Images { each: IMAGES.clone(), ..Default::default() },
             logs: vec![log.finish()],
             audit_logs: vec![self.audit.iter().map(|line| format!("{line}\n")).collect()],
             faults: self.faults,

@@ -49,7 +49,7 @@ fn violations_of_a_frontend_that_sends(reply: String) -> Vec<Violation> {
     let workload = WORKLOAD.parse().unwrap();
     let bundles = BundleArgs::default().open(&workload).unwrap();
     let each = assets::tensors(&bundles[0], None, 0).unwrap()[..4].to_vec();
-    let images = assets::Images { each, are_photos: false };
+    let images = assets::Images { each, ..Default::default() };
     let manifest = bundles[0].manifest();
     let load = Load {
         workload: &workload,

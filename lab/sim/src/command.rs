@@ -53,6 +53,9 @@ pub struct Assumptions {
     /// Assume that a running inference can be aborted, which frees its lane.
     #[arg(long)]
     abortable: bool,
+    /// Assume that an image is the same bytes each time, as in a load test and unlike real uploads.
+    #[arg(long)]
+    repeat_images: bool,
 }
 
 fn milliseconds(text: &str) -> anyhow::Result<Duration> {
@@ -119,6 +122,7 @@ impl Assumptions {
             round_trip: self.round_trip_ms,
             jitter: self.jitter_ms,
             abortable: self.abortable,
+            repeat_images: self.repeat_images,
             poison: None,
         }
     }

@@ -41,6 +41,8 @@ pub struct Settings {
     pub jitter: Duration,
     /// Whether cancelling a job also stops it once it has started.
     pub abortable: bool,
+    /// Whether queries of one image have the same input. Real uploads never do.
+    pub repeat_images: bool,
     /// The image, by its rank in popularity, that crashes the model.
     pub poison: Option<u32>,
 }

@@ -17,7 +17,7 @@ pub enum Symbol {
     Slots(Rc<[Symbol]>),
 }
 
-/// A query's highest bits say which image it is, since frontends notice repeats.
+/// A query's highest bits say which image it is.
 const IMAGE_SHIFT: u32 = 48;
 
 pub fn query_of(image: u32, random: u64) -> u64 {
@@ -68,18 +68,25 @@ pub struct SymbolCode {
     sizes: Vec<ParitySize>,
     losses_covered: usize,
     agreement: f32,
+    repeat_images: bool,
 }
 
 impl SymbolCode {
     pub fn new(version: usize, settings: &Settings) -> Self {
-        let Settings { group_size, losses_covered, agreement, .. } = *settings;
+        let Settings { group_size, losses_covered, agreement, repeat_images, .. } = *settings;
         Self {
             digest: digest_of(version),
             group_size,
             sizes: settings.sizes.iter().map(|&(size, _)| size).collect(),
             losses_covered,
             agreement: agreement as f32,
+            repeat_images,
         }
+    }
+
+    /// What a frontend would tell this input from others by.
+    fn identity(&self, input: &Symbol) -> u64 {
+        if self.repeat_images { input.image().into() } else { sum([input].into_iter()) }
     }
 }
 
@@ -124,12 +131,12 @@ impl Code for SymbolCode {
     }
 
     fn sample(&self, input: &Symbol) -> u64 {
-        u64::from(input.image()) ^ version_of(self.digest) << 32
+        self.identity(input) ^ version_of(self.digest) << 32
     }
 
     fn hash(&self, input: &Symbol) -> Digest {
         let mut hash = self.digest;
-        hash.0[8..12].copy_from_slice(&input.image().to_le_bytes());
+        hash.0[8..16].copy_from_slice(&self.identity(input).to_le_bytes());
         hash
     }
 

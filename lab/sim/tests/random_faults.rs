@@ -71,6 +71,7 @@ fn scenario(seed: u64) -> (String, Settings) {
         round_trip: Duration::from_micros(pick(rng, &[0, 200, 2300])),
         jitter: Duration::from_micros(pick(rng, &[0, 50, 500])),
         abortable: rng.random_bool(0.2),
+        repeat_images: true,
         poison: None,
         client: Client::Stock,
     };
@@ -101,6 +102,15 @@ fn the_promises_hold_and_the_fleet_recovers() {
 #[test]
 fn the_promises_hold_across_frontends() {
     check_every_schedule(Client::Tailcut);
+}
+
+#[test]
+fn the_promises_hold_when_every_input_is_new() {
+    (2 * SCHEDULES..2 * SCHEDULES + 100).into_par_iter().for_each(|seed| {
+        let (text, settings) = scenario(seed);
+        let settings = Settings { repeat_images: false, ..settings };
+        assert_eq!(complaint(&simulate(&text.parse().unwrap(), &settings)), None, "seed {seed}");
+    });
 }
 
 fn check_every_schedule(client: Client) {

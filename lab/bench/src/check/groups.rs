@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tailcut_bundle::Input;
 use tailcut_core::{Code, Role, SizeId};
 
-use super::oracle::{on_all_cores, scores};
+use super::oracle::{Upload, on_all_cores, scores};
 use super::{Checker, Rebuilt, Violation};
 use crate::record::QueryId;
 
@@ -44,8 +44,8 @@ struct Recipe<'a> {
     answer: Rebuilt<'a>,
     size: SizeId,
     slot: usize,
-    /// Each member's image, and whether the decoder had its output.
-    members: Vec<(usize, bool)>,
+    /// Each member's input, and whether the decoder had its output.
+    members: Vec<(Upload, bool)>,
 }
 
 /// Which queries each group has, and which group each query is in, as first logged.
@@ -97,12 +97,12 @@ impl<'a> Checker<'a> {
             .try_for_each(|(version, recipes)| self.recompute(version, recipes))
     }
 
-    /// Returns each member's image and whether it arrived, if the line keeps the promises.
+    /// Returns each member's input and whether it arrived, if the line keeps the promises.
     fn examine(
         &mut self,
         line: &Line<'a>,
         seen: &mut Membership<'a>,
-    ) -> Result<Vec<(usize, bool)>, Violation> {
+    ) -> Result<Vec<(Upload, bool)>, Violation> {
         let require = |holds: bool, violation| if holds { Ok(()) } else { Err(violation) };
         let version =
             self.versions.iter().position(|v| v.name() == line.version && v.digest == line.digest);
@@ -141,7 +141,7 @@ impl<'a> Checker<'a> {
         Ok(queries
             .iter()
             .zip(&line.members)
-            .map(|(query, member)| (query.image as usize, member.arrived))
+            .map(|(query, member)| (query.upload, member.arrived))
             .collect())
     }
 
@@ -152,12 +152,12 @@ impl<'a> Checker<'a> {
             recipes,
             |runtime, Recipe { size, slot, members, .. }| {
                 let inputs: Vec<Input> =
-                    members.iter().map(|&(image, _)| version.rows[image].clone().into()).collect();
+                    members.iter().map(|&(upload, _)| version.row(upload).into()).collect();
                 let parity = runtime
                     .run(Role::Parity(*size), version.bundle.encode(*size, &inputs).as_ref())?;
                 let outputs: Vec<_> = members
                     .iter()
-                    .map(|&(image, arrived)| arrived.then(|| version.direct[image].clone()))
+                    .map(|&(upload, arrived)| arrived.then(|| version.direct(upload).clone()))
                     .collect();
                 Ok(version.bundle.decode(*size, *slot, &parity, &outputs).output)
             },

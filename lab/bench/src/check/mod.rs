@@ -13,13 +13,14 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustc_hash::FxHashSet;
 use tailcut_bundle::Bundle;
 use tailcut_workload::{Client, FaultEvent, Histogram, Node, Tally, Workload};
 
-use self::oracle::Version;
+use self::oracle::{Upload, Version};
 use self::pauses::Pauses;
 pub use self::violations::{Violation, Violations};
-use crate::record::{QueryId, Record};
+use crate::record::{Entry, QueryId, Record};
 use crate::split::{Kind, share};
 
 pub struct Verdict {
@@ -35,7 +36,14 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     let first = records.first().context("there is no record to check")?;
     let run = |record: &Record| {
         let Record { workload, seed, policy, bundles, images_digest, start_at, .. } = record;
-        (workload.clone(), *seed, policy.clone(), bundles.clone(), *images_digest, *start_at)
+        (
+            workload.clone(),
+            *seed,
+            policy.clone(),
+            bundles.clone(),
+            (*images_digest, record.images.are_stamped),
+            *start_at,
+        )
     };
     ensure!(
         records.iter().all(|record| run(record) == run(first) && record.client == first.client),
@@ -44,6 +52,7 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     );
     let workload = first.workload()?;
 
+    let uploads = uploads(records)?;
     let mut versions = Vec::new();
     for digest in &first.bundles {
         let bundle = bundles.iter().find(|bundle| bundle.digest().to_string() == *digest).with_context(|| {
@@ -53,13 +62,14 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         if versions.is_empty()
             || workload.rollouts.iter().any(|rollout| rollout.to == bundle.manifest().version)
         {
-            versions.push(Version::new(bundle, &first.images)?);
+            versions.push(Version::new(bundle, &first.images, &uploads)?);
         }
     }
 
     let faults = records.iter().flat_map(|record| &record.faults);
     let mut checker = Checker {
         versions: &versions,
+        are_stamped: first.images.are_stamped,
         frontend_faults: faults.filter(|event| matches!(event.node, Node::Frontend(_))).collect(),
         queries: vec![Vec::new(); workload.fleet.frontends],
         rebuilt: Vec::new(),
@@ -84,6 +94,18 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     Ok(checker.verdict)
 }
 
+/// Each different input that was sent.
+fn uploads(records: &[Record]) -> Result<Vec<Upload>> {
+    let (images, mut uploads) = (&records[0].images, FxHashSet::default());
+    for entry in records.iter().flat_map(|record| &record.logs).flat_map(|log| log.entries()) {
+        if let Entry::Sent { query, image, .. } = entry? {
+            ensure!((image as usize) < images.each.len(), "the record does not fit its images");
+            uploads.insert(Upload { image, stamp: images.are_stamped.then_some(query) });
+        }
+    }
+    Ok(uploads.into_iter().collect())
+}
+
 /// How the names of groups begin whose frontends' hosts left no record.
 fn lost_audit_logs(records: &[Record], workload: &Workload) -> Vec<String> {
     let is_lost = |index: &usize| {
@@ -97,6 +119,7 @@ fn lost_audit_logs(records: &[Record], workload: &Workload) -> Vec<String> {
 
 struct Checker<'a> {
     versions: &'a [Version<'a>],
+    are_stamped: bool,
     frontend_faults: Vec<&'a FaultEvent>,
     /// By home and number.
     queries: Vec<Vec<Query>>,
@@ -113,7 +136,7 @@ struct Checker<'a> {
 #[derive(Clone, Copy)]
 struct Query {
     due: Duration,
-    image: u32,
+    upload: Upload,
     frontend: Option<u32>,
     ended: bool,
     /// Which of the versions answered it.

@@ -4,31 +4,62 @@ use std::thread;
 
 use anyhow::Result;
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use tailcut_bundle::others::{Element, Tensor, TensorSpec};
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Output, Role};
 
 use crate::assets::Images;
+use crate::record::QueryId;
+use crate::stamp::Stamp;
 
 const TOLERANCE: f32 = 1e-4;
 /// Fewer inferences than this are not worth loading the models on another thread.
 const LEAST_PER_THREAD: usize = 200;
 
+/// What a query sent: an image, and the id that was stamped on it, if any.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Upload {
+    pub image: u32,
+    pub stamp: Option<QueryId>,
+}
+
 pub struct Version<'a> {
     pub bundle: &'a Bundle,
     pub digest: String,
     /// Each image as this version takes it.
-    pub rows: Vec<Bytes>,
-    /// The model's output for each image. Images repeat, so this is far less than a run's work.
-    pub direct: Vec<Output>,
+    rows: Vec<Bytes>,
+    stamp: Stamp,
+    direct: FxHashMap<Upload, Output>,
 }
 
 impl<'a> Version<'a> {
-    pub fn new(bundle: &'a Bundle, images: &Images) -> Result<Self> {
-        let rows = images.rows(bundle)?;
-        let direct =
-            on_all_cores(bundle, &rows, |runtime, image| Ok(runtime.run(Role::Model, image)?))?;
-        Ok(Self { bundle, digest: bundle.digest().to_string(), rows, direct })
+    pub fn new(bundle: &'a Bundle, images: &Images, uploads: &[Upload]) -> Result<Self> {
+        let mut version = Self {
+            bundle,
+            digest: bundle.digest().to_string(),
+            rows: images.rows(bundle)?,
+            stamp: Stamp::new(&bundle.manifest().input),
+            direct: FxHashMap::default(),
+        };
+        let outputs = on_all_cores(bundle, uploads, |runtime, &upload| {
+            Ok(runtime.run(Role::Model, &version.row(upload))?)
+        })?;
+        version.direct.extend(uploads.iter().copied().zip(outputs));
+        Ok(version)
+    }
+
+    pub fn row(&self, upload: Upload) -> Bytes {
+        let image = &self.rows[upload.image as usize];
+        let Some(query) = upload.stamp else { return image.clone() };
+        let mut row = image.to_vec();
+        self.stamp.apply(query, &mut row);
+        row.into()
+    }
+
+    /// The model's output for one of the uploads that it was made with.
+    pub fn direct(&self, upload: Upload) -> &Output {
+        &self.direct[&upload]
     }
 
     pub fn name(&self) -> &str {

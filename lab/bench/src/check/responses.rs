@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tailcut_workload::{Change, Ending, Node};
 
-use super::oracle::scores;
+use super::oracle::{Upload, scores};
 use super::{Checker, Query, Rebuilt, Violation};
 use crate::record::{Entry, QueryId, Response};
 
@@ -16,10 +16,7 @@ impl<'a> Checker<'a> {
     pub(super) fn read(&mut self, entry: Entry<'a>) -> Result<()> {
         match entry {
             Entry::Sent { query: id, due, at, image, frontend } => {
-                let queries = self
-                    .queries
-                    .get_mut(id.home as usize)
-                    .filter(|_| (image as usize) < self.versions[0].rows.len());
+                let queries = self.queries.get_mut(id.home as usize);
                 let queries = queries.context("the record does not fit its workload")?;
                 ensure!(
                     queries.len() == id.number as usize,
@@ -28,7 +25,7 @@ impl<'a> Checker<'a> {
                 );
                 queries.push(Query {
                     due,
-                    image,
+                    upload: Upload { image, stamp: self.are_stamped.then_some(id) },
                     frontend,
                     ended: frontend.is_none(),
                     version: None,
@@ -147,7 +144,7 @@ impl<'a> Checker<'a> {
         self.query(id).expect("it has just ended").version = Some(served);
 
         let version = &self.versions[served];
-        let direct = &version.direct[query.image as usize];
+        let direct = version.direct(query.upload);
         let got = scores(response.scores.get(..size_of_val(&*direct.scores)).unwrap_or_default());
         let good = f64::from(version.same_answer(&got, direct));
         if kind == "reconstructed" {

@@ -34,6 +34,10 @@ pub struct Args {
     /// Sends the JPEG and PNG files of `--data` as they are, in place of tensors.
     #[arg(long, requires = "data")]
     photos: bool,
+    /// Whether an image is the same bytes each time, unlike real uploads. Photos always are
+    /// [default: only in a split run, whose records would be ten times the size].
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", conflicts_with = "photos")]
+    repeat_images: Option<bool>,
     /// Keeps the nodes' logs here, and the record, which `tailcut check` reads.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -56,7 +60,8 @@ pub fn run(args: Args) -> Result<()> {
     let (workload, text) = args.workload.load()?;
     let split = args.split.resolve(&workload, args.client)?;
     let bundles = args.bundles.open(&workload)?;
-    let images = Images::load(&bundles[0], args.data.as_deref(), args.photos, workload.seed)?;
+    let mut images = Images::load(&bundles[0], args.data.as_deref(), args.photos, workload.seed)?;
+    images.are_stamped &= !args.repeat_images.unwrap_or(split.is_some());
 
     let scratch = tempfile::tempdir()?;
     let dir = args.out.as_deref().unwrap_or(scratch.path());

@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
             digest_of(&images) == records[0].images_digest,
             "the run sent other images than these\nhint: pass the `--data` and `--bundle` that it had"
         );
-        records[0].images = images;
+        records[0].images.each = images.each;
     }
     let report = Report::new(&records, &bundles)?;
     report.print(args.json)?;

@@ -120,8 +120,9 @@ impl<'a> Clients<'a> {
             Task::Probe => connection.write(http::PROBE, &[]),
             Task::Query { query, image, .. } => {
                 let (image, count) = (image as usize, self.templates.len());
-                let head = self.templates[image % count].for_query(query);
-                connection.write(head, &self.load.images.each[image])
+                let template = &mut self.templates[image % count];
+                let (head, rest) = template.for_query(query, &self.load.images.each[image]);
+                connection.write(head, rest)
             }
         }
     }

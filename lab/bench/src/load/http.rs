@@ -12,6 +12,7 @@ use tailcut_bundle::Manifest;
 
 use super::Load;
 use crate::record::{LinkTraffic, QueryId, Response};
+use crate::stamp::Stamp;
 
 pub const PROBE: &[u8] = b"GET /v2/health/ready HTTP/1.1\r\nhost: tailcut\r\n\r\n";
 
@@ -43,10 +44,12 @@ pub fn link_traffic(address: SocketAddr) -> Option<LinkTraffic> {
     Some(LinkTraffic { queries, bytes })
 }
 
-/// All of an inference request that comes before the image. Only the id differs between requests.
+/// The part of an inference request that differs between queries of one image: all that comes before
+/// the image, and its stamp.
 pub struct Template {
     bytes: Vec<u8>,
     id_at: usize,
+    stamp: Option<Stamp>,
 }
 
 impl Template {
@@ -55,7 +58,10 @@ impl Template {
         if !images.are_photos {
             let ([a, b, c], bytes) = (manifest.input.shape, manifest.input.row_bytes());
             let tensor = json!({"datatype": manifest.input.datatype.name(), "shape": [1, a, b, c]});
-            return vec![Self::new(manifest, tensor, json!({}), &[], bytes)];
+            let mut template = Self::new(manifest, tensor, json!({}), &[], bytes);
+            template.stamp = images.stamp(manifest);
+            template.bytes.resize(template.bytes.len() + template.stamped_bytes(), 0);
+            return vec![template];
         }
         // Without a `timeout`, the time spent on decoding would be added to the deadline.
         let timeout = json!({"timeout": load.workload.deadline().as_micros() as u64});
@@ -88,12 +94,21 @@ impl Template {
             header.len(),
         );
         let id_at = text.find(&placeholder).expect("just written");
-        Self { id_at, bytes: [text.as_bytes(), prefix].concat() }
+        Self { id_at, bytes: [text.as_bytes(), prefix].concat(), stamp: None }
     }
 
-    pub fn for_query(&mut self, query: QueryId) -> &[u8] {
+    fn stamped_bytes(&self) -> usize {
+        self.stamp.as_ref().map_or(0, Stamp::bytes)
+    }
+
+    /// The whole request, in two parts.
+    pub fn for_query<'a>(&'a mut self, query: QueryId, image: &'a [u8]) -> (&'a [u8], &'a [u8]) {
         write!(&mut self.bytes[self.id_at..], "{query}").expect("ids have one length");
-        &self.bytes
+        if let Some(stamp) = &self.stamp {
+            let stamp_at = self.bytes.len() - stamp.bytes();
+            stamp.apply(query, &mut self.bytes[stamp_at..]);
+        }
+        (&self.bytes, &image[self.stamped_bytes()..])
     }
 }
 

@@ -22,7 +22,7 @@ use crate::machine::Ticks;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, gzipped.
-const MAGIC: &[u8] = b"tailcut record 5\n";
+const MAGIC: &[u8] = b"tailcut record 6\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
