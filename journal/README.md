@@ -77,6 +77,7 @@ If you read only three, take 01, 72 and 81.
 - [80](80-rows-that-affect-each-other.md) Batching only what the graph shows to be safe
 - [81](81-poison.md) One input, two servers
 - [82](82-catching-a-liar.md) Catching a server that is sometimes wrong
+- [83](83-a-trial-before-a-verdict.md) A trial before a verdict: good inputs were called poison
 
 ## Measuring
 - [08](08-a-load-generator-that-measures-the-fleet.md) A load generator that measures the fleet, not itself

@@ -14,6 +14,7 @@ from clients import json_request, request
 from fleets import Oracle, wait_until
 from linear_bundle import random_pixels
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
+from proxies import addresses, running_proxy
 
 
 @pytest.fixture
@@ -204,6 +205,25 @@ def test_a_backend_that_fails_now_and_then_gets_no_input_blamed(nodes, deploy, s
     assert ask(nodes.frontend(), row)[0] in (200, 503)
 
 
+def test_a_slow_backend_that_has_contradicted_itself_is_not_believed(nodes, deploy):
+    class Unsteady(StandIn):
+        victim, asked = None, 0
+
+        def scores(self, name, inputs):
+            time.sleep(0.01)
+            scores = super().scores(name, inputs)
+            if name == "model" and np.array_equal(inputs["image"], self.victim):
+                self.asked += 1
+                return scores if self.asked == 2 else scores * np.nan
+            return scores
+
+    start_behind(nodes, [backend := Unsteady(deploy(Odd()))])
+    fleet, backend.victim = nodes.frontend(), random_pixels(1)
+    ask(fleet, backend.victim)
+    wait_until(lambda: backend.asked == 2, "the server to ask again")
+    wait_until(lambda: ask(fleet, backend.victim)[0] == 503, "a refusal that blames no input")
+
+
 @pytest.mark.parametrize("at_once", [1, 16])
 def test_an_input_that_crashes_backends_costs_two(nodes, deploy, at_once):
     class Crashing(StandIn):
@@ -226,6 +246,18 @@ def test_an_input_that_crashes_backends_costs_two(nodes, deploy, at_once):
     assert ask(second, odd_pixels())[1]["reason"] == "poison"
     assert sum(backend.crashed for backend in backends) == 2
     assert ask(second, random_pixels(8))[0] == 200
+
+
+def test_a_proxy_takes_no_suspect_to_another_frontend(nodes, deploy):
+    deploy(Stuck())
+    flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
+    servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(6)]
+    assert all(server.ready() for server in servers)
+    frontends = [nodes.frontend(policy="resend") for _ in range(3)]
+    with running_proxy([address for it in frontends for address in addresses(it)]) as proxy:
+        code, body = ask(proxy, odd_pixels(), timeout=20_000_000)
+    assert (code, body["reason"]) == (503, "quarantined")
+    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 2, "two exits")
 
 
 def test_an_input_that_hangs_the_model_costs_two_servers_a_moment(nodes, deploy):

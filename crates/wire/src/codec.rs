@@ -169,7 +169,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
                     DropReason::Lost if version >= Version::V3 => 4,
-                    DropReason::Failed | DropReason::Lost => 3,
+                    DropReason::LostWithOthers if version >= Version::V3 => 5,
+                    DropReason::Failed | DropReason::Lost | DropReason::LostWithOthers => 3,
                 });
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
@@ -213,6 +214,7 @@ impl Decode for ToFrontend<Output> {
                     2 => DropReason::NotServing,
                     3 => DropReason::Failed,
                     4 if version >= Version::V3 => DropReason::Lost,
+                    5 if version >= Version::V3 => DropReason::LostWithOthers,
                     _ => return Err(LinkError::Malformed),
                 },
             },

@@ -39,7 +39,7 @@ class Failure(Exception):
 
 
 class Refused(Failure):
-    """No answer in time. `reason` is "deadline", "overloaded" or "unavailable"."""
+    """No answer in time. `reason` is "deadline", "overloaded", "unavailable" or "quarantined"."""
 
 
 class BadRequest(Failure):

@@ -134,13 +134,23 @@ pub enum Refusal {
     Deadline,
     #[error("the model fails on this input, or gives NaN or infinity for it; do not retry it")]
     ModelFailed,
+    #[error(
+        "two model servers were lost while they ran this input; retry when one of them is back"
+    )]
+    Quarantined,
     #[error("model servers crashed or hung while they ran this input; do not retry it")]
     Poison,
 }
 
 impl Refusal {
-    pub const ALL: [Self; 5] =
-        [Self::Overloaded, Self::Unavailable, Self::Deadline, Self::ModelFailed, Self::Poison];
+    pub const ALL: [Self; 6] = [
+        Self::Overloaded,
+        Self::Unavailable,
+        Self::Deadline,
+        Self::ModelFailed,
+        Self::Quarantined,
+        Self::Poison,
+    ];
 
     /// The word that programs read.
     pub fn reason(self) -> &'static str {
@@ -149,6 +159,7 @@ impl Refusal {
             Self::Unavailable => "unavailable",
             Self::Deadline => "deadline",
             Self::ModelFailed => "model_failed",
+            Self::Quarantined => "quarantined",
             Self::Poison => "poison",
         }
     }

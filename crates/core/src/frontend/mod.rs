@@ -164,7 +164,7 @@ impl<C: Code, T> Frontend<C, T> {
                 self.servers.set_ring(ring);
                 self.upkeep(now);
             }
-            Event::Suspects(suspects) => self.quarantine.hear(suspects),
+            Event::Suspects(suspects) => self.quarantine.hear(suspects, now),
             Event::Tick => {
                 self.collection.tick(now, &mut self.actions);
                 self.tick(now);
@@ -328,7 +328,7 @@ impl<C: Code, T> Frontend<C, T> {
         match task.group.and_then(|group| self.groups.get(group)).filter(|_| task.role.is_parity())
         {
             Some(group) => self.quarantine.add_parity(id, group),
-            None => self.quarantine.add_query(id, &task.code, &task.input),
+            None => self.quarantine.add_query(id, &task.code, &task.input, task.schedule.began),
         }
         id
     }
@@ -687,8 +687,7 @@ impl<C: Code, T> Frontend<C, T> {
     fn finish(&mut self, id: JobId, outcome: Result<Answer<C>, Refusal>, now: Time) {
         let unwanted: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
         let Some(task) = self.tasks.remove(id) else { return };
-        let outcome =
-            outcome.map_err(|why| self.quarantine.blame(id, &self.servers).unwrap_or(why));
+        let outcome = outcome.map_err(|why| self.quarantine.explain(id, why, &self.servers));
         self.quarantine.task_ended(id);
         match (task.role, &outcome) {
             (Role::Model, Ok(_)) => {}
@@ -711,13 +710,17 @@ impl<C: Code, T> Frontend<C, T> {
 /// Jobs that will not be done in time, or at all.
 impl<C: Code, T> Frontend<C, T> {
     fn job_dropped(&mut self, link: LinkId, id: JobId, why: DropReason, now: Time) {
-        let Some(flight) = self.servers.land(link, id) else {
-            return self.cut_off(link, Disconnect::Garbage, now);
-        };
         let ending = match why {
             DropReason::Failed => Ending::Failed,
-            DropReason::Lost => Ending::Lost,
+            DropReason::Lost | DropReason::LostWithOthers => Ending::Lost,
             _ => Ending::Other,
+        };
+        if ending == Ending::Lost {
+            let has_others = why == DropReason::LostWithOthers;
+            self.quarantine.note_company(link, &self.servers.jobs_on(link), has_others);
+        }
+        let Some(flight) = self.servers.land(link, id) else {
+            return self.cut_off(link, Disconnect::Garbage, now);
         };
         let held = self.job_gave_nothing(link, id, ending, now);
         match why {
@@ -725,9 +728,7 @@ impl<C: Code, T> Frontend<C, T> {
             _ if flight.written_off && self.counted_on(id) > 0 => {}
             DropReason::Busy => self.job_turned_away(id, Refusal::Overloaded, now),
             DropReason::NotServing => self.job_turned_away(id, Refusal::Unavailable, now),
-            DropReason::Cancelled | DropReason::Failed | DropReason::Lost => {
-                self.job_in_trouble(id, now)
-            }
+            _ => self.job_in_trouble(id, now),
         }
         self.resume(held, Refusal::Unavailable, now);
     }
@@ -817,6 +818,7 @@ impl<C: Code, T> Frontend<C, T> {
         let ending = if counts { ending } else { Ending::Other };
         if ending != Ending::Other {
             self.quarantine.server_lost(link, now);
+            self.quarantine.note_company(link, &jobs, self.servers.has_others_jobs(link));
         }
         self.crosscheck.link_down(link);
         // All at once, so that each is known to be a suspect before the first is sent again.

@@ -148,7 +148,7 @@ fn an_input_that_was_on_two_servers_that_were_killed_runs_again_when_one_is_back
     let h = &mut Harness::new(Policy::Replicate, 10, 5);
     h.query(1);
     std::mem::take(&mut h.sent).iter().for_each(|sent| kill(h, sent));
-    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Unavailable)));
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
     h.run_until(300, &[]);
     h.query_with(2, |it| it.input = 1);
     h.answer(1);
@@ -325,4 +325,104 @@ fn every_repeat_of_a_new_input_is_covered_though_it_keeps_to_two_servers() {
     h.run_until(start + 60, &[first]);
     let is_answered = |it| matches!(h.outcome(it), Some(Outcome::Exact(7) | Outcome::Rebuilt(7)));
     assert!((0..4).all(is_answered), "{:?}", h.outcomes);
+}
+
+/// Asks for `input` as `client`, and answers every job that this sends.
+fn retry(h: &mut Harness, client: i64, input: i64) -> &Outcome {
+    h.sent.clear();
+    h.query_with(client, |it| it.input = input);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    h.outcome(client).expect("nothing is left to wait for")
+}
+
+#[test]
+fn a_long_pause_of_the_frontend_blames_no_input() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    h.query(1);
+    h.pause(3000);
+    // It has read each socket's first message, and not yet the outputs behind them.
+    h.run_until(3001, &[]);
+    h.run_until(3500, &[]);
+    assert_eq!((h.shared.len(), retry(h, 2, 1)), (0, &Outcome::Exact(1)));
+}
+
+#[test]
+fn single_losses_at_three_frontends_do_not_ban_an_input() {
+    let mut fleet = [(); 3].map(|()| Harness::new(Policy::Plain, 10, 5));
+    let mut victims = Vec::new();
+    for h in &mut fleet {
+        h.query(1);
+        victims.push(h.sent.remove(0));
+        crash(h, victims.last().unwrap());
+        h.run_until(500, &[]);
+    }
+    let [h, second, third] = &mut fleet;
+    h.handle(Event::Suspects([second.shared.clone(), third.shared.clone()].concat()));
+    assert_ne!(retry(h, 2, 1), &Outcome::Refused(Refusal::Poison));
+    come_back(h, &victims[0]);
+    h.run_until(3000, &[]);
+    assert_eq!(retry(h, 3, 1), &Outcome::Exact(1));
+}
+
+/// Its backend has been restarted.
+fn come_back(h: &mut Harness, sent: &Sent) {
+    let bundles = vec![sent.job.bundle];
+    h.tell(sent.link, Update::Serving { version: Version::NEWEST, lanes: LANES, bundles });
+}
+
+/// A poison and a bystander are both lost on both servers. Returns their jobs.
+fn crash_two_under_both(h: &mut Harness, bystander: i64) -> Vec<Sent> {
+    [POISON, bystander].into_iter().for_each(|input| h.query(input));
+    let victims = h.jobs(POISON);
+    for sent in &victims {
+        h.sent.retain(|it| (it.link, it.job.id) != (sent.link, sent.job.id));
+        crash(h, sent);
+    }
+    victims
+}
+
+#[test]
+fn a_trial_tells_a_poison_from_the_input_that_shared_both_of_its_servers() {
+    let h = &mut Harness::new(Policy::Replicate, 2, 2);
+    // Its hash gives it a later turn than the poison's.
+    let bystander = 200;
+    let victims = crash_two_under_both(h, bystander);
+    for input in [POISON, bystander] {
+        assert_eq!(h.outcome(input), Some(&Outcome::Refused(Refusal::Quarantined)));
+    }
+    h.run_until(500, &[]);
+    victims.iter().for_each(|sent| come_back(h, sent));
+    assert_eq!(retry(h, -11, bystander), &Outcome::Refused(Refusal::Quarantined));
+    assert_eq!(send_poison(h, 3, 1, crash), 1);
+    assert_eq!(h.outcome(-3), Some(&Outcome::Refused(Refusal::Poison)));
+    h.run_until(3000, &[]);
+    assert_eq!(retry(h, -10, bystander), &Outcome::Exact(bystander));
+}
+
+#[test]
+fn an_input_that_ran_beside_other_frontends_jobs_is_not_singled_out() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    h.query(1);
+    for Sent { link, job, .. } in std::mem::take(&mut h.sent) {
+        h.tell(link, Update::Dropped { job: job.id, why: DropReason::LostWithOthers });
+    }
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
+    h.run_until(3000, &[]);
+    assert_eq!(retry(h, 2, 1), &Outcome::Exact(1));
+}
+
+#[test]
+fn after_a_minute_another_frontend_holds_the_trial_on_one_server() {
+    let first = &mut Harness::new(Policy::Replicate, 2, 2);
+    crash_two_under_both(first, 100);
+    first.run_until(500, &[]);
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    h.handle(Event::Suspects(first.shared.clone()));
+    assert_eq!(retry(h, -20, 100), &Outcome::Refused(Refusal::Quarantined));
+    h.pause(30_000);
+    h.handle(Event::Suspects(first.shared.clone()));
+    h.pause(30_000);
+    assert_eq!(retry(h, -21, 100), &Outcome::Exact(100));
+    assert_eq!(send_poison(h, 10, 1, crash), 1);
+    assert_eq!(h.outcome(-10), Some(&Outcome::Refused(Refusal::Poison)));
 }

@@ -58,7 +58,9 @@ impl Reason {
             Self::Refused(Refusal::Overloaded) => {
                 (Http::TOO_MANY_REQUESTS, Code::ResourceExhausted)
             }
-            Self::Refused(Refusal::Unavailable) => (Http::SERVICE_UNAVAILABLE, Code::Unavailable),
+            Self::Refused(Refusal::Unavailable | Refusal::Quarantined) => {
+                (Http::SERVICE_UNAVAILABLE, Code::Unavailable)
+            }
             Self::Refused(Refusal::Deadline) => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
             Self::Refused(Refusal::ModelFailed | Refusal::Poison) => {
                 (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition)

@@ -160,7 +160,7 @@ impl FrontendSnapshot {
             .with(&[("result", "differed")], checks.differed)
             .with(&[("result", "unsettled")], checks.unsettled)
             .with(&[("result", "convicted")], checks.convicted);
-        text.gauge("tailcut_poison_inputs", "Inputs that are refused for having cost two servers.")
+        text.gauge("tailcut_poison_inputs", "Inputs that have been shown to crash or hang the model.")
             .value(self.stats.poisons);
     }
 

@@ -25,11 +25,16 @@ const PROBATION: Duration = Duration::from_secs(3600);
 const QUICK_PROBE: Duration = Duration::from_millis(5);
 /// How often a quicker one is asked again before an input is blamed.
 const RERUNS: usize = 3;
+/// How long a backend's failures are put down to itself, once it has failed on an input and then run it.
+const DISTRUSTED_FOR: Duration = Duration::from_secs(60);
+
+/// A job that the model failed on.
+type Failure = (Role, Vec<u8>);
 
 /// Dropping it ends the checks, and unloads the models if we uploaded them.
 pub struct Remote {
     models: Arc<Models>,
-    check_now: SyncSender<()>,
+    check_now: SyncSender<Option<Failure>>,
 }
 
 impl Remote {
@@ -51,9 +56,14 @@ impl Remote {
     pub fn run(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
         // A backend may fail at times on anything, and then the input is not to blame.
         let reruns = if self.models.is_quick() { RERUNS } else { 0 };
-        let mut attempts = (0..reruns).map(|_| self.attempt(role, input));
-        let settled = attempts.find(|result| *result != Err(DropReason::Failed));
-        settled.unwrap_or_else(|| self.attempt(role, input))
+        let mut result = self.attempt(role, input);
+        for _ in 0..reruns {
+            if result != Err(DropReason::Failed) {
+                break;
+            }
+            result = self.attempt(role, input).inspect(|_| self.models.distrust());
+        }
+        result
     }
 
     fn attempt(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
@@ -66,8 +76,10 @@ impl Remote {
         };
         let why = models.blame(role, &error);
         tracing::warn!(bundle = %models.bundle.digest(), ?role, "the backend failed: {error:#}");
-        let _ = self.check_now.try_send(());
-        Err(why)
+        let _ =
+            self.check_now.try_send((why == DropReason::Failed).then(|| (role, input.to_vec())));
+        let is_believed = why != DropReason::Failed || !models.is_distrusted();
+        Err(if is_believed { why } else { DropReason::NotServing })
     }
 }
 
@@ -90,6 +102,7 @@ pub(super) struct Models {
     /// Why it is out of service.
     trouble: Mutex<Option<String>>,
     last_wrong: Mutex<Option<Instant>>,
+    last_unsteady: Mutex<Option<Instant>>,
 }
 
 struct Model {
@@ -120,6 +133,7 @@ impl Models {
             fastest_probe_us: u64::MAX.into(),
             trouble: Mutex::new(Some("it has not been checked yet".into())),
             last_wrong: Mutex::new(None),
+            last_unsteady: Mutex::new(None),
             backend,
             bundle,
         })
@@ -162,11 +176,15 @@ impl Models {
         Ok(())
     }
 
-    fn keep_checking(&self, asked: &Receiver<()>, changed: impl Fn()) {
+    fn keep_checking(&self, asked: &Receiver<Option<Failure>>, changed: impl Fn()) {
         let mut reported = None;
         for round in self.rounds.iter().cycle() {
-            if asked.recv_timeout(CHECK_EVERY) == Err(RecvTimeoutError::Disconnected) {
-                return;
+            match asked.recv_timeout(CHECK_EVERY) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                Ok(Some((role, input))) if self.run(role, &input, || Ok(())).is_ok() => {
+                    self.distrust()
+                }
+                _ => {}
             }
             if self.trouble().is_none() {
                 let _ = self.check_in_service(round);
@@ -206,6 +224,14 @@ impl Models {
         }
     }
 
+    fn distrust(&self) {
+        *self.last_unsteady.lock().unwrap() = Some(Instant::now());
+    }
+
+    fn is_distrusted(&self) -> bool {
+        self.last_unsteady.lock().unwrap().is_some_and(|at| at.elapsed() < DISTRUSTED_FOR)
+    }
+
     fn is_quick(&self) -> bool {
         u128::from(self.fastest_probe_us.load(SeqCst)) <= QUICK_PROBE.as_micros()
     }
@@ -239,8 +265,8 @@ impl Models {
             let start = Instant::now();
             let output = self.run(probe.role, &probe.input, || Ok(()));
             if output.is_ok() && probe.role == Role::Model {
-self.fastest_probe_us.fetch_min(start.elapsed().as_micros() as u64, SeqCst);
-}
+                self.fastest_probe_us.fetch_min(start.elapsed().as_micros() as u64, SeqCst);
+            }
             output.and_then(|output| Ok(probe.check(&self.bundle, &output, tolerance)?)).with_context(|| {
                 let (name, version) =
                     (&self.model(probe.role).name, &self.bundle.manifest().version);

@@ -13,6 +13,8 @@ use crate::{Digest, Role, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
 const REPORT_LIFE: Duration = Duration::from_secs(1);
+/// A silence this long, while jobs are in flight, is a pause at one end or the other.
+const LONG_PAUSE: Duration = Duration::from_millis(1500);
 
 pub struct Link {
     pub id: LinkId,
@@ -26,9 +28,11 @@ pub struct Link {
     pub failures: u32,
     pub lanes: u16,
     pub bundles: SmallVec<[Digest; 2]>,
+    pub serving_since: Time,
     flights: Vec<Flight>,
     load: Load,
     last_heard: Time,
+    resumed_at: Option<Time>,
     queue: Queue,
     // What its flights come to. Every query reads these for every link.
     alarm: Option<Time>,
@@ -104,9 +108,11 @@ impl Link {
             failures: 0,
             lanes: 1,
             bundles: SmallVec::new(),
+            serving_since: now,
             flights: Vec::new(),
             load: Load::default(),
             last_heard: now,
+            resumed_at: None,
             queue: Queue::default(),
             alarm: None,
             has_overdue_job: false,
@@ -168,6 +174,10 @@ impl Link {
     }
 
     pub fn heard(&mut self, load: Load, now: Time) {
+        if self.flights.first().is_some_and(|it| now - it.sent_at.max(self.last_heard) > LONG_PAUSE)
+        {
+            self.resumed_at = Some(now);
+        }
         (self.last_heard, self.load) = (now, load);
         if let Some(opening) = load.opening {
             self.queue = Queue::reported(opening, self.lanes, now);
@@ -178,6 +188,15 @@ impl Link {
 
     pub fn last_heard(&self) -> Time {
         self.last_heard
+    }
+
+    /// When the last long pause ended.
+    pub fn resumed_at(&self) -> Option<Time> {
+        self.resumed_at
+    }
+
+    pub fn has_others_jobs(&self) -> bool {
+        self.load.others > 0
     }
 
     pub fn recent_load(&self, now: Time) -> Option<Load> {

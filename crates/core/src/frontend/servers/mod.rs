@@ -253,6 +253,7 @@ impl Servers {
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
         let Some(link) = self.link_mut(id) else { return false };
         (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles.into());
+        link.serving_since = link.last_heard();
         link.is_out()
     }
 
@@ -322,7 +323,9 @@ impl Servers {
             let owed = link.flights().iter().filter_map(|job| Some(job.watch?.longest_silence));
             let is_heard =
                 now - asked.max(link.last_heard()) <= owed.fold(STUCK_AFTER / 2, Ord::min);
-            link.state == State::Up && !link.condition.is_silent() && is_heard
+            // After a pause, ours or its own, the outputs may be just behind the first message.
+            let has_caught_up = link.resumed_at().is_none_or(|at| now - at > STUCK_AFTER / 2);
+            link.state == State::Up && !link.condition.is_silent() && is_heard && has_caught_up
         })
     }
 
@@ -342,8 +345,14 @@ impl Servers {
         self.link(id).into_iter().flat_map(Link::flights).map(|flight| flight.job).collect()
     }
 
-    pub fn named(&self, name: &str) -> Option<LinkId> {
-        self.links.iter().find(|link| *link.server.name == *name).map(|link| link.id)
+    pub fn has_others_jobs(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(Link::has_others_jobs)
+    }
+
+    /// The link to the server of this name, if it is well, and when it last came into service.
+    pub fn healthy_since(&self, name: &str) -> Option<(LinkId, Time)> {
+        let link = self.links.iter().find(|link| *link.server.name == *name)?;
+        (link.health() == Health::Healthy).then_some((link.id, link.serving_since))
     }
 
     pub fn all_but(&self, some: &[LinkId]) -> Vec<LinkId> {

@@ -142,6 +142,7 @@ fn error_response(edge: &Edge, error: &Error) -> Response {
 pub fn describe(error: &Error) -> Response {
     let (status, _) = error.reason.statuses();
     let mut response = json_response(status, error.to_json().into());
+    response.headers_mut().insert("reason", HeaderValue::from_static(error.reason.word()));
     if error.reason == Reason::Unauthenticated {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }

@@ -80,8 +80,12 @@ pub fn error_response(protocol: Protocol, error: &Error) -> hyper::Response<Full
     }
 }
 
-/// The refusal that a frontend's response stands for, if any.
+/// The refusal that a frontend's response stands for, if another frontend might do better.
 pub fn refusal_in(status: StatusCode, headers: &HeaderMap) -> Option<Refusal> {
+    // One that has not been warned yet would give the input two more servers.
+    if headers.get("reason").is_some_and(|reason| reason == Refusal::Quarantined.reason()) {
+        return None;
+    }
     let code = headers.get("grpc-status").map(|code| tonic::Code::from_bytes(code.as_bytes()));
     [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline].into_iter().find(|&refusal| {
         let (http, grpc) = Reason::Refused(refusal).statuses();

@@ -4,17 +4,25 @@
 //! counts those that run it now, alone or in a parity query, and those that died, hung or failed
 //! with it. A server that is silent counts too: it may wake up, or only its heartbeat may be late.
 //!
-//! Servers also die together for other reasons, and take innocent inputs with them. So an input is
-//! called poison only on the word of servers that outlived it, or once it has had another try on a
-//! server that it was thought to have killed.
+//! An input that has cost its two servers is in quarantine. It may be innocent, so unless its
+//! [`losses`] single it out it has one trial, on one of the same two. An answer frees it, and another
+//! loss makes it poison. Other frontends get [`warnings`] of both.
+
+mod losses;
+mod outage;
+mod warnings;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use losses::Ending;
+use losses::Losses;
+use outage::Outage;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+pub use warnings::Suspect;
+use warnings::{Finding, Warnings};
 
 use super::groups::Group;
 use super::servers::{Flight, Place, Servers};
@@ -23,51 +31,14 @@ use crate::protocol::JobId;
 use crate::{Code, Digest, Time};
 
 const MOST_SERVERS: usize = 2;
-/// Losses at different frontends are weaker evidence: a popular input is in many places at once.
-const MOST_IN_THE_FLEET: usize = 3;
-/// More servers lost within this time than one input can cost us are an outage.
-const OUTAGE: Duration = Duration::from_millis(100);
 /// A job that one server holds this long past its deadline is worth a warning to other frontends.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
-/// A server that we stopped waiting for may only have been slow. It has ended the job by this time.
-const APPEAL_AFTER: Duration = Duration::from_secs(5);
-/// How long a server's death counts against an input that is not proven to be poison: here, and at
-/// the other frontends, which cannot give it another try.
-const SUSPECTED_FOR: Duration = Duration::from_secs(600);
-const SHARED_FOR: Duration = Duration::from_secs(60);
+/// Trials are spread over this time, so that a poison's does not take a bystander's with it.
+const TRIALS_SPREAD_OVER: Duration = Duration::from_secs(2);
 /// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
 const MOST_REMEMBERED: usize = 4096;
 /// Inputs are taken to repeat for this many queries after one has.
 const REPEATS_WITHIN: u32 = 256;
-/// Every frontend reads every other's list.
-const MOST_SHARED: usize = 16;
-
-/// What one frontend tells the others of an input.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Suspect {
-    sample: u64,
-    hash: [u8; 32],
-    /// Servers whose model crashed or hung with it.
-    lost: usize,
-    /// Servers that died with it, or have not ended it long after its deadline.
-    doubtful: usize,
-}
-
-/// How a job ended.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Ending {
-    Answered,
-    /// The model raised an error or gave NaN, and its server goes on.
-    Failed,
-    /// The model crashed or hung, and its server lived to show it.
-    Lost,
-    /// We stopped waiting for it, long after its deadline.
-    Overdue,
-    /// Its whole server died.
-    Vanished,
-    /// It says nothing about the input.
-    Other,
-}
 
 /// An input's record goes by the id of the first task that had it.
 type RecordId = JobId;
@@ -82,10 +53,8 @@ pub struct Quarantine<C: Code> {
     suspected: VecDeque<RecordId>,
     repeated: VecDeque<RecordId>,
     since_a_repeat: u32,
-    /// The servers lost within [`OUTAGE`] of the first of them.
-    recent_losses: Vec<(LinkId, Time)>,
-    shared: Vec<Suspect>,
-    elsewhere: FxHashMap<u64, Vec<Suspect>>,
+    outage: Outage,
+    warnings: Warnings,
 }
 
 /// A task, and the inputs in it: its own, or its group's.
@@ -107,7 +76,7 @@ struct Record<C: Code> {
     is_suspected: bool,
     is_repeated: bool,
     running: SmallVec<[Exposure; 2]>,
-    lost: Vec<Loss>,
+    lost: Losses,
     failed: Vec<LinkId>,
     /// Tasks that the rule has kept from a server.
     held: Held,
@@ -126,11 +95,16 @@ pub struct Exposure {
     is_parity: bool,
     sent_at: Time,
     expires: Time,
+    /// Its input was in quarantine when it left.
+    is_trial: bool,
+    /// Its server had other inputs too, when it was lost.
+    had_company: bool,
 }
 
 impl Exposure {
     pub fn of(&Flight { job, role, sent_at, expires, .. }: &Flight, place: Place) -> Self {
-        Self { job, place, is_parity: role.is_parity(), sent_at, expires }
+        let is_parity = role.is_parity();
+        Self { job, place, is_parity, sent_at, expires, is_trial: false, had_company: false }
     }
 }
 
@@ -142,23 +116,6 @@ fn distinct_links<'a>(jobs: impl Iterator<Item = &'a Exposure>) -> SmallVec<[Lin
         }
     }
     links
-}
-
-struct Loss {
-    job: Exposure,
-    server: Arc<str>,
-    at: Time,
-    ending: Ending,
-}
-
-impl Loss {
-    fn vanished(&self) -> bool {
-        self.ending == Ending::Vanished
-    }
-
-    fn may_be_appealed(&self, now: Time) -> bool {
-        self.ending == Ending::Overdue && now >= self.at + APPEAL_AFTER
-    }
 }
 
 impl<C: Code> Record<C> {
@@ -178,28 +135,27 @@ impl<C: Code> Record<C> {
     /// How many servers it has reached, for all we know.
     fn reach(&self) -> usize {
         let links = distinct_links(self.running.iter().filter(|_| !self.answered));
-        self.lost.len() + self.failed.len() + links.len()
+        self.lost.count() + self.failed.len() + links.len()
     }
 
-    /// The losses that cannot be put down to chance.
-    fn proven_losses(&self) -> usize {
-        let is_repeated = self.lost.len() > MOST_SERVERS;
-        self.lost.iter().filter(|loss| is_repeated || !loss.vanished()).count()
+    /// One that has not been hashed has harmed no server, here or elsewhere.
+    fn known_hash(&self) -> Option<Digest> {
+        match self.identity {
+            Identity::Hashed(hash) => Some(hash),
+            Identity::Unhashed(..) => None,
+        }
     }
 
-    fn suspect(&mut self, servers: &Servers, now: Time) -> Option<Suspect> {
+    fn finding(&self, servers: &Servers, now: Time) -> Option<Finding> {
         let late = |by| self.live(servers).filter(|job| now > job.expires + by).count();
         // One server that is late is an everyday matter, and two with the same input are not.
         let stuck = late(if late(Duration::ZERO) > 1 { Duration::ZERO } else { HUNG_AFTER });
-        let vanished =
-            self.lost.iter().filter(|it| it.vanished() && now < it.at + SHARED_FOR).count();
-        let (sample, lost, doubtful) = (self.sample, self.proven_losses(), stuck + vanished);
-        (!self.answered && lost + doubtful > 0).then(|| Suspect {
-            sample,
-            hash: self.hash().0,
-            lost,
-            doubtful,
-        })
+        let finding = match self.lost.count() + stuck {
+            0 => return None,
+            _ if self.lost.is_poison() => Finding::Poison,
+            servers => Finding::Lost(servers),
+        };
+        (!self.answered).then_some(finding)
     }
 }
 
@@ -213,14 +169,14 @@ impl<C: Code> Quarantine<C> {
             suspected: VecDeque::new(),
             repeated: VecDeque::new(),
             since_a_repeat: u32::MAX,
-            recent_losses: Vec::new(),
-            shared: Vec::new(),
-            elsewhere: FxHashMap::default(),
+            outage: Outage::default(),
+            warnings: Warnings::default(),
         }
     }
 
-    pub fn add_query(&mut self, task: JobId, code: &Arc<C>, input: &C::Input) {
+    pub fn add_query(&mut self, task: JobId, code: &Arc<C>, input: &C::Input, now: Time) {
         let record = self.find_or_add(task, code, input, false);
+        self.warnings.age(self.records[&record].sample, now);
         self.add_carrier(task, [record].into_iter().collect(), false);
     }
 
@@ -252,11 +208,11 @@ impl<C: Code> Quarantine<C> {
             is_suspected: false,
             is_repeated: false,
             running: SmallVec::new(),
-            lost: Vec::new(),
+            lost: Losses::default(),
             failed: Vec::new(),
             held: Held::new(),
         };
-        if self.elsewhere.contains_key(&sample) {
+        if self.warnings.may_be_about(sample) {
             record.hash();
         }
         let alike = self.by_sample.entry(sample).or_default();
@@ -290,10 +246,25 @@ impl<C: Code> Quarantine<C> {
         let Some(carrier) = self.tasks.get_mut(&job.job) else { return };
         carrier.users += 1;
         for id in carrier.records.clone() {
+            let is_quarantined = self.is_quarantined(&self.records[&id]);
             let record = self.record(id);
             record.held.retain(|held| *held != job.job);
             if job.is_parity || !record.answered {
-                record.running.push(job);
+                let is_trial = is_quarantined && !job.is_parity && record.running.is_empty();
+                record.running.push(Exposure { is_trial, ..job });
+            }
+        }
+    }
+
+    /// Notes what else a server has as it loses a job: these `jobs` of ours, and perhaps some of
+    /// other frontends. Call it before they have [`landed`](Self::landed).
+    pub fn note_company(&mut self, link: LinkId, jobs: &[JobId], has_others: bool) {
+        let carriers = jobs.iter().filter_map(|job| self.tasks.get(job));
+        let ids: Vec<RecordId> = carriers.flat_map(|it| &it.records).copied().collect();
+        if has_others || ids.iter().any(|&id| id != ids[0]) {
+            for id in ids {
+                let there = self.record(id).running.iter_mut().filter(|it| it.place.link == link);
+                there.for_each(|job| job.had_company = true);
             }
         }
     }
@@ -320,21 +291,13 @@ impl<C: Code> Quarantine<C> {
             match ending {
                 Ending::Answered => {
                     record.answered |= !is_parity;
-                    record.lost.retain(|loss| loss.job.is_parity != is_parity);
+                    record.lost.clear(is_parity);
                 }
                 Ending::Failed if !is_parity && !record.failed.contains(&link) => {
                     record.failed.push(link)
                 }
-                // The same server may have had it several times over.
-                _ if record
-                    .lost
-                    .iter()
-                    .any(|it| it.job.place.link == link && it.at >= exposure.sent_at) => {}
-                Ending::Lost | Ending::Overdue | Ending::Vanished
-                    if is_parity || !record.answered =>
-                {
-                    let server = server.name.clone();
-                    record.lost.push(Loss { job: exposure, server, at: now, ending });
+                _ if ending.is_loss() && (is_parity || !record.answered) => {
+                    record.lost.add(exposure, server.name.clone(), ending, now);
                     record.hash();
                     if !std::mem::replace(&mut record.is_suspected, true) {
                         record.users += 1;
@@ -375,7 +338,7 @@ impl<C: Code> Quarantine<C> {
             self.release(id);
         }
         if self.suspected.len() > MOST_REMEMBERED {
-            let is_unproven = |id: &RecordId| self.records[id].proven_losses() < MOST_SERVERS;
+            let is_unproven = |id: &RecordId| !self.records[id].lost.is_poison();
             let index = self.suspected.iter().position(is_unproven).unwrap_or(0);
             let id = self.suspected.remove(index).expect("it is not empty");
             self.record(id).is_suspected = false;
@@ -435,7 +398,7 @@ impl<C: Code> Quarantine<C> {
     }
 
     /// The servers that a query can go to without its input reaching another: those that are running
-    /// it now, or else those that died with it and are back.
+    /// it now, or else those where it may have its trial.
     pub fn reached(&self, task: JobId, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
         let Some(record) = self.query(task).filter(|it| !it.answered) else {
             return SmallVec::new();
@@ -443,12 +406,16 @@ impl<C: Code> Quarantine<C> {
         if record.lost.is_empty() {
             // Once it looks like hanging, each repeat would hang one more of their lanes.
             let is_late = record.live(servers).any(|job| now > job.expires);
-            distinct_links(record.live(servers).filter(|_| !is_late))
-        } else if record.lost.len() == MOST_SERVERS
+            distinct_links(
+                record.live(servers).filter(|_| !is_late && !self.is_quarantined(record)),
+            )
+        } else if let Some(hash) = record.known_hash()
+            && self.is_quarantined(record)
             && record.running.is_empty()
-            && (!self.is_poison(record) || record.lost.iter().any(|it| it.may_be_appealed(now)))
+            && !self.warnings.say_poison(record.sample, hash)
         {
-            record.lost.iter().filter_map(|loss| servers.named(&loss.server)).collect()
+            let wait = TRIALS_SPREAD_OVER * u32::from(hash.0[0]) / 256;
+            record.lost.trial_servers(wait, servers, now)
         } else {
             SmallVec::new()
         }
@@ -477,22 +444,34 @@ impl<C: Code> Quarantine<C> {
         self.records.get(&carrier.records[0])
     }
 
+    /// How many servers the input may reach, given its losses here and elsewhere.
+    fn allowance(&self, record: &Record<C>) -> usize {
+        let hash = record.known_hash().filter(|_| !record.answered);
+        hash.map_or(MOST_SERVERS, |it| {
+            self.warnings.allowance(record.sample, it, record.lost.count())
+        })
+    }
+
     fn has_room(&self, record: &Record<C>) -> bool {
-        record.reach() < MOST_SERVERS
-            && (record.answered
-                || !self.is_barred(record, record.lost.len(), |it| it.lost + it.doubtful))
+        record.reach() < self.allowance(record)
     }
 
-    fn is_poison(&self, record: &Record<C>) -> bool {
-        !record.answered && self.is_barred(record, record.proven_losses(), |it| it.lost)
+    fn is_quarantined(&self, record: &Record<C>) -> bool {
+        self.allowance(record) < MOST_SERVERS
     }
 
-    fn is_barred(&self, record: &Record<C>, here: usize, count: fn(&Suspect) -> usize) -> bool {
-        let Identity::Hashed(hash) = record.identity else { return false };
-        let elsewhere = self.elsewhere.get(&record.sample).into_iter().flatten();
-        let counts = elsewhere.filter(|it| it.hash == hash.0).map(count).chain([here]);
-        let (most, all) = counts.fold((0, 0), |(most, all), count| (count.max(most), all + count));
-        most >= MOST_SERVERS || all >= MOST_IN_THE_FLEET
+    /// What to tell the client of a query that is refused as `why`.
+    pub fn explain(&self, task: JobId, why: Refusal, servers: &Servers) -> Refusal {
+        let is_held = |record| self.is_quarantined(record) && !self.is_excused(record);
+        self.blame(task, servers).unwrap_or(match why {
+            Refusal::Unavailable if self.query(task).is_some_and(is_held) => Refusal::Quarantined,
+            _ => why,
+        })
+    }
+
+    /// Whether it is about to be forgiven a loss in the outage that is under way.
+    fn is_excused(&self, record: &Record<C>) -> bool {
+        self.outage.began().is_some_and(|began| record.lost.latest() >= Some(began))
     }
 
     /// Why the query has no answer and should get no reconstruction, if its input is to blame.
@@ -502,8 +481,9 @@ impl<C: Code> Quarantine<C> {
         if record.failed.iter().any(|&link| servers.is_in_service(link)) {
             return Some(Refusal::ModelFailed);
         }
-        let is_excused = self.is_outage() && record.lost.iter().any(|it| self.is_in_outage(it.at));
-        (!is_excused && self.is_poison(record)).then_some(Refusal::Poison)
+        let is_poison = record.lost.is_poison() && !self.is_excused(record)
+            || record.known_hash().is_some_and(|it| self.warnings.say_poison(record.sample, it));
+        is_poison.then_some(Refusal::Poison)
     }
 
     /// Whether the task is held back for a job that has not ended.
@@ -523,11 +503,11 @@ impl<C: Code> Quarantine<C> {
     /// may be down too. And if it stays with the inputs that shared that server, whichever of them
     /// was to blame will have them all blamed.
     pub fn keep_from(&self, task: JobId) -> Vec<Place> {
-        let lost = self.records_of(task).flat_map(|record| &record.lost);
-        let mut places: Vec<Place> = lost.map(|loss| loss.job.place).collect();
+        let mut places: Vec<Place> =
+            self.records_of(task).flat_map(|it| it.lost.places()).collect();
         let lately = self.suspected.iter().rev().take(if places.is_empty() { 0 } else { 64 });
         let shared_one = |other: &&Record<C>| {
-            other.lost.iter().any(|loss| places.iter().any(|it| it.link == loss.job.place.link))
+            other.lost.places().any(|lost| places.iter().any(|it| it.link == lost.link))
         };
         let others = lately.map(|id| &self.records[id]).filter(shared_one);
         let others = others.flat_map(|other| &other.running);
@@ -542,43 +522,22 @@ impl<C: Code> Quarantine<C> {
     /// Also for a server that held no job.
     pub fn server_lost(&mut self, link: LinkId, now: Time) {
         self.excuse_an_outage(now);
-        if self.recent_losses.iter().all(|&(known, _)| known != link) {
-            self.recent_losses.push((link, now));
-        }
-    }
-
-    fn is_outage(&self) -> bool {
-        self.recent_losses.len() > MOST_SERVERS
-    }
-
-    fn is_in_outage(&self, at: Time) -> bool {
-        self.recent_losses.first().is_some_and(|&(_, began)| at >= began)
+        self.outage.add(link, now);
     }
 
     /// No input is blamed for the first server that it lost in an outage. It is for a second, or
     /// two poisons at once would excuse each other for ever.
     fn excuse_an_outage(&mut self, now: Time) {
-        let Some(&(_, began)) = self.recent_losses.first() else { return };
-        if now < began + OUTAGE {
-            return;
+        let Some(began) = self.outage.take_if_over(now) else { return };
+        for id in self.suspected.clone() {
+            self.record(id).lost.forgive_the_first_since(began);
         }
-        if self.is_outage() {
-            for id in self.suspected.clone() {
-                let lost = &mut self.record(id).lost;
-                if let Some(first) = lost.iter().position(|loss| loss.at >= began) {
-                    lost.remove(first);
-                }
-            }
-        }
-        self.recent_losses.clear();
     }
 
     fn drop_the_cleared(&mut self, now: Time) {
         for id in std::mem::take(&mut self.suspected) {
             let record = self.record(id);
-            if record.proven_losses() < MOST_SERVERS {
-                record.lost.retain(|loss| !loss.vanished() || now < loss.at + SUSPECTED_FOR);
-            }
+            record.lost.forgive_old_deaths(now);
             record.is_suspected = !record.lost.is_empty();
             if record.is_suspected {
                 self.suspected.push_back(id);
@@ -591,7 +550,7 @@ impl<C: Code> Quarantine<C> {
     /// What the other frontends should know, if that has changed.
     pub fn review(&mut self, servers: &Servers, now: Time) -> Option<Vec<Suspect>> {
         self.excuse_an_outage(now);
-        if self.is_outage() {
+        if self.outage.began().is_some() {
             return None;
         }
         self.drop_the_cleared(now);
@@ -600,35 +559,33 @@ impl<C: Code> Quarantine<C> {
         let mut ids: Vec<RecordId> = late.copied().collect();
         ids.sort_unstable_by(|a, b| b.cmp(a));
         ids.dedup();
-        let mut suspects: Vec<_> =
-            ids.into_iter().filter_map(|id| self.record(id).suspect(servers, now)).collect();
-        suspects.sort_by_key(|it| it.lost + it.doubtful < MOST_SERVERS);
-        suspects.truncate(MOST_SHARED);
-        (suspects != self.shared).then(|| {
-            self.shared.clone_from(&suspects);
-            suspects
-        })
+        let suspect = |id| {
+            let record = self.record(id);
+            let finding = record.finding(servers, now)?;
+            Some(Suspect { sample: record.sample, hash: record.hash().0, finding })
+        };
+        let suspects = ids.into_iter().filter_map(suspect).collect();
+        self.warnings.give(suspects)
     }
 
     /// When [`review`](Self::review) is next needed, if no job is in flight to prompt it.
     pub fn next_review(&self) -> Option<Time> {
-        self.recent_losses.first().map(|&(_, began)| began + OUTAGE)
+        self.outage.ends()
     }
 
     /// Replaces what the other frontends suspect.
-    pub fn hear(&mut self, suspects: Vec<Suspect>) {
-        self.elsewhere.clear();
-        for suspect in suspects {
+    pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
+        for suspect in &suspects {
             for id in self.by_sample.get(&suspect.sample).cloned().unwrap_or_default() {
                 self.record(id).hash();
             }
-            self.elsewhere.entry(suspect.sample).or_default().push(suspect);
         }
+        self.warnings.hear(suspects, now);
     }
 
     /// How many inputs this frontend has found to be poison.
     pub fn poisons(&self) -> usize {
-        let is_poison = |it: &&Record<C>| !it.answered && it.proven_losses() >= MOST_SERVERS;
+        let is_poison = |it: &&Record<C>| !it.answered && it.lost.is_poison();
         self.suspected.iter().map(|id| &self.records[id]).filter(is_poison).count()
     }
 }

@@ -1,0 +1,127 @@
+//! The servers that were lost while they had one input, and what that proves about it.
+//!
+//! Whatever shared both servers with a poison has the same record as the poison. So two losses prove
+//! nothing, unless the input was alone on one of the two. Otherwise it takes a trial.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::{Exposure, MOST_SERVERS};
+use crate::Time;
+use crate::frontend::LinkId;
+use crate::frontend::servers::{Place, Servers};
+
+/// A server that we stopped waiting for may only have been slow. It has ended the job by this time.
+const ENDED_AFTER: Duration = Duration::from_secs(5);
+/// How long the death of a whole server counts against an input that is not proven to be poison.
+const SUSPECTED_FOR: Duration = Duration::from_secs(600);
+
+/// How a job ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Answered,
+    /// The model raised an error or gave NaN, and its server goes on.
+    Failed,
+    /// The model crashed or hung, and its server lived to show it.
+    Lost,
+    /// We stopped waiting for it, long after its deadline.
+    Overdue,
+    /// Its whole server died.
+    Vanished,
+    /// It says nothing about the input.
+    Other,
+}
+
+impl Ending {
+    pub fn is_loss(self) -> bool {
+        matches!(self, Self::Lost | Self::Overdue | Self::Vanished)
+    }
+}
+
+struct Loss {
+    job: Exposure,
+    server: Arc<str>,
+    at: Time,
+    ending: Ending,
+}
+
+#[derive(Default)]
+pub struct Losses(Vec<Loss>);
+
+impl Losses {
+    pub fn add(&mut self, job: Exposure, server: Arc<str>, ending: Ending, at: Time) {
+        // The same server may have had it several times over.
+        let is_known = |it: &Loss| it.job.place.link == job.place.link && it.at >= job.sent_at;
+        if !self.0.iter().any(is_known) {
+            self.0.push(Loss { job, server, at, ending });
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn latest(&self) -> Option<Time> {
+        self.0.last().map(|loss| loss.at)
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.0.iter().map(|loss| loss.job.place)
+    }
+
+    pub fn is_poison(&self) -> bool {
+        self.failed_its_trial() || self.is_singled_out(|ending| ending != Ending::Vanished)
+    }
+
+    fn failed_its_trial(&self) -> bool {
+        self.0.iter().any(|loss| loss.job.is_trial)
+    }
+
+    fn is_singled_out(&self, counts: fn(Ending) -> bool) -> bool {
+        let losses = || self.0.iter().filter(|loss| counts(loss.ending));
+        losses().count() >= MOST_SERVERS && losses().any(|loss| !loss.job.had_company)
+    }
+
+    /// Where it may have its trial now: on those of its own victims that have been back for `wait`.
+    pub fn trial_servers(
+        &self,
+        wait: Duration,
+        servers: &Servers,
+        now: Time,
+    ) -> SmallVec<[LinkId; 2]> {
+        if self.failed_its_trial() || self.is_singled_out(|ending| ending == Ending::Lost) {
+            return SmallVec::new();
+        }
+        let if_back = |loss: &Loss| {
+            let (link, since) = servers.healthy_since(&loss.server)?;
+            let running_for =
+                if loss.ending == Ending::Overdue { ENDED_AFTER } else { Duration::ZERO };
+            (now >= since.max(loss.at + running_for) + wait).then_some(link)
+        };
+        self.0.iter().filter_map(if_back).collect()
+    }
+
+    /// The model, or the parity model, has answered it.
+    pub fn clear(&mut self, is_parity: bool) {
+        self.0.retain(|loss| loss.job.is_parity != is_parity);
+    }
+
+    pub fn forgive_the_first_since(&mut self, time: Time) {
+        if let Some(first) = self.0.iter().position(|loss| loss.at >= time) {
+            self.0.remove(first);
+        }
+    }
+
+    /// A machine that died may never be back for a trial.
+    pub fn forgive_old_deaths(&mut self, now: Time) {
+        if !self.is_poison() {
+            self.0.retain(|loss| loss.ending != Ending::Vanished || now < loss.at + SUSPECTED_FOR);
+        }
+    }
+}

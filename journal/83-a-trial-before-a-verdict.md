@@ -1,0 +1,37 @@
+# A trial before a verdict
+
+**Problem.** In both of [its full runs](118-the-audit-again.md) the audit saw good inputs refused as `poison`, by every frontend, for 10 and 33 s.
+In a shorter run a poison that hung two backends got two bystanders banned with it. `poison` tells a client never to retry.
+
+## The causes
+We had blamed the racks that were killed just before. But a dead server alone was never proof, and two other paths were. Each now has a test
+that failed on `d761870`. The audit's records do not show which of them it met.
+
+1. **A long pause passed for a hang.** A frontend that woke after 2 s read one message from each socket, found those servers alive and its jobs far past
+   their deadlines, and counted each as hung. The outputs were the next messages. A server that woke did the same.
+2. **Three single losses added up to a verdict that nobody could lift.** They barred the input everywhere, and only a frontend with two losses of its own gave it another try.
+
+## The bystander cannot be told from the poison
+Both were on the same two servers when those died, so their records are the same. These were weighed, and only the last was built:
+
+| | Why not |
+|---|---|
+| Blame the oldest job for a hang, and the newest for a crash | A guess. One job can freeze a whole backend, older jobs included. |
+| Blame an input once no frontend has shared a rival for the same servers | Two backends that are restarted together still convict whichever query had a copy on each. |
+| Hold back the inputs of a crash for a moment, so that no two meet again | Every crash would cost all of its queries their deadlines. |
+| Have the frontend run each suspect again by itself | It would crash a backend on purpose, for a client that may have given up. |
+| **Quarantine, and one trial when the client comes back** | |
+
+Two losses now earn `quarantined`, which says to retry. The retry runs on one of the same two servers, and settles it. No trial is needed where the input was alone
+on a server that lived to say so, which takes one more value on the wire, as only the server knows of other frontends' jobs.
+
+**The price:** on a busy fleet a poison that is retried after a victim is back harms that server a second time. It still reaches only two.
+
+## Siblings
+- A proxy took `unavailable` to a second frontend, which had not been warned yet, and lost two more servers. It takes `quarantined` nowhere.
+- Warnings were aged by the frontend that gave them, which does not wake while it is idle. Those who hear them now do it.
+- A backend that gave NaN at times could get a good input `model_failed`. Once it has contradicted itself it is no longer believed. We kept one slow backend's
+  first word, since with 32 ms in 60 the choice is between that and telling a real NaN's client to retry.
+
+## What we guessed wrong
+That [counting losses](81-poison.md) could be the verdict as well as the limit. The limit must act on any doubt, and the verdict on none.
