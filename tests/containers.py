@@ -46,16 +46,21 @@ def compose_command() -> list[str]:
 class Project:
     """Everything that it makes has a name of its own, and is removed when `stack` closes."""
 
-    def __init__(self, folder: Path, stack: ExitStack, **variables):
+    def __init__(self, folder: Path, stack: ExitStack, delay_ms: int):
         self.name = f"tailcut-test-{secrets.token_hex(4)}"
         file = ROOT / "deploy/compose/compose.yaml"
-        self.command = [*compose_command(), "--project-name", self.name, "--file", file]
+        # A fault must find queries under way, so this image's build can inject a delay.
+        slow = {"environment": {"TAILCUT_INJECT_MEDIAN_MS": delay_ms}}
+        override = folder / "slow.json"
+        override.write_text(json.dumps({"services": {f"server-{n}": slow for n in range(1, 6)}}))
+        files = ["--file", file, "--file", override]
+        self.command = [*compose_command(), "--project-name", self.name, *files]
         self.folder, self.stack = folder, stack
 
         self.image = f"{self.name}-tailcut"
         run(ROOT / "deploy/image/build", self.image, TAILCUT, sys.executable)
         stack.callback(run, "docker", "image", "rm", self.image)
-        self.variables = variables | {
+        self.variables = {
             "TAILCUT_IMAGE": self.image,
             "ETCD_IMAGE": self.stand_in(ETCD_PROGRAMS / "etcd", "[]"),
             "PROMETHEUS_IMAGE": self.stand_in(prometheus_program("prometheus"), '["prometheus"]'),

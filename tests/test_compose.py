@@ -23,7 +23,7 @@ MOST_SECONDS = 400
 @pytest.fixture
 def project(tmp_path):
     with ExitStack() as stack:
-        project = Project(tmp_path, stack, INJECT_MEDIAN_MS="32")
+        project = Project(tmp_path, stack, delay_ms=32)
         wait_until(lambda: project.prometheus("tailcut_server_loaded") == 5, "the servers")
         wait_until(lambda: all(map(is_ready, project.frontends)), "the frontends")
         yield project

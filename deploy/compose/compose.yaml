@@ -27,8 +27,6 @@ x-server: &server
     <<: *environment
     TAILCUT_LISTEN: 0.0.0.0:7000
     TAILCUT_LANES: 10
-    # The demo's model takes microseconds. Set this to 32 to see it behave as a large one would.
-    TAILCUT_INJECT_MEDIAN_MS: ${INJECT_MEDIAN_MS:-0}
 
 x-frontend: &frontend
   <<: *node

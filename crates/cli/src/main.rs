@@ -1,5 +1,7 @@
 //! The `tailcut` command. Each subcommand lives in the crate that does its work.
 
+#[cfg_attr(not(feature = "lab"), path = "no_lab.rs")]
+mod lab;
 mod log;
 mod settings;
 mod train;
@@ -8,32 +10,14 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use tailcut_bench::cluster::die_with_parent;
-use tailcut_bench::commands::{bench, check, demo, up};
 use tailcut_fleet::commands;
 
 /// Prediction serving that holds its deadline while servers stall.
 #[derive(Parser)]
 #[command(name = "tailcut", version)]
 enum Command {
-    /// Plays a workload in virtual time, on the same core as production.
-    Sim(tailcut_sim::command::Args),
-    /// Draws random workloads, and prints those on which `auto` loses to a simpler policy.
-    SimRandom(tailcut_sim::random::Args),
-    /// Finds the fewest servers on which each policy meets a workload's deadline.
-    Plan(tailcut_sim::plan::Args),
-    /// Watches your present servers, or reads a log of them, and forecasts what each policy would miss.
-    Survey(tailcut_survey::Args),
-    /// Runs a small fleet under stalls, and compares no redundancy, re-sending and parity.
-    Demo(demo::Args),
-    /// Starts a fleet on this machine, and keeps it running until interrupted.
-    Up(up::Args),
-    /// Plays a workload on real processes, checks every response, and prints the summary.
-    Bench(bench::Args),
-    /// Checks the saved record of a benchmark again.
-    Check(check::Args),
-    #[command(hide = true)]
-    DieWithParent(die_with_parent::Args),
+    #[command(flatten)]
+    Lab(lab::Command),
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
@@ -51,7 +35,7 @@ enum Command {
     /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
     Watch(tailcut_observe::live::command::Args),
     /// Runs a model server.
-    Server(tailcut_server::Args),
+    Server(lab::server::Args),
     /// Runs a frontend, which answers clients over HTTP and gRPC.
     Frontend(tailcut_frontend::Args),
     /// Runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
@@ -62,15 +46,7 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Sim(args) => tailcut_sim::command::run(args),
-        Command::SimRandom(args) => tailcut_sim::random::run(args),
-        Command::Plan(args) => tailcut_sim::plan::run(args),
-        Command::Survey(args) => tailcut_survey::run(args),
-        Command::Demo(args) => demo::run(args),
-        Command::Up(args) => up::run(args),
-        Command::Bench(args) => bench::run(args),
-        Command::Check(args) => check::run(args),
-        Command::DieWithParent(args) => die_with_parent::run(args),
+        Command::Lab(command) => lab::run(command),
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
@@ -79,7 +55,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Rollout(args) => commands::rollout::run(args),
         Command::Status(args) => commands::status::run(args),
         Command::Watch(args) => tailcut_observe::live::command::run(args),
-        Command::Server(args) => tailcut_server::run(args),
+        Command::Server(args) => lab::server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),
         Command::Proxy(args) => tailcut_proxy::run(args),
         Command::Completions { shell } => print_completions(shell),
@@ -95,7 +71,14 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 
 fn parse() -> anyhow::Result<Command> {
     let parser = settings::with_file(settings::with_environment(Command::command()))?;
-    Ok(Command::from_arg_matches(&parser.get_matches())?)
+    let matches = parser.try_get_matches().map_err(|error| match lab::left_out(&error) {
+        Some(word) => anyhow::anyhow!(
+            "`{word}` is for trying tailcut out, and this build is for production\n\
+             hint: use the wheel's `tailcut`, or .venv/bin/tailcut after `make build`"
+        ),
+        None => error.exit(),
+    })?;
+    Ok(Command::from_arg_matches(&matches)?)
 }
 
 fn main() -> ExitCode {

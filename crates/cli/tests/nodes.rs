@@ -1,4 +1,5 @@
-//! `tailcut server` and `tailcut frontend` as processes, under real signals.
+//! `tailcut server` and `tailcut frontend` as processes, under real signals. `make test` runs
+//! these a second time on the production build, which has no lab.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -177,6 +178,7 @@ fn a_thawed_server_drops_what_expired_or_was_cancelled_meanwhile() {
 }
 
 #[test]
+#[cfg(feature = "lab")]
 fn a_server_told_to_stop_finishes_its_job_first() {
     let fleet = Fleet::new();
     let mut server = fleet.server(&["--inject-median-ms=300"]);
@@ -190,6 +192,17 @@ fn a_server_told_to_stop_finishes_its_job_first() {
     }
     assert!(matches!(update, Update::Done { .. }), "{update:?}");
     server.wait_for_clean_exit();
+}
+
+#[test]
+#[cfg(not(feature = "lab"))]
+fn a_production_build_says_where_the_lab_is() {
+    let fleet = Fleet::new();
+    for args in [&["bench", "demo.toml"][..], &["demo"], &["server", "--inject-median-ms=3"]] {
+        let output = fleet.command(args).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && error.contains("`make build`"), "{error}");
+    }
 }
 
 fn send_query(frontend: &Node) -> TcpStream {
@@ -212,7 +225,7 @@ fn read_response(mut socket: TcpStream) -> String {
 #[test]
 fn the_serving_threads_of_idle_nodes_never_wake() {
     let fleet = Fleet::new();
-    let server = fleet.server(&["--inject-median-ms=3"]);
+    let server = fleet.server(if cfg!(feature = "lab") { &["--inject-median-ms=3"] } else { &[] });
     let frontend = fleet.frontend();
     until(|| read_response(send_query(&frontend)).contains("exact"));
     server.wait_until_it_never_wakes();

@@ -10,8 +10,10 @@ use tailcut_secure::{Acceptor, Exposure};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::gate::Open;
+use crate::handle::{self, Handle};
 use crate::manager::ModelManager;
-use crate::{DelayFault, Handle, Settings};
+use crate::settings::Settings;
 
 /// How long after saying that it drains a server still takes jobs: many round trips.
 const DRAIN: Duration = Duration::from_millis(250);
@@ -47,21 +49,28 @@ pub struct Args {
 
 /// Serves until SIGTERM or SIGINT, then finishes the jobs that it holds.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    tailcut_wire::raise_open_file_limit();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
+    run_with(args, |settings| handle::start(settings, Open::new(settings.batches)))
 }
 
-async fn serve(args: Args) -> anyhow::Result<()> {
+/// The same, for a caller that calls [`start`](handle::start) with a gate of its own.
+pub fn run_with<Stopped: Future<Output = anyhow::Result<()>>>(
+    args: Args,
+    start: impl FnOnce(&Settings) -> anyhow::Result<(Handle, Stopped)>,
+) -> anyhow::Result<()> {
+    tailcut_wire::raise_open_file_limit();
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args, start))
+}
+
+async fn serve<Stopped: Future<Output = anyhow::Result<()>>>(
+    args: Args,
+    start: impl FnOnce(&Settings) -> anyhow::Result<(Handle, Stopped)>,
+) -> anyhow::Result<()> {
     let certificates = args.node.store.credentials.cluster_tls.as_deref();
     args.exposure.check(args.listen, &[("--cluster-tls", certificates.is_some())])?;
     let acceptor = Acceptor::new(certificates)?;
     // Found out later, this would look like a bad bundle, and stop the whole fleet's rollout.
     args.settings.device.check()?;
-    let (server, stopped) = crate::start(&args.settings)?;
-    if args.settings.delay.inject_median_ms.is_some() {
-        let server = server.clone();
-        std::thread::spawn(move || obey_stdin(&server));
-    }
+    let (server, stopped) = start(&args.settings)?;
 
     let listener = TcpListener::bind(args.listen).await.with_context(|| {
         format!("cannot listen on {}; pass another address to `--listen`", args.listen)
@@ -113,17 +122,5 @@ impl Args {
         let (name, rack) = (self.name.as_deref(), self.rack.as_deref());
         let member = Member::server(name.unwrap_or(&address), &address, rack.unwrap_or(host));
         Ok(Member { labels: self.label.iter().cloned().collect(), ..member })
-    }
-}
-
-/// Lets a benchmark slow or stall this server's model without the frontends being told.
-fn obey_stdin(server: &Handle) {
-    for line in std::io::stdin().lines().map_while(Result::ok) {
-        match DelayFault::parse(&line) {
-            Some(fault) => server.inject(fault),
-            None => {
-                tracing::warn!("ignored `{line}` on stdin; write `slow 3`, `stall` or `resume`")
-            }
-        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Receiver;
 
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
@@ -14,50 +14,20 @@ use tailcut_core::server::{Action, Event, PeerId, Server};
 use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
-use tailcut_wire::{Heard, Link, LinkError, Links, Waker, now};
-use tailcut_workload::WorkLog;
-use tokio::sync::{oneshot, watch};
+use tailcut_wire::{Heard, Link, LinkError, Links, now};
+use tokio::sync::watch;
 
-use crate::delay::{Delay, DelayFault};
+use crate::batch;
+use crate::gate::Gate;
+use crate::mailbox::Command;
 use crate::meter::Meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::send_queue::SendQueue;
+use crate::settings::Settings;
 use crate::workers::Workers;
-use crate::{Settings, batch};
 
 const EJECTED: &str = "a frontend ejected it, when two other servers showed one of its outputs to \
     be wrong; check its hardware and its backend, and restart it";
-
-/// What other threads tell the loop.
-pub enum Command {
-    Connected(Stream),
-    Serve(Vec<Arc<Model>>),
-    AvailabilityChanged,
-    Ran(Outcome),
-    Inject(DelayFault),
-    Snapshot(oneshot::Sender<ServerSnapshot>),
-    Drain,
-    Stop,
-}
-
-#[derive(Clone)]
-pub struct Mailbox {
-    commands: Sender<Command>,
-    waker: Arc<Waker>,
-}
-
-impl Mailbox {
-    pub fn new(commands: Sender<Command>, waker: Waker) -> Self {
-        Self { commands, waker: Arc::new(waker) }
-    }
-
-    /// Does nothing once the loop has stopped.
-    pub fn post(&self, command: Command) {
-        if self.commands.send(command).is_ok() {
-            self.waker.wake().expect("an open eventfd can be written to");
-        }
-    }
-}
 
 /// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
 /// for exactly as long as queued jobs need it.
@@ -76,8 +46,7 @@ pub struct Driver {
     /// Started, and waiting for their turn on this thread.
     inline: VecDeque<Inference>,
     workers: Workers,
-    delay: Delay,
-    work_log: Option<WorkLog>,
+    gate: Box<dyn Gate>,
     meter: Meter,
     peers_seen: u64,
     /// Set once any frontend has greeted us.
@@ -94,8 +63,7 @@ impl Driver {
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
         workers: Workers,
-        delay: Delay,
-        work_log: Option<WorkLog>,
+        gate: Box<dyn Gate>,
     ) -> Self {
         let room = settings.max_queued_mb.get().saturating_mul(1 << 20);
         Self {
@@ -108,8 +76,7 @@ impl Driver {
             models: Vec::new(),
             inline: VecDeque::new(),
             workers,
-            delay,
-            work_log,
+            gate,
             meter: Meter::new(lanes),
             peers_seen: 0,
             greeted: Arc::default(),
@@ -127,7 +94,7 @@ impl Driver {
                 self.links.wait()?;
             } else {
                 let batch = batch::take(&mut self.inline);
-                Inference::run_together(batch, |outcome| self.delay.hold(outcome, now()));
+                Inference::run_together(batch, |outcome| self.gate.finish(outcome, now()));
                 self.links.check()?;
             }
             self.hear();
@@ -146,7 +113,7 @@ impl Driver {
         while let Ok(command) = self.commands.try_recv() {
             self.execute(command);
         }
-        while let Some(Outcome { lane, result }) = self.delay.release(now()) {
+        while let Some(Outcome { lane, result }) = self.gate.release(now()) {
             self.core.handle(Event::Finished { lane, result }, now());
         }
         while let Some(heard) = self.links.next_heard() {
@@ -183,8 +150,7 @@ impl Driver {
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
             Command::AvailabilityChanged => self.serve(self.models.clone()),
-            Command::Ran(outcome) => self.delay.hold(outcome, now()),
-            Command::Inject(fault) => self.delay.apply(fault, now()),
+            Command::Ran(outcome) => self.gate.finish(outcome, now()),
             Command::Snapshot(reply) => {
                 let snapshot =
                     self.meter.snapshot(&self.models, &self.withdrawn.borrow(), self.draining);
@@ -245,7 +211,7 @@ impl Driver {
                 }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
                     let inference = Inference { lane, model, role, input };
-                    self.delay.start(&inference, now());
+                    self.gate.start(&inference, now());
                     if inference.model.most_rows_inline(role).is_some() {
                         self.inline.push_back(inference);
                     } else {
@@ -264,10 +230,7 @@ impl Driver {
         {
             self.links.send(peer.0, &message);
         }
-        if let Some(log) = &mut self.work_log {
-            log.write(self.delay.spent())?;
-        }
-        let wake_at = self.core.next_tick().into_iter().chain(self.delay.next_due()).min();
+        let wake_at = self.core.next_tick().into_iter().chain(self.gate.end_turn()?).min();
         self.links.end_turn(wake_at)
     }
 }

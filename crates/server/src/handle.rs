@@ -1,91 +1,43 @@
 //! Starting the serving loop, and steering it from other threads.
 
-use std::num::{NonZeroU64, NonZeroUsize};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use tailcut_bundle::{Bundle, Device};
+use tailcut_bundle::Bundle;
 use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Acceptor;
 use tailcut_wire::{Links, prepare_socket};
-use tailcut_workload::WorkLog;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
 
-use crate::backend::{Backend, BackendArgs};
-use crate::delay::{Delay, DelayArgs, DelayFault};
-use crate::driver::{Command, Driver, Mailbox};
+use crate::backend::Backend;
+use crate::driver::Driver;
 use crate::embedded::{Embedded, Options};
+use crate::gate::Gate;
+use crate::mailbox::{Command, Mailbox};
 use crate::model::{Engine, Model};
+use crate::settings::Settings;
 use crate::workers::Workers;
 
-#[derive(Clone, Debug, clap::Args)]
-#[group(skip)]
-pub struct Settings {
-    /// How many queries to work on at once; the rest queue. The default is one for each core, or for each
-    /// `--inference-threads` of them.
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
-    pub lanes: Option<u16>,
-    /// A model that runs faster than this stays on the network thread, which saves two thread
-    /// wake-ups a query but uses one core at most. 0 sends every model to worker threads.
-    /// Such a model runs the queries in its lanes as one batch, if that takes no longer than this.
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 500)]
-    pub inline_below_us: u64,
-    /// An inference that takes longer than this is stopped, and if it cannot be the server exits.
-    /// A slow model gets 20 times its usual time. A backend has `--backend-timeout-ms` instead.
-    #[arg(long, value_name = "MS", default_value = "1000")]
-    pub inference_timeout_ms: NonZeroU64,
-    /// Jobs are turned away while the inputs that wait for a lane take up this much memory. As
-    /// much again may be large outputs that wait for their link.
-    #[arg(long, value_name = "MB", default_value = "256")]
-    pub max_queued_mb: NonZeroUsize,
-    /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model
-    /// together, and nothing else until all have ended. No job waits for a batch to fill.
-    #[arg(long)]
-    pub batches: bool,
-    /// For benchmarks: keep the number and the time of all inferences in this file, where they
-    /// survive SIGKILL. Each server needs its own.
-    #[arg(long, value_name = "FILE")]
-    pub work_log: Option<PathBuf>,
-    #[command(flatten)]
-    pub device: Device,
-    /// How far an execution provider's scores may be from the CPU's, as a share of the largest score.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
-    pub provider_tolerance: f32,
-    #[command(flatten)]
-    pub backend: BackendArgs,
-    #[command(flatten)]
-    pub delay: DelayArgs,
-}
-
 /// Starts a server with no bundles and no connections. The future ends once it has stopped.
-pub fn start(
+pub fn start<G: Gate + 'static>(
     settings: &Settings,
-) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<>)> {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let cores = (cores / settings.device.inference_threads).max(1);
-    let lanes = settings.lanes.unwrap_or(u16::try_from(cores).unwrap_or(u16::MAX));
+    gate: G,
+) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<G>)> {
+    let lanes = settings.lanes();
     let backend = Backend::new(&settings.backend, lanes)?;
     // A thread that waits for a backend needs no core.
-    let threads = if backend.is_some() { lanes.into() } else { cores.min(lanes.into()) };
-    let delay = Delay::new(&settings.delay, lanes, settings.batches)?;
-    let work_log = settings.work_log.as_ref().map(|path| {
-        WorkLog::open(path).with_context(|| {
-            format!("cannot open `{}`; pass a writable file to `--work-log`", path.display())
-        })
-    });
+    let threads = if backend.is_some() { lanes.into() } else { settings.cores().min(lanes.into()) };
 
     let links = Links::new()?;
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox::new(sender, links.waker()?);
     let workers = Workers::new(threads, mailbox.clone());
-    let driver =
-        Driver::new(lanes, settings, links, commands, workers, delay, work_log.transpose()?);
+    let driver = Driver::new(lanes, settings, links, commands, workers, Box::new(gate));
     let greeted = Arc::clone(&driver.greeted);
     let withdrawn = driver.withdrawn.subscribe();
     let (stop, stopped) = oneshot::channel();
@@ -171,8 +123,9 @@ impl Handle {
         response.await.ok()
     }
 
-    pub fn inject(&self, fault: DelayFault) {
-        self.mailbox.post(Command::Inject(fault));
+    /// Has the loop take a turn, and so ask its gate again.
+    pub fn wake(&self) {
+        self.mailbox.wake();
     }
 
     /// Tells the frontends to send no more. Jobs that are already on their way still run.

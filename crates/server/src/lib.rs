@@ -1,28 +1,31 @@
 //! The model server: a driver around the core's [`Server`](tailcut_core::server::Server).
 //!
 //! One thread runs the serving loop (`driver`), which owns every link and never blocks. A job goes
-//! from there to its `model`, on the loop itself or on one of the `workers`, and then waits out any
-//! injected `delay`. All that is slow or rare (accepting, loading, signals) happens elsewhere and
-//! reaches the loop through a [`Handle`]. The `manager` holds the bundles that the fleet wants.
+//! from there to its `model`, on the loop itself or on one of the `workers`, and then through a
+//! `gate`. All that is slow or rare (accepting, loading, signals) happens elsewhere and reaches the
+//! loop through a [`Handle`]. The `manager` holds the bundles that the fleet wants.
 //! A model is `embedded`, under a `watchdog`, or else the workers pass each job to a `backend`.
 
 mod backend;
 mod batch;
 mod command;
-mod delay;
 mod driver;
 mod embedded;
+mod gate;
 mod handle;
+mod mailbox;
 mod manager;
 mod meter;
 mod model;
 mod probes;
 mod send_queue;
+mod settings;
 mod watchdog;
 mod workers;
 
 pub use backend::BackendArgs;
-pub use command::{Args, run};
-pub use delay::{DelayArgs, DelayFault};
-pub use handle::{Handle, Settings, start};
-pub use model::Model;
+pub use command::{Args, run, run_with};
+pub use gate::{Gate, Open};
+pub use handle::{Handle, start};
+pub use model::{Inference, Model, Outcome};
+pub use settings::Settings;

@@ -139,14 +139,15 @@ mod tests {
     use tailcut_core::Role;
 
     use super::*;
-    use crate::Settings;
     use crate::model::Inference;
+    use crate::{Open, Settings};
 
     #[test]
     fn an_old_version_stays_for_as_long_as_it_gets_jobs() {
         let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
         let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
-        let manager = ModelManager::new(crate::start(&settings.unwrap()).unwrap().0);
+        let manager =
+            ModelManager::new(crate::start(&settings.unwrap(), Open::new(false)).unwrap().0);
         let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
         let [old, new] = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         manager.load(&old).unwrap();

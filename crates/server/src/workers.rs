@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use crate::driver::{Command, Mailbox};
+use crate::mailbox::{Command, Mailbox};
 use crate::model::Inference;
 
 pub struct Workers {

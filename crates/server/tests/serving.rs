@@ -8,22 +8,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
-use tailcut_core::{Digest, Output, Role};
-use tailcut_server::{DelayArgs, DelayFault, Handle, Settings};
+use tailcut_core::{Digest, Output, Role, Time};
+use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Settings};
 use tailcut_wire::{Link, now};
 
 type Scores = Output;
 
 const HOUR: Duration = Duration::from_secs(3600);
-/// An injected delay that outlasts any test.
-const FOREVER_MS: f64 = 600_000.0;
 
 fn bundle(version: u32) -> Arc<Bundle> {
     let dir = format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
     Arc::new(Bundle::open(dir).unwrap())
 }
 
-fn one_lane(inject_median_ms: f64) -> Settings {
+fn one_lane() -> Settings {
     Settings {
         lanes: Some(1),
         inline_below_us: 500,
@@ -32,13 +30,29 @@ fn one_lane(inject_median_ms: f64) -> Settings {
         inference_timeout_ms: 60_000.try_into().unwrap(),
         max_queued_mb: 1.try_into().unwrap(),
         batches: false,
-        delay: DelayArgs {
-            inject_median_ms: Some(inject_median_ms),
-            seed: 1,
-            ..Default::default()
-        },
-        work_log: None,
         backend: Default::default(),
+    }
+}
+
+/// Holds back each outcome of a server with one lane.
+struct Delayed {
+    delay: Duration,
+    held: Option<(Time, Outcome)>,
+}
+
+impl Gate for Delayed {
+    fn start(&mut self, _: &Inference, _: Time) {}
+
+    fn finish(&mut self, outcome: Outcome, now: Time) {
+        self.held = Some((now + self.delay, outcome));
+    }
+
+    fn release(&mut self, now: Time) -> Option<Outcome> {
+        Some(self.held.take_if(|(due, _)| *due <= now)?.1)
+    }
+
+    fn end_turn(&mut self) -> std::io::Result<Option<Time>> {
+        Ok(self.held.as_ref().map(|(due, _)| *due))
     }
 }
 
@@ -50,14 +64,22 @@ struct Server {
 }
 
 impl Server {
-    /// Serving version 1.
     fn start(settings: &Settings) -> Self {
+        Self::with_gate(settings, Open::new(settings.batches))
+    }
+
+    fn slow(delay: Duration) -> Self {
+        Self::with_gate(&one_lane(), Delayed { delay, held: None })
+    }
+
+    /// Serving version 1.
+    fn with_gate(settings: &Settings, gate: impl Gate + 'static) -> Self {
         let tokio = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
             .build()
             .unwrap();
-        let (handle, stopped) = tailcut_server::start(settings).unwrap();
+        let (handle, stopped) = tailcut_server::start(settings, gate).unwrap();
         handle.offer(vec![handle.load(&bundle(1)).unwrap()]);
         let listener = tokio.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
@@ -141,7 +163,7 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
     let bundle = bundle(1);
     let mut direct = Runtime::load(&bundle).unwrap();
     for inline_below_us in [0, u64::MAX] {
-        let server = Server::start(&Settings { lanes: Some(4), inline_below_us, ..one_lane(0.0) });
+        let server = Server::start(&Settings { lanes: Some(4), inline_below_us, ..one_lane() });
         let mut frontend = server.connect();
         let role =
             |id| if id % 2 == 0 { Role::Model } else { Role::Parity(tailcut_core::SizeId(0)) };
@@ -158,7 +180,7 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
 
 #[test]
 fn a_bad_input_fails_no_other_job_of_its_batch() {
-    let settings = Settings { lanes: Some(8), inline_below_us: u64::MAX, ..one_lane(0.0) };
+    let settings = Settings { lanes: Some(8), inline_below_us: u64::MAX, ..one_lane() };
     let (server, bundle) = (Server::start(&settings), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
     let mut jobs: Vec<_> = (0..8).map(|id| job(id, &bundle, Role::Model)).collect();
@@ -169,20 +191,17 @@ fn a_bad_input_fails_no_other_job_of_its_batch() {
 }
 
 #[test]
-fn the_injected_delay_is_paid_and_can_be_slowed() {
-    let (server, bundle) = (Server::start(&one_lane(3.0)), bundle(1));
+fn time_at_the_gate_counts_as_running() {
+    let (server, bundle) = (Server::slow(Duration::from_millis(30)), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
-    for factor in [1, 10] {
-        server.handle.inject(DelayFault::Slow(factor.into()));
-        let job = job(factor.into(), &bundle, Role::Model);
-        frontend.run([job.clone()]);
-        assert!(frontend.hear_done(&job, &mut direct) >= Duration::from_millis(3) * factor);
-    }
+    let job = job(1, &bundle, Role::Model);
+    frontend.run([job.clone()]);
+    assert!(frontend.hear_done(&job, &mut direct) >= Duration::from_millis(30));
 }
 
 #[test]
 fn cancelled_and_expired_jobs_are_dropped() {
-    let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
+    let (server, bundle) = (Server::slow(HOUR), bundle(1));
     let mut frontend = server.connect();
     frontend.run([1, 2].map(|id| job(id, &bundle, Role::Model)));
     frontend.send([ToServer::Cancel(JobId(2))]);
@@ -195,7 +214,7 @@ fn cancelled_and_expired_jobs_are_dropped() {
 
 #[test]
 fn the_queue_is_bounded() {
-    let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
+    let (server, bundle) = (Server::slow(HOUR), bundle(1));
     let mut frontend = server.connect();
     frontend.run((0..1000).map(|id| job(id, &bundle, Role::Model)));
     assert!(matches!(frontend.hear(), Update::Dropped { why: DropReason::Busy, .. }));
@@ -203,7 +222,7 @@ fn the_queue_is_bounded() {
 
 #[test]
 fn the_queue_is_bounded_in_bytes_too() {
-    let (server, bundle) = (Server::start(&one_lane(FOREVER_MS)), bundle(1));
+    let (server, bundle) = (Server::slow(HOUR), bundle(1));
     let (mut frontend, input) = (server.connect(), Bytes::from(vec![0; 400_000]));
     frontend.run((0..5).map(|id| Job { input: input.clone(), ..job(id, &bundle, Role::Model) }));
     assert_eq!(frontend.hear(), dropped(4, DropReason::Busy));
@@ -211,7 +230,7 @@ fn the_queue_is_bounded_in_bytes_too() {
 
 #[test]
 fn an_ejected_server_serves_nobody() {
-    let (server, bundle) = (Server::start(&one_lane(0.0)), bundle(1));
+    let (server, bundle) = (Server::start(&one_lane()), bundle(1));
     let (mut accuser, mut other) = (server.connect(), server.connect());
     accuser.send([ToServer::Eject]);
     assert_eq!(other.hear_bundles(), []);
@@ -221,7 +240,7 @@ fn an_ejected_server_serves_nobody() {
 
 #[test]
 fn heartbeats_flow_while_a_job_is_held() {
-    let server = Server::start(&one_lane(FOREVER_MS));
+    let server = Server::slow(HOUR);
     let mut frontend = server.connect();
     let heartbeat = Some(Duration::from_millis(2));
     frontend.run([Job { heartbeat, ..job(1, &bundle(1), Role::Model) }]);
@@ -230,7 +249,7 @@ fn heartbeats_flow_while_a_job_is_held() {
 
 #[test]
 fn bad_jobs_and_strangers_harm_nobody_else() {
-    let (server, bundle) = (Server::start(&one_lane(0.0)), bundle(1));
+    let (server, bundle) = (Server::start(&one_lane()), bundle(1));
     let mut frontend = server.connect();
     frontend.run([Job { input: Bytes::from_static(b"short"), ..job(1, &bundle, Role::Model) }]);
     assert_eq!(frontend.hear(), dropped(1, DropReason::Failed));
@@ -274,7 +293,7 @@ fn hear_change(frontend: &mut Frontend, jobs: &[Job<Bytes>], bundles: &[Digest])
 
 #[test]
 fn held_jobs_keep_their_bundle_when_it_is_replaced() {
-    let (server, old, new) = (Server::start(&one_lane(500.0)), bundle(1), bundle(2));
+    let (server, old, new) = (Server::slow(Duration::from_millis(500)), bundle(1), bundle(2));
     let mut frontend = server.connect();
     let held = fill(&mut frontend, &old);
     server.handle.offer(vec![server.handle.load(&new).unwrap()]);
@@ -288,7 +307,7 @@ fn held_jobs_keep_their_bundle_when_it_is_replaced() {
 
 #[test]
 fn a_draining_server_still_runs_jobs_that_were_on_their_way() {
-    let (server, bundle) = (Server::start(&one_lane(0.0)), bundle(1));
+    let (server, bundle) = (Server::start(&one_lane()), bundle(1));
     let mut frontend = server.connect();
     server.handle.drain();
     assert_eq!(frontend.hear_bundles(), []);
@@ -299,7 +318,7 @@ fn a_draining_server_still_runs_jobs_that_were_on_their_way() {
 
 #[test]
 fn stopping_finishes_what_is_held_first() {
-    let server = Server::start(&one_lane(500.0));
+    let server = Server::slow(Duration::from_millis(500));
     let mut frontend = server.connect();
     let held = fill(&mut frontend, &bundle(1));
     server.handle.stop();

@@ -1,15 +1,17 @@
-//! The injected delay, which stands in for the time that a bigger model would take.
+//! The injected delay, its flags, and the faults that a benchmark plays on it.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, Result};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tailcut_core::{Role, Time};
-use tailcut_workload::{Job, ModelClock, Service, Spent};
-
-use crate::model::{Inference, Outcome};
+use tailcut_server::{Gate, Inference, Outcome};
+use tailcut_workload::{Job, ModelClock, Service, Spent, WorkLog};
 
 /// A workload's `[service]` keys, as flags. workloads/README.md has the formula.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -41,18 +43,22 @@ pub struct DelayArgs {
     /// Seeds the injected delay.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub seed: u64,
+    /// Keep the number and the time of all inferences in this file, where they survive SIGKILL.
+    /// Each server needs its own.
+    #[arg(long, value_name = "FILE")]
+    pub work_log: Option<PathBuf>,
 }
 
 /// What a benchmark does to the delay, without the frontends being told.
 #[derive(Clone, Copy, Debug)]
-pub enum DelayFault {
+pub enum Fault {
     /// Multiplies the delay from now on. 1 restores it.
     Slow(f64),
     /// Whether inference stands still.
     Stalled(bool),
 }
 
-impl DelayFault {
+impl Fault {
     pub fn parse(line: &str) -> Option<Self> {
         match line.trim() {
             "stall" => Some(Self::Stalled(true)),
@@ -79,7 +85,10 @@ pub struct Delay {
     outcomes: Vec<Outcome>,
     /// By the model's clock when they are due, and then by lane.
     held: BTreeMap<(Duration, usize), Outcome>,
+    /// The real and the injected time of all jobs so far.
     spent: Spent,
+    work_log: Option<WorkLog>,
+    faults: Receiver<Fault>,
 }
 
 struct Started {
@@ -89,7 +98,7 @@ struct Started {
 }
 
 impl Delay {
-    pub fn new(args: &DelayArgs, lanes: u16, batches: bool) -> anyhow::Result<Self> {
+    pub fn new(args: &DelayArgs, lanes: u16, batches: bool) -> Result<(Self, Sender<Fault>)> {
         let service = Service {
             lanes,
             median_ms: args.inject_median_ms.unwrap_or(0.0),
@@ -102,7 +111,13 @@ impl Delay {
             batches,
         };
         service.validate().context("the `--inject-` flag of this key is out of range")?;
-        Ok(Self {
+        let work_log = args.work_log.as_ref().map(|path| {
+            WorkLog::open(path).with_context(|| {
+                format!("cannot open `{}`; pass a writable file to `--work-log`", path.display())
+            })
+        });
+        let (sender, faults) = mpsc::channel();
+        let delay = Self {
             service,
             slowdown: 1.0,
             clock: ModelClock::default(),
@@ -112,17 +127,32 @@ impl Delay {
             outcomes: Vec::new(),
             held: BTreeMap::new(),
             spent: Spent::default(),
-        })
+            work_log: work_log.transpose()?,
+            faults,
+        };
+        Ok((delay, sender))
     }
 
-    pub fn apply(&mut self, fault: DelayFault, now: Time) {
+    fn apply(&mut self, fault: Fault, now: Time) {
         match fault {
-            DelayFault::Slow(factor) => self.slowdown = factor,
-            DelayFault::Stalled(stalled) => self.clock.set_stalled(stalled, now - Time::ZERO),
+            Fault::Slow(factor) => self.slowdown = factor,
+            Fault::Stalled(stalled) => self.clock.set_stalled(stalled, now - Time::ZERO),
         }
     }
 
-    pub fn start(&mut self, inference: &Inference, now: Time) {
+    fn start_job(&mut self, lane: usize, job: Job, at: Time) {
+        let lanes_in_use = self.running.len() + self.held.len() + 1;
+        self.running.insert(lane, Started { job, at, lanes_in_use });
+    }
+
+    fn next_due(&self) -> Option<Time> {
+        let &(due, _) = self.held.keys().next()?;
+        Some(Time::ZERO + self.clock.when(due)?)
+    }
+}
+
+impl Gate for Delay {
+    fn start(&mut self, inference: &Inference, now: Time) {
         let bundle = inference.model.bundle();
         let job = match inference.role {
             Role::Model => Job::Query,
@@ -134,13 +164,7 @@ impl Delay {
         self.start_job(inference.lane, job, now);
     }
 
-    fn start_job(&mut self, lane: usize, job: Job, at: Time) {
-        let lanes_in_use = self.running.len() + self.held.len() + 1;
-        self.running.insert(lane, Started { job, at, lanes_in_use });
-    }
-
-    /// The real model has finished a job that was started.
-    pub fn hold(&mut self, outcome: Outcome, now: Time) {
+    fn finish(&mut self, outcome: Outcome, now: Time) {
         let Some(Started { job, at, lanes_in_use }) = self.running.remove(&outcome.lane) else {
             return;
         };
@@ -156,19 +180,19 @@ impl Delay {
         self.held.extend(self.outcomes.drain(..).map(|outcome| ((due, outcome.lane), outcome)));
     }
 
-    pub fn next_due(&self) -> Option<Time> {
-        let &(due, _) = self.held.keys().next()?;
-        Some(Time::ZERO + self.clock.when(due)?)
-    }
-
-    pub fn release(&mut self, now: Time) -> Option<Outcome> {
+    fn release(&mut self, now: Time) -> Option<Outcome> {
+        while let Ok(fault) = self.faults.try_recv() {
+            self.apply(fault, now);
+        }
         self.next_due().filter(|&due| due <= now)?;
         self.held.pop_first().map(|(_, outcome)| outcome)
     }
 
-    /// The real and the injected time of all jobs so far.
-    pub fn spent(&self) -> Spent {
-        self.spent
+    fn end_turn(&mut self) -> io::Result<Option<Time>> {
+        if let Some(log) = &mut self.work_log {
+            log.write(self.spent)?;
+        }
+        Ok(self.next_due())
     }
 }
 
@@ -189,7 +213,7 @@ mod tests {
     fn run(delay: &mut Delay, lanes: usize) {
         (0..lanes).for_each(|lane| delay.start_job(lane, Job::Query, Time::ZERO));
         (0..lanes).for_each(|lane| {
-            delay.hold(Outcome { lane, result: Err(DropReason::Failed) }, Time::ZERO)
+            delay.finish(Outcome { lane, result: Err(DropReason::Failed) }, Time::ZERO)
         });
     }
 
@@ -199,8 +223,9 @@ mod tests {
 
     #[test]
     fn delays_follow_the_median_the_spread_and_the_factor() {
-        let delay = &mut Delay::new(&args(0.1), 10_000, false).unwrap();
-        delay.apply(DelayFault::Slow(3.0), Time::ZERO);
+        let (delay, faults) = &mut Delay::new(&args(0.1), 10_000, false).unwrap();
+        faults.send(Fault::parse("slow 3").unwrap()).unwrap();
+        assert_eq!(released_by(delay, 0.0), 0);
         run(delay, 10_000);
         assert!((4_800..5_200).contains(&released_by(delay, 96.0)));
         // Another 34% lie within one sigma above the median.
@@ -210,12 +235,12 @@ mod tests {
     #[test]
     fn a_batch_ends_together_and_a_stall_puts_it_off() {
         let args = DelayArgs { inject_fixed_share: Some(0.5), ..args(0.0) };
-        let delay = &mut Delay::new(&args, 8, true).unwrap();
+        let delay = &mut Delay::new(&args, 8, true).unwrap().0;
         run(delay, 4);
-        assert_eq!((delay.spent().query_runs, delay.spent().query_ns), (4, 24_000_000));
-        delay.apply(DelayFault::Stalled(true), at(10.0));
+        assert_eq!((delay.spent.query_runs, delay.spent.query_ns), (4, 24_000_000));
+        delay.apply(Fault::Stalled(true), at(10.0));
         assert_eq!(released_by(delay, 100.0), 0);
-        delay.apply(DelayFault::Stalled(false), at(110.0));
+        delay.apply(Fault::Stalled(false), at(110.0));
         assert_eq!([123.9, 124.1].map(|ms| released_by(delay, ms)), [0, 4]);
     }
 }

@@ -1,0 +1,45 @@
+//! The commands of `lab/`. A production build has `no_lab.rs` in place of this file.
+
+use tailcut_bench::cluster::die_with_parent;
+use tailcut_bench::commands::{bench, check, demo, up};
+pub use tailcut_delay as server;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Plays a workload in virtual time, on the same core as production.
+    Sim(tailcut_sim::command::Args),
+    /// Draws random workloads, and prints those on which `auto` loses to a simpler policy.
+    SimRandom(tailcut_sim::random::Args),
+    /// Finds the fewest servers on which each policy meets a workload's deadline.
+    Plan(tailcut_sim::plan::Args),
+    /// Watches your present servers, or reads a log of them, and forecasts what each policy would miss.
+    Survey(tailcut_survey::Args),
+    /// Runs a small fleet under stalls, and compares no redundancy, re-sending and parity.
+    Demo(demo::Args),
+    /// Starts a fleet on this machine, and keeps it running until interrupted.
+    Up(up::Args),
+    /// Plays a workload on real processes, checks every response, and prints the summary.
+    Bench(Box<bench::Args>),
+    /// Checks the saved record of a benchmark again.
+    Check(check::Args),
+    #[command(hide = true)]
+    DieWithParent(die_with_parent::Args),
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Sim(args) => tailcut_sim::command::run(args),
+        Command::SimRandom(args) => tailcut_sim::random::run(args),
+        Command::Plan(args) => tailcut_sim::plan::run(args),
+        Command::Survey(args) => tailcut_survey::run(args),
+        Command::Demo(args) => demo::run(args),
+        Command::Up(args) => up::run(args),
+        Command::Bench(args) => bench::run(*args),
+        Command::Check(args) => check::run(args),
+        Command::DieWithParent(args) => die_with_parent::run(args),
+    }
+}
+
+pub fn left_out(_: &clap::Error) -> Option<String> {
+    None
+}
