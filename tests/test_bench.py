@@ -143,7 +143,8 @@ def test_the_demo_ends_with_a_table_and_a_plot(tmp_path):
     result = tailcut("demo", workload(tmp_path, duration_s=1), cwd=tmp_path)
     assert result.returncode == 0, result.stderr
     assert re.search("plain +re-sending +with parity", result.stdout)
-    assert len(ElementTree.parse(tmp_path / "demo-latency.svg").findall("{*}polyline")) == 3
+    lines = ElementTree.parse(tmp_path / "demo-latency.svg").findall("{*}polyline")
+    assert sum(len(line.get("points").split()) > 100 for line in lines) == 3
 
 
 @contextmanager

@@ -14,7 +14,7 @@ use tailcut_core::client::{Reply, Stats};
 use tailcut_frontend::edge::Protocol;
 use tailcut_frontend::edge::relay::frames::RequestHead;
 use tailcut_frontend::edge::relay::intake::{Intake, error_response};
-use tailcut_observe::metrics::{self, Text};
+use tailcut_observe::metrics;
 use tailcut_observe::web;
 
 use crate::driver::{Handle, Outcome, Relayed};
@@ -72,17 +72,18 @@ impl Proxy {
     async fn metrics(&self) -> String {
         let status = self.client.status().await;
         let Stats { calls, pings, silences, collected, resent } = status.stats;
-        let mut text = Text::default();
-        text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")
-            .value(status.ready);
-        text.counter("tailcut_proxy_requests_total", "Requests taken.").value(calls);
-        text.counter("tailcut_proxy_pings_total", "Pings for an overdue receipt or response.")
-            .value(pings);
-        text.counter("tailcut_proxy_silences_total", "Pings that went unanswered.").value(silences);
-        text.counter("tailcut_proxy_moves_total", "Requests sent to one more frontend.")
-            .with(&[("receipt", "yes")], collected)
-            .with(&[("receipt", "no")], resent);
-        text.into()
+        metrics::render(move |text| {
+            text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")
+                .value(status.ready);
+            text.counter("tailcut_proxy_requests_total", "Requests taken.").value(calls);
+            text.counter("tailcut_proxy_pings_total", "Pings for an overdue receipt or response.")
+                .value(pings);
+            text.counter("tailcut_proxy_silences_total", "Pings that went unanswered.")
+                .value(silences);
+            text.counter("tailcut_proxy_moves_total", "Requests sent to one more frontend.")
+                .with(&[("receipt", "yes")], collected)
+                .with(&[("receipt", "no")], resent);
+        })
     }
 }
 

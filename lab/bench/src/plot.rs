@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use plotters::prelude::*;
 use tailcut_workload::Histogram;
 
 const TITLE: &str = "Queries still without an answer";
@@ -11,7 +12,8 @@ const LEVELS: [&str; 5] = ["100%", "10%", "1%", "0.1%", "0.01%"];
 const DECADES: f64 = (LEVELS.len() - 1) as f64;
 const X_TICKS: u32 = 6;
 const MARKS: [char; 3] = ['o', '+', '#'];
-const COLOURS: [&str; 3] = ["#d1602a", "#6b6b6b", "#1f6fb5"];
+const COLOURS: [RGBColor; 3] =
+    [RGBColor(209, 96, 42), RGBColor(107, 107, 107), RGBColor(31, 111, 181)];
 
 pub struct Curve<'a> {
     pub title: &'a str,
@@ -21,8 +23,7 @@ pub struct Curve<'a> {
 
 impl Curve<'_> {
     fn waiting_at(&self, time: Duration) -> f64 {
-        let answered = self.answers.cumulative().take_while(|&(latency, _)| latency <= time).last();
-        (self.offered - answered.map_or(0, |(_, count)| count)) as f64 / self.offered.max(1) as f64
+        (self.offered - self.answers.count_up_to(time)) as f64 / self.offered.max(1) as f64
     }
 
     /// How far down the plot the curve is at each of `steps + 1` even times, from 0 to 1.
@@ -67,48 +68,36 @@ pub fn text(curves: &[Curve], deadline: Duration) -> String {
     text
 }
 
-pub fn svg(curves: &[Curve], deadline: Duration) -> String {
+pub fn svg(curves: &[Curve], deadline: Duration) -> anyhow::Result<String> {
     const STEPS: u32 = 300;
-    let (left, right, top, bottom) = (70.0, 680.0, 60.0, 360.0);
-    let x = |share: f64| left + share * (right - left);
-    let y = |depth: f64| top + depth * (bottom - top);
-    let label = |x: f64, y: f64, style: &str, text: &str| {
-        format!(r#"<text x="{x}" y="{y}" {style}>{text}</text>"#)
-    };
-
-    let mut parts = vec![
-        r##"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 720 420" font-family="sans-serif" font-size="13" fill="#333">"##.into(),
-        r#"<rect width="720" height="420" fill="white"/>"#.into(),
-        label(left, 32.0, r#"font-size="17" font-weight="bold""#, TITLE),
-        label(x(0.5), 406.0, r#"text-anchor="middle""#, "time since the query was due"),
-        label(right, top - 8.0, r#"text-anchor="middle""#, "deadline"),
-    ];
-    for (index, level) in LEVELS.iter().enumerate() {
-        let y = y(index as f64 / DECADES);
-        parts.push(format!(r##"<path d="M{left} {y}H{right}" stroke="#ddd"/>"##));
-        parts.push(label(left - 8.0, y + 4.0, r#"text-anchor="end""#, level));
+    const FONT: (&str, u32) = ("sans-serif", 18);
+    let mut text = String::new();
+    let area = SVGBackend::with_string(&mut text, (720, 420)).into_drawing_area();
+    area.fill(&WHITE)?;
+    let deadline_ms = deadline.as_secs_f64() * 1e3;
+    let mut chart = ChartBuilder::on(&area)
+        .caption(TITLE, ("sans-serif", 24))
+        .margin(20)
+        .x_label_area_size(48)
+        .y_label_area_size(56)
+        .build_cartesian_2d(0.0..deadline_ms, -DECADES..0.0)?;
+    (chart.configure_mesh().max_light_lines(0).label_style(FONT))
+        .x_labels(X_TICKS as usize + 1)
+        .x_label_formatter(&|ms| format!("{ms:.0} ms"))
+        .x_desc("time since the query was due, up to its deadline")
+        .y_labels(LEVELS.len())
+        .y_label_formatter(&|depth| LEVELS[depth.abs().round() as usize].into())
+        .draw()?;
+    for (curve, colour) in curves.iter().zip(COLOURS) {
+        let point = |(depth, step): (f64, f64)| (deadline_ms * step / f64::from(STEPS), -depth);
+        let points = curve.depths(deadline, STEPS).zip((0..).map(f64::from)).map(point);
+        let style = colour.stroke_width(3);
+        (chart.draw_series(LineSeries::new(points, style))?.label(curve.legend(deadline)))
+            .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
     }
-    for tick in 0..=X_TICKS {
-        let x = x(f64::from(tick) / f64::from(X_TICKS));
-        parts.push(label(x, bottom + 20.0, r#"text-anchor="middle""#, &tick_label(deadline, tick)));
-    }
-    parts.push(format!(
-        r##"<path d="M{right} {top}V{bottom}" stroke="#333" stroke-dasharray="4 4"/>"##
-    ));
-    for (index, (curve, colour)) in curves.iter().zip(COLOURS).enumerate() {
-        let point =
-            |(step, depth)| format!("{:.1},{:.1} ", x(step as f64 / f64::from(STEPS)), y(depth));
-        let points: String = curve.depths(deadline, STEPS).enumerate().map(point).collect();
-        parts.push(format!(
-            r#"<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="2.5"/>"#
-        ));
-        let style = format!(r#"fill="{colour}" font-size="15" font-weight="bold""#);
-        parts.push(label(
-            left + 16.0,
-            bottom - 64.0 + 22.0 * index as f64,
-            &style,
-            &curve.legend(deadline),
-        ));
-    }
-    parts.join("\n") + "\n</svg>\n"
+    let corner = SeriesLabelPosition::LowerLeft;
+    chart.configure_series_labels().position(corner).label_font(FONT).draw()?;
+    area.present()?;
+    drop((chart, area));
+    Ok(text)
 }

@@ -84,10 +84,10 @@ impl FrontendSnapshot {
         let mut queries = text.counter("tailcut_queries_total", "Queries, one for each row.");
         for Outcomes { model, version, exact, reconstructed, refused, .. } in &self.outcomes {
             let (model, version) = (("model", &**model), ("version", &**version));
-            queries.with(&[model, version, ("kind", "exact")], exact);
-            queries.with(&[model, version, ("kind", "reconstructed")], reconstructed);
+            queries.with(&[model, version, ("kind", "exact")], *exact);
+            queries.with(&[model, version, ("kind", "reconstructed")], *reconstructed);
             for (reason, count) in refused {
-                queries.with(&[model, version, ("kind", "refused"), ("reason", reason)], count);
+                queries.with(&[model, version, ("kind", "refused"), ("reason", reason)], *count);
             }
         }
         let mut durations = text.histogram(
@@ -102,21 +102,21 @@ impl FrontendSnapshot {
             "Requests that got an error response, whether or not they became queries.",
         );
         for (reason, count) in &self.errors {
-            errors.with(&[("reason", reason)], count);
+            errors.with(&[("reason", reason)], *count);
         }
     }
 
     fn write_groups(&self, text: &mut Text) {
         let mut sizes = text.counter("tailcut_groups_total", "Groups that sent a parity query.");
         for (size, count) in self.stats.groups_by_size.iter().enumerate().skip(1) {
-            sizes.with(&[("size", &size.to_string())], count);
+            sizes.with(&[("size", &size.to_string())], *count);
         }
         let mut ended = text.counter(
             "tailcut_groups_ended_total",
             "Groups that have ended, by how many members' outputs never came.",
         );
         for (losses, count) in self.stats.groups_by_losses.iter().enumerate() {
-            ended.with(&[("losses", &losses.to_string())], count);
+            ended.with(&[("losses", &losses.to_string())], *count);
         }
         text.counter("tailcut_extra_jobs_total", "Jobs sent beyond one for each query.")
             .with(&[("kind", "parity")], self.stats.groups_by_size.iter().sum::<u64>())
@@ -134,23 +134,21 @@ impl FrontendSnapshot {
     }
 
     fn write_agreement(&self, text: &mut Text) {
-        let each = |mut family: super::text::Family, value: fn(&Agreement) -> String| {
+        let each = |mut family: super::text::Family, value: fn(&Agreement) -> f64| {
             for it in &self.agreement {
                 family.with(&[("model", &it.model), ("version", &it.version)], value(it));
             }
         };
         let help = "The recent share of checked reconstructions with the model's own label.";
-        each(text.gauge("tailcut_agreement_ratio", help), |it| it.live.to_string());
+        each(text.gauge("tailcut_agreement_ratio", help), |it| it.live.into());
         let help = "The agreement measured in training.";
-        each(text.gauge("tailcut_agreement_trained_ratio", help), |it| it.trained.to_string());
+        each(text.gauge("tailcut_agreement_trained_ratio", help), |it| it.trained.into());
         let help = "The agreement below which reconstructions are withheld.";
-        each(text.gauge("tailcut_agreement_floor_ratio", help), |it| it.floor.to_string());
+        each(text.gauge("tailcut_agreement_floor_ratio", help), |it| it.floor.into());
         let help = "Reconstructions that were compared with the model's own output.";
-        each(text.counter("tailcut_agreement_checks_total", help), |it| it.checks.to_string());
+        each(text.counter("tailcut_agreement_checks_total", help), |it| it.checks as f64);
         let help = "1 while agreement is too low for reconstructions to be served.";
-        each(text.gauge("tailcut_reconstructions_withheld", help), |it| {
-            u8::from(it.withheld).to_string()
-        });
+        each(text.gauge("tailcut_reconstructions_withheld", help), |it| it.withheld.into());
     }
 
     fn write_trust(&self, text: &mut Text) {
@@ -187,7 +185,7 @@ impl FrontendSnapshot {
         let mut cut_offs =
             text.counter("tailcut_cut_offs_total", "Connections closed on a server at fault.");
         for (reason, count) in &self.cut_offs {
-            cut_offs.with(&[("reason", reason)], count);
+            cut_offs.with(&[("reason", reason)], *count);
         }
     }
 }

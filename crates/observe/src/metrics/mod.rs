@@ -14,13 +14,13 @@ pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth};
 pub use histogram::Histogram;
 pub use server::{JobCounts, ServerSnapshot};
 use tailcut_secure::Exposure;
-pub use text::{CONTENT_TYPE, Text};
+pub use text::{CONTENT_TYPE, Text, render};
 use tokio::net::TcpListener;
 
 use crate::web::{self, Request, StatusCode};
 
 /// All that a node has counted since it started.
-pub trait Snapshot: serde::Serialize {
+pub trait Snapshot: serde::Serialize + Send + Sync + Sized + 'static {
     fn write(&self, text: &mut Text);
 
     /// What `/ready` says. Frontends have none here: theirs is on the port that clients use.
@@ -29,11 +29,11 @@ pub trait Snapshot: serde::Serialize {
     }
 
     /// The body of `/metrics`.
-    fn to_text(&self) -> String {
-        let mut text = Text::default();
-        self.write(&mut text);
-        write_process(&mut text);
-        text.into()
+    fn into_text(self) -> String {
+        render(move |text| {
+            self.write(text);
+            write_process(text);
+        })
     }
 }
 
@@ -87,7 +87,7 @@ impl MetricsPort {
                 _ => return web::error(StatusCode::NOT_FOUND, "nothing is here; GET /metrics"),
             };
             match snapshot().await {
-                Some(snapshot) if as_text => web::ok(CONTENT_TYPE, snapshot.to_text()),
+                Some(snapshot) if as_text => web::ok(CONTENT_TYPE, snapshot.into_text()),
                 Some(snapshot) => web::json(&snapshot),
                 None => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"),
             }

@@ -63,9 +63,10 @@ impl Snapshot for ServerSnapshot {
             "Time on work that was not redundant. Its summed rate is the servers that traffic fills.",
         )
         .value(self.demand_s);
-        text.gauge("tailcut_server_lanes", "How many jobs can run at once.").value(self.lanes);
+        text.gauge("tailcut_server_lanes", "How many jobs can run at once.")
+            .value(u32::from(self.lanes));
         text.gauge("tailcut_server_draining", "1 once the server has been told to stop.")
-            .value(u8::from(self.draining));
+            .value(u32::from(self.draining));
         text.gauge("tailcut_server_withdrawn", "Versions that are loaded, and out of service.")
             .value(self.withdrawn.len());
         let mut loaded = text.gauge("tailcut_server_loaded", "1 for each version that is loaded.");

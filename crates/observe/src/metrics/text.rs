@@ -1,83 +1,84 @@
-//! Prometheus's text format.
+//! Hands counts that were kept elsewhere to Prometheus's library, which writes them as text.
 
-use std::fmt::{Display, Write};
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{
+    DescriptorEncoder, EncodeGaugeValue, MetricEncoder, NoLabelSet, prometheus_text,
+};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
 
 use super::Histogram;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+const CANNOT_FAIL: &str = "it writes to a string";
 
 type Labels<'a> = &'a [(&'a str, &'a str)];
 
-#[derive(Default)]
-pub struct Text(String);
-
-/// One metric, ready for its series.
-pub struct Family<'a> {
-    text: &'a mut String,
-    name: &'static str,
+pub fn render(write: impl Fn(&mut Text) + Send + Sync + 'static) -> String {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(Writer(write)));
+    prometheus_text::encode(&mut text, &registry).expect(CANNOT_FAIL);
+    text
 }
 
-impl Text {
+struct Writer<F>(F);
+
+impl<F: Fn(&mut Text) + Send + Sync + 'static> Collector for Writer<F> {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        self.0(&mut Text(encoder));
+        Ok(())
+    }
+}
+
+impl<F> fmt::Debug for Writer<F> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Writer")
+    }
+}
+
+pub struct Text<'a>(DescriptorEncoder<'a>);
+
+impl Text<'_> {
     pub fn counter(&mut self, name: &'static str, help: &str) -> Family<'_> {
-        self.family("counter", name, help)
+        self.family(MetricType::Counter, name.trim_end_matches("_total"), help)
     }
 
     pub fn gauge(&mut self, name: &'static str, help: &str) -> Family<'_> {
-        self.family("gauge", name, help)
+        self.family(MetricType::Gauge, name, help)
     }
 
     pub fn histogram(&mut self, name: &'static str, help: &str) -> Family<'_> {
-        self.family("histogram", name, help)
+        self.family(MetricType::Histogram, name, help)
     }
 
-    fn family(&mut self, kind: &str, name: &'static str, help: &str) -> Family<'_> {
-        let _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}");
-        Family { text: &mut self.0, name }
+    fn family(&mut self, kind: MetricType, name: &'static str, help: &str) -> Family<'_> {
+        Family(self.0.encode_descriptor(name, help, None, kind).expect(CANNOT_FAIL))
     }
 }
 
-impl From<Text> for String {
-    fn from(text: Text) -> Self {
-        text.0
-    }
-}
+/// One metric, ready for its series.
+pub struct Family<'a>(MetricEncoder<'a>);
 
 impl Family<'_> {
-    pub fn value(&mut self, value: impl Display) {
+    pub fn value(&mut self, value: impl EncodeGaugeValue) {
         self.with(&[], value);
     }
 
-    pub fn with(&mut self, labels: Labels, value: impl Display) -> &mut Self {
-        self.line("", labels, value);
+    /// In this format a counter's sample is written as a gauge's is.
+    pub fn with(&mut self, labels: Labels, value: impl EncodeGaugeValue) -> &mut Self {
+        let written = self.0.encode_family(&labels).and_then(|mut it| it.encode_gauge(&value));
+        written.expect(CANNOT_FAIL);
         self
     }
 
-    pub fn buckets(&mut self, labels: Labels, histogram: &Histogram) {
-        let mut total = 0;
-        for (bucket, count) in histogram.counts.iter().enumerate() {
-            total += count;
-            let bound = Histogram::BOUNDS_US.get(bucket);
-            let bound = bound.map_or("+Inf".into(), |&us| (us as f64 / 1e6).to_string());
-            self.line("_bucket", &[labels, &[("le", &bound)]].concat(), total);
-        }
-        self.line("_sum", labels, histogram.sum_us as f64 / 1e6);
-        self.line("_count", labels, total);
-    }
-
-    fn line(&mut self, suffix: &str, labels: Labels, value: impl Display) {
-        self.text.extend([self.name, suffix]);
-        for (index, (name, label)) in labels.iter().enumerate() {
-            self.text.extend([if index == 0 { "{" } else { "," }, name, "=\""]);
-            for letter in label.chars() {
-                match letter {
-                    '\\' | '"' => self.text.extend(['\\', letter]),
-                    '\n' => self.text.push_str("\\n"),
-                    _ => self.text.push(letter),
-                }
-            }
-            self.text.push('"');
-        }
-        let _ = writeln!(self.text, "{} {value}", if labels.is_empty() { "" } else { "}" });
+    pub fn buckets(&mut self, labels: Labels, Histogram { counts, sum_us }: &Histogram) {
+        let bounds = Histogram::BOUNDS_US.map(|micros| micros as f64 / 1e6);
+        let buckets = Vec::from_iter(bounds.into_iter().zip(*counts));
+        let (sum, count) = (*sum_us as f64 / 1e6, counts.iter().sum());
+        let mut series = self.0.encode_family(&labels).expect(CANNOT_FAIL);
+        series.encode_histogram::<NoLabelSet>(sum, count, &buckets, None).expect(CANNOT_FAIL);
     }
 }
 
@@ -87,9 +88,8 @@ mod tests {
 
     #[test]
     fn no_label_can_break_out_of_its_quotes() {
-        let mut text = Text::default();
-        text.gauge("up", "Help.").with(&[("rack", "a\"} 2\n\\"), ("server", "b")], 1);
-        let expected = r#"up{rack="a\"} 2\n\\",server="b"} 1"#;
-        assert_eq!(String::from(text).lines().last(), Some(expected));
+        let labels = [("rack", "a\"} 2\n\\"), ("server", "b")];
+        let text = render(move |text| _ = text.gauge("up", "Help.").with(&labels, 1));
+        assert_eq!(text.lines().last(), Some(r#"up{rack="a\"} 2\n\\",server="b"} 1"#));
     }
 }

@@ -95,7 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         })
         .collect();
     println!("\n{}\n{}", table(&columns), plot::text(&curves, workload.deadline()));
-    std::fs::write(&args.plot, plot::svg(&curves, workload.deadline()))
+    std::fs::write(&args.plot, plot::svg(&curves, workload.deadline())?)
         .with_context(|| format!("cannot write `{}`", args.plot.display()))?;
     println!(
         "Every answer was checked against the model. The plot is also in {}",

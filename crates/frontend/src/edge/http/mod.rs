@@ -276,7 +276,7 @@ fn asks_for_ready(body: &[u8]) -> bool {
 /// The same as on the metrics port, for scrapers that should come in as clients do.
 async fn metrics(edge: &Edge) -> Result<Response, Error> {
     let snapshot = edge.dispatcher.snapshot().await.ok_or(Refusal::Unavailable)?;
-    Ok(web::ok(metrics::CONTENT_TYPE, snapshot.to_text()))
+    Ok(web::ok(metrics::CONTENT_TYPE, snapshot.into_text()))
 }
 
 fn readiness(ready: bool) -> Response {
