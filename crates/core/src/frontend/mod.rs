@@ -791,7 +791,14 @@ impl<C: Code, T> Frontend<C, T> {
             (None, Some(group)) if task.role.is_parity() => group.lose_parity(),
             _ => {}
         }
-        self.finish(id, Err(refusal), now);
+        // A client that is told at once may retry at a frontend that has not been warned yet.
+        match self.quarantine.warned_by(id).filter(|&at| at > now && self.servers.are_shared()) {
+            Some(at) => {
+                self.timers.set(at.min(task.schedule.expires), Timer::Refuse(id));
+                self.share_suspects(now);
+            }
+            None => self.finish(id, Err(refusal), now),
+        }
     }
 
     /// Whether a client waits for the task's output, or for an answer that may be rebuilt from it.
@@ -850,6 +857,10 @@ impl<C: Code, T> Frontend<C, T> {
             }
         }
         self.quarantine.lets_through(id).then_some(route)
+    }
+
+    fn share_suspects(&mut self, now: Time) {
+        self.actions.extend(self.quarantine.review(&self.servers, now).map(Action::Share));
     }
 
     /// Learns from an output, before its task ends.
@@ -952,6 +963,8 @@ impl<C: Code, T> Frontend<C, T> {
                 Timer::Seal(group) => self.seal(group, now),
                 Timer::Cover(id) => self.cover(id, now),
                 Timer::Release(id) => self.release(id, now),
+                Timer::Refuse(id) if self.flights_of(id).next().is_some() => {}
+                Timer::Refuse(id) => self.finish(id, Err(Refusal::Unavailable), now),
                 Timer::Expire(id) => {
                     self.release(id, now);
                     self.finish(id, Err(Refusal::Deadline), now);
@@ -976,7 +989,7 @@ impl<C: Code, T> Frontend<C, T> {
         }
         let unwanted = self.servers.drop_unwanted().into_iter();
         self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
-        self.actions.extend(self.quarantine.review(&self.servers, now).map(Action::Share));
+        self.share_suspects(now);
         self.versions.forget_unused();
         // Where models are placed apart, the busiest of them sets the budget.
         let usage = self.versions.iter().map(|it| self.servers.usage(it.code.digest(), now));
@@ -988,7 +1001,7 @@ impl<C: Code, T> Frontend<C, T> {
         while let Some((_, timer)) = self.timers.first() {
             let live = match timer {
                 Timer::Seal(group) => self.groups.get(group).is_some_and(Group::is_open),
-                Timer::Cover(id) | Timer::Release(id) | Timer::Expire(id) => {
+                Timer::Cover(id) | Timer::Release(id) | Timer::Refuse(id) | Timer::Expire(id) => {
                     self.tasks.contains(id)
                 }
             };

@@ -13,6 +13,8 @@ pub enum Timer {
     Cover(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
+    /// The other frontends have been warned of the query's input, so its client may hear too.
+    Refuse(JobId),
     Expire(JobId),
 }
 

@@ -127,6 +127,11 @@ pub struct Harness {
 impl Harness {
     /// Server `i` is on rack `i % racks`.
     pub fn new(policy: Policy, servers: usize, racks: usize) -> Self {
+        Self::among(&["f"], policy, servers, racks)
+    }
+
+    /// The same in a fleet of these `frontends`, of which it is "f".
+    pub fn among(frontends: &[&str], policy: Policy, servers: usize, racks: usize) -> Self {
         let margin = Duration::from_millis(2);
         let config = Config {
             name: "f".into(),
@@ -156,7 +161,10 @@ impl Harness {
             address: index.to_string().into(),
             rack: (index % racks).to_string().into(),
         };
-        let ring = Ring::new((0..servers).map(server).collect(), vec!["f".into()]);
+        let ring = Ring::new(
+            (0..servers).map(server).collect(),
+            frontends.iter().map(|&it| it.into()).collect(),
+        );
         harness.handle(Event::Fleet(Arc::new(ring)));
         harness
     }

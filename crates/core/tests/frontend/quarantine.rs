@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailcut_core::frontend::{Event, Policy, Refusal};
 use tailcut_core::protocol::{DropReason, Update, Version};
 
-use crate::harness::{Harness, LANES, Outcome, Sent};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome, Sent};
 
 /// A parity query is the sum of its members, so this shows in any that holds it.
 const POISON: i64 = 1 << 40;
@@ -425,4 +425,16 @@ fn after_a_minute_another_frontend_holds_the_trial_on_one_server() {
     assert_eq!(retry(h, -21, 100), &Outcome::Exact(100));
     assert_eq!(send_poison(h, 10, 1, crash), 1);
     assert_eq!(h.outcome(-10), Some(&Outcome::Refused(Refusal::Poison)));
+}
+
+#[test]
+fn other_frontends_are_warned_before_the_client_can_retry_at_one() {
+    let h = &mut Harness::among(&["f", "g"], Policy::Resend, 10, 5);
+    h.query(POISON);
+    while let Some(sent) = h.sent.pop() {
+        crash(h, &sent);
+    }
+    assert_eq!((h.shared.len(), h.outcome(POISON)), (1, None));
+    h.run_until(DEADLINE_MS, &[]);
+    assert_eq!(h.outcomes[&POISON], (Outcome::Refused(Refusal::Poison), DEADLINE_MS - 2));
 }

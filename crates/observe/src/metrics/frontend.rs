@@ -158,8 +158,11 @@ impl FrontendSnapshot {
             .with(&[("result", "differed")], checks.differed)
             .with(&[("result", "unsettled")], checks.unsettled)
             .with(&[("result", "convicted")], checks.convicted);
-        text.gauge("tailcut_poison_inputs", "Inputs that have been shown to crash or hang the model.")
-            .value(self.stats.poisons);
+        text.gauge(
+            "tailcut_poison_inputs",
+            "Inputs that have been shown to crash or hang the model.",
+        )
+        .value(self.stats.poisons);
     }
 
     fn write_servers(&self, text: &mut Text) {

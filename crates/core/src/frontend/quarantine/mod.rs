@@ -33,6 +33,8 @@ use crate::{Code, Digest, Time};
 const MOST_SERVERS: usize = 2;
 /// A job that one server holds this long past its deadline is worth a warning to other frontends.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
+/// A warning has reached the other frontends by this time.
+const WARNING_TAKES: Duration = Duration::from_millis(250);
 /// Trials are spread over this time, so that a poison's does not take a bystander's with it.
 const TRIALS_SPREAD_OVER: Duration = Duration::from_secs(2);
 /// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
@@ -566,6 +568,13 @@ impl<C: Code> Quarantine<C> {
         };
         let suspects = ids.into_iter().filter_map(suspect).collect();
         self.warnings.give(suspects)
+    }
+
+    /// When the other frontends will have heard of the loss that put the query's input in quarantine.
+    pub fn warned_by(&self, task: JobId) -> Option<Time> {
+        let record =
+            self.query(task).filter(|it| self.is_quarantined(it) && !self.is_excused(it))?;
+        Some(record.lost.latest()? + WARNING_TAKES)
     }
 
     /// When [`review`](Self::review) is next needed, if no job is in flight to prompt it.

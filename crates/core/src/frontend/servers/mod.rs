@@ -425,6 +425,11 @@ impl Servers {
         (lanes > 0.0).then(|| Room { lanes: lanes * ours, in_use: jobs / lanes })
     }
 
+    /// Whether the fleet has other frontends.
+    pub fn are_shared(&self) -> bool {
+        self.ring.frontends() > 1
+    }
+
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {
         Some(&self.link(id)?.server)
     }

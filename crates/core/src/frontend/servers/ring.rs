@@ -60,6 +60,10 @@ impl Ring {
         Self { pools: pools.collect(), ..self }
     }
 
+    pub(super) fn frontends(&self) -> usize {
+        self.frontends.len()
+    }
+
     pub(super) fn servers_per_frontend(&self) -> f32 {
         self.servers.len() as f32 / self.frontends.len().max(1) as f32
     }
