@@ -1,6 +1,7 @@
 //! What redundancy may cost: lanes that are really idle, whether or not they were labelled spare.
 
 use super::Refusal;
+use super::overflow::Overflow;
 use super::plan::Plan;
 use super::servers::Usage;
 
@@ -20,17 +21,12 @@ const MOST_SAVED: f32 = 50.0;
 const RESENDS_PER_QUERY: f32 = 0.1;
 /// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
 const MOST_RESENDS_SAVED: f32 = 100.0;
-/// How far each refusal lowers the ceiling.
-const CEILING_STEP: f32 = 0.02;
-/// While none is refused it comes back ever faster: by a step in 20 s, and by nine in a minute.
-const CALM_FOR_A_STEP: f32 = 20_000.0;
 /// Where batches have fewer jobs than this, devices are often idle, and more work mostly fills that time.
 const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
-/// The queries that redundancy must save to raise it by a step. Refusals grow so steeply with the
-/// load that at this ratio the last of the redundancy does as much harm as good.
-const SAVED_PER_REFUSAL: f32 = 10.0;
+/// The extra work that times were measured under is averaged over this many queries, as they are.
+const SPENT_WINDOW: f32 = 512.0;
 /// How much dearer work is on a server's only lane, where every extra job turns some query away.
-const ONLY_LANE: f32 = 16.0;
+const ONLY_LANE: f32 = 4.0;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,
 /// unless it has doubled.
 const SMOOTHING: f32 = 0.3;
@@ -39,15 +35,10 @@ const SMOOTHING: f32 = 0.3;
 /// share of the servers' lanes, not of our queries, so at night a group of one can afford a copy.
 pub struct Budget {
     most_lanes: f32,
-    /// The share of lanes that redundancy may fill up to. Few lanes, or bursts, make queues well
-    /// before [`FULL`].
-    ceiling: f32,
     usage: Usage,
     is_saturated: bool,
-    /// Queries refused for lack of room since the last review.
-    refusals: u32,
-    /// Reviews in a row with none.
-    calm_reviews: u32,
+    overflow: Overflow,
+    spent: f32,
     unplaced: f32,
     allowance: f32,
     saved: f32,
@@ -61,6 +52,8 @@ pub struct Room {
     /// The extra inferences that a query may cost, and that it does cost at present.
     pub allowance: f32,
     pub spent: f32,
+    /// The share of queries that find no room in time, with that much spent.
+    pub overflow: f32,
     /// Multiplies the price of work. It is 1 for servers of many lanes that are half idle.
     pub scarcity: f32,
     /// By what share every job slows for each share of work added.
@@ -76,11 +69,10 @@ impl Budget {
     pub fn new(spare: f64) -> Self {
         Self {
             most_lanes: (spare as f32).max(LEAST_SPARE),
-            ceiling: FULL,
             usage: Usage::default(),
             is_saturated: false,
-            refusals: 0,
-            calm_reviews: 0,
+            overflow: Overflow::default(),
+            spent: 0.0,
             unplaced: 0.0,
             allowance: LEAST_SPARE,
             saved: MOST_SAVED,
@@ -104,15 +96,10 @@ impl Budget {
         // Where parity is rare, one bad moment would otherwise be remembered for minutes.
         self.unplaced *= 0.97;
 
-        // A refusal is redundancy's doing only while there is some to shed.
-        let (needed, refusals) = (self.needed(), std::mem::take(&mut self.refusals).min(3));
-        self.calm_reviews = if refusals > 0 { 0 } else { self.calm_reviews.saturating_add(1) };
-        let lowered = (self.ceiling - CEILING_STEP * refusals as f32).max(needed);
-        self.ceiling = (self.ceiling.min(lowered)
-            + CEILING_STEP * self.calm_reviews as f32 / CALM_FOR_A_STEP)
-            .min(FULL);
+        self.overflow.review();
 
-        let lanes = self.most_lanes.max(QUIET - needed).min(self.ceiling - needed);
+        let needed = self.needed();
+        let lanes = self.most_lanes.max(QUIET - needed).min(FULL - needed);
         self.allowance = (lanes / needed).clamp(ALLOWANCE.0, ALLOWANCE.1);
         if self.is_saturated && usage.busy - usage.extra >= FULL {
             (self.allowance, self.saved) = (0.0, self.saved.min(0.0));
@@ -130,11 +117,12 @@ impl Budget {
         if self.usage.batch_rows > 0.0 {
             crowding *= (self.usage.batch_rows / ROWS_WHEN_NEVER_IDLE).min(1.0).powi(2);
         }
-        let fullness = (FULL - 0.5) / (self.ceiling - self.needed()).max(0.125);
+        let fullness = (FULL - 0.5) / (FULL - self.needed()).max(0.125);
         let fewness = 1.0 + ONLY_LANE / self.usage.lanes.max(1.0).powi(2);
         Room {
             allowance: self.allowance,
-            spent: (self.usage.extra / self.needed()).min(ALLOWANCE.1),
+            spent: self.spent,
+            overflow: self.overflow.share(),
             scarcity: fullness.powi(2).max(1.0) * fewness,
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
@@ -153,13 +141,18 @@ impl Budget {
 
     pub fn admitted(&mut self, plan: &Plan) {
         self.cover += (plan.cover - self.cover) / 16.0;
-        self.ceiling += CEILING_STEP * plan.saves / SAVED_PER_REFUSAL;
+        self.overflow.count(false);
+        let spent = (self.usage.extra / self.needed()).min(ALLOWANCE.1);
+        self.spent += (spent - self.spent) / SPENT_WINDOW;
         self.saved = (self.saved + self.allowance).min(MOST_SAVED);
         self.resends = (self.resends + RESENDS_PER_QUERY).min(MOST_RESENDS_SAVED);
     }
 
     pub fn refused(&mut self, refusal: Refusal) {
-        self.refusals += u32::from(refusal == Refusal::Overloaded);
+        // In lasting overload there is no redundancy to blame, and it says nothing of ordinary times.
+        if refusal == Refusal::Overloaded && self.needed() < FULL {
+            self.overflow.count(true);
+        }
     }
 
     pub fn parity_ended(&mut self, refusal: Option<Refusal>) {
@@ -175,9 +168,26 @@ impl Budget {
         self.saved = (self.saved - inferences).max(-MOST_SAVED);
     }
 
+    /// A probe can wait, so it leaves half of the re-sends for the queries that cannot.
+    pub fn spend_probe(&mut self) -> bool {
+        self.resends > MOST_RESENDS_SAVED / 2.0 && self.spend_resend()
+    }
+
     pub fn spend_resend(&mut self) -> bool {
         let affordable = self.resends >= 1.0;
         self.resends -= f32::from(u8::from(affordable));
         affordable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_leave_resends_for_the_queries() {
+        let mut budget = Budget::new(0.25);
+        while budget.spend_probe() {}
+        assert!((0..50).all(|_| budget.spend_resend()));
     }
 }

@@ -98,6 +98,10 @@ impl<C: Code> Group<C> {
         self.code.encode(size, &self.inputs)
     }
 
+    pub fn parity_task(&self) -> Option<JobId> {
+        self.parity_task
+    }
+
     pub fn set_parity_task(&mut self, task: JobId) {
         self.parity_task = Some(task);
     }

@@ -18,6 +18,7 @@ mod collection;
 mod crosscheck;
 mod groups;
 mod latency;
+mod overflow;
 mod plan;
 mod policy;
 mod quarantine;
@@ -59,10 +60,16 @@ use crate::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
 use crate::{Code, Digest, Role, SizeId, Time};
 
 /// A task goes to no more servers than this, however many turn it away or fail.
-const MOST_TRIES: usize = 8;
+const MOST_TRIES: usize = 10;
+/// A copy that may not be needed leaves some for when there is trouble.
+const TRIES_OF_A_PRECAUTION: usize = 7;
+/// In lasting overload the next server is as full as the last, and a client is better told soon.
+const TRIES_IN_OVERLOAD: usize = 4;
+/// Each server that turns a job away makes it this much more patient at the next.
+const PATIENCE_GROWTH: f32 = 1.4;
 /// From this try on, or at the last server that there is, a job waits as long as it can instead of
 /// hoping for a free lane elsewhere.
-const PATIENT_TRY: usize = 3;
+const PATIENT_TRY: usize = 6;
 /// If we are this late for a timer, we were not running.
 const PAUSE: Duration = Duration::from_millis(5);
 /// No client waits for a check, so it has this long.
@@ -340,7 +347,7 @@ impl<C: Code, T> Frontend<C, T> {
         if !self.quarantine.lets_through(id) {
             barred.extend(self.servers.all_but(&self.quarantine.detours(id, &self.servers, now)));
         }
-        if task.tried.len() >= self.most_tries() || now >= task.schedule.last_start {
+        if task.tried.len() >= self.most_tries(id) || now >= task.schedule.last_start {
             return None;
         }
         let mut places = match task.group {
@@ -355,9 +362,14 @@ impl<C: Code, T> Frontend<C, T> {
             .filter(|route| route.wait <= self.longest_wait_at(id, route, now))
     }
 
-    /// In lasting overload the next server is as full as the last, and a client is better told soon.
-    fn most_tries(&self) -> usize {
-        if self.budget.is_saturated() { MOST_TRIES / 2 } else { MOST_TRIES }
+    fn most_tries(&self, id: JobId) -> usize {
+        if self.budget.is_saturated() {
+            TRIES_IN_OVERLOAD
+        } else if self.counted_on(id) > 0 {
+            TRIES_OF_A_PRECAUTION
+        } else {
+            MOST_TRIES
+        }
     }
 
     /// The longest queue that a job may join. A short burst is worth a gamble on the deadline. In
@@ -377,7 +389,13 @@ impl<C: Code, T> Frontend<C, T> {
             None => self.counted_on(id) > 0,
         };
         let longest = self.longest_wait(&task.schedule, now);
-        if is_precaution && !route.is_batch {
+        // Behind its own parity it would be no sooner, and it can go anywhere once that has ended.
+        let is_with_parity = self.group_of(id).and_then(Group::parity_task).is_some_and(|parity| {
+            self.flights_of(parity).any(|(place, _)| place.link == route.place.link)
+        });
+        if is_with_parity {
+            Duration::ZERO
+        } else if is_precaution && !route.is_batch {
             longest.min(task.schedule.timing.turn / 8)
         } else {
             longest
@@ -399,7 +417,9 @@ impl<C: Code, T> Frontend<C, T> {
         let patience = if policy.is_blind() {
             last_start - now
         } else if task.tried.len() < PATIENT_TRY.min(self.servers.holding(task.code.digest())) {
-            (route.wait + task.schedule.patience()).min(longest_wait.max(route.wait))
+            let growth = PATIENCE_GROWTH.powi(task.tried.len() as i32 - 1);
+            (route.wait + task.schedule.patience().mul_f32(growth))
+                .min(longest_wait.max(route.wait))
         } else {
             longest_wait
         };
@@ -474,7 +494,8 @@ impl<C: Code, T> Frontend<C, T> {
         // Parity needs a server of its own.
         let room = self.servers.holding(code.digest()).saturating_sub(1);
         let may_join = self.quarantine.may_join_group(id)
-            || !self.quarantine.detours(id, &self.servers, now).is_empty();
+            || self.flights_of(id).count() < 2
+                && !self.quarantine.detours(id, &self.servers, now).is_empty();
         if room == 0 || !may_join {
             return;
         }
@@ -529,14 +550,21 @@ impl<C: Code, T> Frontend<C, T> {
         };
         match role {
             Some(Role::Parity(size)) => self.send_parity(id, size, now),
-            // A group that sends no parity was never one.
             copy_or_nothing => {
-                for member in self.groups.dissolve(id) {
-                    self.tasks.get_mut(member).into_iter().for_each(|task| task.group = None);
+                for member in self.dissolve(id) {
                     copy_or_nothing.into_iter().for_each(|_| self.copy(member, now));
                 }
             }
         }
+    }
+
+    /// A group for which no parity query runs was never one. Returns its members.
+    fn dissolve(&mut self, id: GroupId) -> Vec<JobId> {
+        let members = self.groups.dissolve(id);
+        for &member in &members {
+            self.tasks.get_mut(member).into_iter().for_each(|task| task.group = None);
+        }
+        members
     }
 
     fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
@@ -606,7 +634,7 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     fn time_job(&mut self, link: LinkId, job: JobId, queued: Duration, ran: Duration, now: Time) {
-        let Some(flight) = self.servers.land(link, job) else { return };
+        let Some(flight) = self.servers.land(link, job, now) else { return };
         let Some(version) = self.versions.get_mut(flight.bundle) else {
             return self.servers.finished_job(link, false);
         };
@@ -719,7 +747,7 @@ impl<C: Code, T> Frontend<C, T> {
             let has_others = why == DropReason::LostWithOthers;
             self.quarantine.note_company(link, &self.servers.jobs_on(link), has_others);
         }
-        let Some(flight) = self.servers.land(link, id) else {
+        let Some(flight) = self.servers.land(link, id, now) else {
             return self.cut_off(link, Disconnect::Garbage, now);
         };
         let held = self.job_gave_nothing(link, id, ending, now);
@@ -747,6 +775,7 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// The job's server stalled, died or talked nonsense.
     fn job_in_trouble(&mut self, id: JobId, now: Time) {
+        self.tasks.get_mut(id).into_iter().for_each(|task| task.may_have_run = true);
         if self.config.policy.resends() && self.counted_on(id) == 0 && self.is_still_needed(id) {
             self.rescue_with_parity(id, now);
             if let Some(route) = self.route_again(id, now)
@@ -788,6 +817,10 @@ impl<C: Code, T> Frontend<C, T> {
         match (&task.waiting, group) {
             (Some(_), Some(group)) if group.may_rebuild() && !is_blamed => return,
             _ if in_flight => return,
+            (None, Some(_)) if task.role.is_parity() && !task.may_have_run => {
+                let group = task.group.take().expect("it has one");
+                self.dissolve(group);
+            }
             (None, Some(group)) if task.role.is_parity() => group.lose_parity(),
             _ => {}
         }
@@ -914,7 +947,7 @@ impl<C: Code, T> Frontend<C, T> {
         if let Some(Task { code, role: Role::Model, input, .. }) = self.tasks.get(job)
             && let Some(Route { place, .. }) = self.servers.due_a_probe(code.digest(), now)
             && place.link != link
-            && self.budget.spend_resend()
+            && self.budget.spend_probe()
         {
             self.servers.probed(place.link, now);
             self.check(Case::new(code, Role::Model, input, link, output), Some(place.link), now);

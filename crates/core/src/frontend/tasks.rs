@@ -24,6 +24,8 @@ pub struct Task<C: Code, T> {
     pub group: Option<GroupId>,
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
+    /// Whether one of them came to more than being turned away.
+    pub may_have_run: bool,
     /// `None` for a parity query, and once its client has gone.
     pub waiting: Option<Waiting<T>>,
 }
@@ -31,7 +33,18 @@ pub struct Task<C: Code, T> {
 impl<C: Code, T> Task<C, T> {
     pub fn new(code: Arc<C>, role: Role, input: C::Input, schedule: Schedule, plan: Plan) -> Self {
         let tried = SmallVec::new();
-        Self { code, role, input, schedule, plan, tenant: None, group: None, tried, waiting: None }
+        Self {
+            code,
+            role,
+            input,
+            schedule,
+            plan,
+            tenant: None,
+            group: None,
+            tried,
+            may_have_run: false,
+            waiting: None,
+        }
     }
 
     /// What its servers should keep, in case we fall silent.

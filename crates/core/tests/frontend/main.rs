@@ -9,5 +9,6 @@ mod planning;
 mod quarantine;
 mod recovery;
 mod rescue;
+mod routing;
 mod spending;
 mod tenants;

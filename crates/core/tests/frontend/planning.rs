@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::Role;
-use tailcut_core::frontend::{LinkId, Policy};
+use tailcut_core::frontend::{Event, LinkId, Policy};
 use tailcut_core::protocol::Load;
 
 use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent, sizes};
@@ -128,4 +128,36 @@ fn redundancy_keeps_to_a_quarter_of_the_lanes_however_much_more_would_help() {
         sent[1..].iter().for_each(|copy| h.turn_away(copy));
     }
     assert!((2900..3150).contains(&jobs), "{jobs}");
+}
+
+#[test]
+fn a_query_whose_parity_is_running_is_sent_again_to_that_server_and_no_third() {
+    let mut stream = Stream::new(32.0, ACCELERATOR, half_busy());
+    let input = stream.next_input;
+    stream.play(4);
+    let h = &mut stream.h;
+    let first = stream.running.iter().find(|it| it.job.input == input).unwrap().link;
+    h.run_until(h.now_ms() + 16, &[first]);
+    let again = h.jobs(input);
+    let has_parity =
+        |link| stream.running.iter().any(|it| it.link == link && it.job.role.is_parity());
+    assert!(again.len() == 1 && has_parity(again[0].link));
+}
+
+#[test]
+fn a_query_whose_parity_found_no_room_may_still_get_one() {
+    let mut stream = Stream::new(32.0, CPU, half_busy());
+    let h = &mut stream.h;
+    stream.running.drain(..).for_each(|sent| h.complete(&sent));
+    h.query_with(0, |it| it.deadline = it.deadline - Duration::from_millis(25));
+    let own = h.jobs(0)[0].link;
+    h.sent.clear();
+    while h.sent.is_empty() {
+        h.run_until(h.now_ms() + 1, &[]);
+    }
+    while let Some(parity) = h.sent.pop() {
+        h.turn_away(&parity);
+    }
+    h.handle(Event::LinkDown(own));
+    assert!(h.sent.iter().any(|sent| sent.job.role.is_parity()));
 }

@@ -1,6 +1,6 @@
 //! How long each kind of a version's jobs takes, learned from its answers.
 //!
-//! A short window of samples gives the median, so that it follows a model whose speed drifts. A long
+//! A short window of samples steers the median, so that it follows a model whose speed drifts. A long
 //! one gives the [`Shape`] around it. Parity queries are timed as multiples of a query, since some
 //! sizes run too rarely to follow the drift by themselves.
 
@@ -17,6 +17,12 @@ use crate::{ParitySize, Role, SizeId};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
+/// The windows that a median's noise is measured over.
+const NOISE_WINDOWS: f32 = 32.0;
+/// The median is never further from the last window's than this many times that noise.
+const NOISE_BAND: f32 = 3.5;
+/// Within that band it moves this share of the way at each update, and so remembers 800 samples.
+const LEAST_WEIGHT: f32 = 0.02;
 /// Fewer samples than this say too little to refuse a query on, or to call a job overdue.
 const ENOUGH: u64 = 16;
 /// How many samples the expected shape is worth.
@@ -64,11 +70,33 @@ impl Window {
     }
 }
 
+/// How far the medians of windows that share no sample stray from a steady drift.
+#[derive(Default)]
+struct Noise {
+    share: f32,
+    /// The logarithms of the last two.
+    earlier: [f32; 2],
+    windows: f32,
+}
+
+impl Noise {
+    fn record(&mut self, median: f32) {
+        let ([first, second], third) = (self.earlier, median.ln());
+        (self.earlier, self.windows) = ([second, third], self.windows + 1.0);
+        if self.windows > 2.0 {
+            // The cap keeps a real change of speed from passing for noise.
+            let stray = (first.midpoint(third) - second).abs().min(NOISE_BAND * self.share + 0.1);
+            self.share += (stray - self.share) / (self.windows - 2.0).min(NOISE_WINDOWS);
+        }
+    }
+}
+
 /// The median and the shape of one series of times.
 #[derive(Default)]
 struct Gauge {
     window: Window,
     median: f32,
+    noise: Noise,
     shape: Shape,
     samples: u64,
 }
@@ -81,13 +109,25 @@ impl Gauge {
         self.samples += 1;
         let due = self.samples <= ENOUGH || self.samples.is_multiple_of(ENOUGH);
         if due {
-            self.median = self.window.quantile(0.5);
+            self.follow(self.window.quantile(0.5));
         }
         self.shape.record(value / self.median);
         if due {
             self.shape.refresh();
         }
         due
+    }
+
+    /// Where bursts swing the window's median, following it would count them twice: once in the
+    /// median and again in the shape. So only what is beyond its usual noise is followed at once.
+    fn follow(&mut self, recent: f32) {
+        if self.samples.is_multiple_of(WINDOW as u64) {
+            self.noise.record(recent);
+        }
+        let weight = (ENOUGH as f32 / self.samples as f32).clamp(LEAST_WEIGHT, 1.0);
+        let band = (NOISE_BAND * self.noise.share).exp();
+        self.median =
+            (self.median + (recent - self.median) * weight).clamp(recent / band, recent * band);
     }
 
     fn beyond(&self, place: f32) -> f32 {
@@ -284,6 +324,21 @@ mod tests {
         record(&mut latency, Role::Model, (0..4000).map(|n| 10.0 + n as f32 / 400.0));
         assert_eq!((median_ms(&latency, Role::Model), median_ms(&latency, SMALL)), (20, 10));
         assert!(latency.curve(Role::Model).unwrap().unfinished(0.021) < 0.002);
+    }
+
+    #[test]
+    fn bursts_leave_the_median_alone_and_a_real_change_moves_it_at_once() {
+        let mut latency = latency();
+        let burst = |n: u32| if n % 230 < 50 { 18.0 } else { 10.0 };
+        record(&mut latency, Role::Model, (0..5000).map(burst));
+        for n in 5000..6000 {
+            record(&mut latency, Role::Model, [burst(n)]);
+            assert!((10..=12).contains(&median_ms(&latency, Role::Model)));
+        }
+
+        let mut latency = self::latency();
+        record(&mut latency, Role::Model, [10.0; 5000].into_iter().chain([20.0; 64]));
+        assert_eq!(median_ms(&latency, Role::Model), 20);
     }
 
     #[test]

@@ -24,8 +24,6 @@ pub struct Plan {
     pub heartbeat: Option<Duration>,
     /// The share of queries that there is room to do this for.
     pub cover: f32,
-    /// The share of queries that it should save.
-    pub saves: f32,
 }
 
 /// A place in a group, for a query that is still unanswered at `join_after`.
@@ -40,8 +38,7 @@ pub struct Seat {
 }
 
 impl Plan {
-    pub const NONE: Self =
-        Self { copy_after: None, seat: None, heartbeat: None, cover: 1.0, saves: 0.0 };
+    pub const NONE: Self = Self { copy_after: None, seat: None, heartbeat: None, cover: 1.0 };
 
     /// When an unanswered query gets its copy or its seat.
     pub fn cover_after(&self) -> Option<Duration> {

@@ -13,6 +13,8 @@ use crate::frontend::latency::Schedule;
 const PRICE_OF_WORK: f32 = 1e-4;
 /// The same for one more heartbeat.
 const PRICE_OF_HEARTBEAT: f32 = 1e-5;
+/// Queries that find no room are taken to grow as this power of the load.
+const OVERFLOW_POWER: f32 = 6.0;
 /// The moments tried for sending a job: those at which this share of such jobs would be late.
 const LATE_SHARES: [f32; 7] = [0.0003, 0.002, 0.01, 0.03, 0.1, 0.25, 0.5];
 /// The waits tried for a group, as multiples of the mean time that it takes to fill.
@@ -99,15 +101,16 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Chooses the cover and then the heartbeat, as trying every pair would take too long.
+    /// Chooses a cover for the quickest heartbeat and one for the slowest, and then the heartbeat.
+    /// Trying every pair would take too long.
     pub fn plan(&self) -> Plan {
         let Self { slack, grace, overdue, limits, .. } = *self;
         let heartbeats =
             HEARTBEATS.map(|share| limits.heartbeats.then_some((slack * share).max(grace)));
         let covers = self.covers();
-        let drafts = || covers.iter().map(|&cover| Draft { cover, heartbeat: heartbeats[0] });
-        // The first is the plan that does least, and so has the most to gain from heartbeats.
-        let finalists = [covers[0], self.best(drafts()).cover];
+        let drafts = |heartbeat| covers.iter().map(move |&cover| Draft { cover, heartbeat });
+        let [slowest, .., quickest] = heartbeats;
+        let finalists = [quickest, slowest].map(|heartbeat| self.best(drafts(heartbeat)).cover);
         let draft = self.best(
             finalists
                 .iter()
@@ -116,13 +119,12 @@ impl<'a> Planner<'a> {
 
         let time = Duration::from_secs_f32;
         let share = match draft.cover {
-            Cover::Bare => f32::from(!drafts().any(|other| self.is_clearly_better(other, draft))),
+            Cover::Bare => {
+                f32::from(!drafts(slowest).any(|other| self.is_clearly_better(other, draft)))
+            }
             cover => (self.room.allowance / self.cost(cover)).min(1.0),
         };
-        let saves = share
-            * (self.misses(Draft { cover: Cover::Bare, ..draft }, 1.0) - self.misses(draft, 1.0))
-                .max(0.0);
-        let plan = Plan { heartbeat: draft.heartbeat.map(time), cover: share, saves, ..Plan::NONE };
+        let plan = Plan { heartbeat: draft.heartbeat.map(time), cover: share, ..Plan::NONE };
         match draft.cover {
             Cover::Bare => plan,
             // With no other way to notice a stall, a copy does not wait longer than it must.
@@ -221,6 +223,7 @@ impl<'a> Planner<'a> {
             misses = bare + (misses - bare) * spend / cost;
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
+        misses += self.room.overflow * ((1.0 + spend) / (1.0 + spent)).powf(OVERFLOW_POWER);
         misses + PRICE_OF_WORK * scarcity * spend + PRICE_OF_HEARTBEAT * heartbeats
     }
 
@@ -286,7 +289,8 @@ impl<'a> Planner<'a> {
             let noticed = (onset * self.tools.query.median + heartbeat + grace).min(overdue) * pace;
             match draft.cover {
                 _ if noticed < begins => rescue(noticed),
-                Cover::Group(_) => failure * resend(noticed),
+                // Its input may reach no third server, so it is sent again to the one with its parity.
+                Cover::Group(_) => stall_risk + (failure - stall_risk).max(0.0) * resend(noticed),
                 _ => failure,
             }
         });

@@ -423,13 +423,12 @@ impl<C: Code> Quarantine<C> {
         }
     }
 
-    /// Where a task that is not let through can go all the same: to servers that run repeats of its
-    /// input. So a burst has one server for its queries and another for their parity.
+    /// Where a task that is not let through can go all the same: to servers that run its input
+    /// already. So a query can follow its parity, and a burst of repeats keeps to two servers.
     pub fn detours(&self, task: JobId, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
         let full = self.records_of(task).filter(|record| !self.has_room(record));
         let links = full.map(|record| {
-            let is_calm = record.is_repeated
-                && record.lost.is_empty()
+            let is_calm = record.lost.is_empty()
                 && record.failed.is_empty()
                 && record.running.iter().all(|job| now <= job.expires);
             record.live(servers).filter(|_| is_calm).map(|job| job.place.link).collect()

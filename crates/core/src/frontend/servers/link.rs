@@ -15,6 +15,10 @@ use crate::{Digest, Role, Time};
 const REPORT_LIFE: Duration = Duration::from_secs(1);
 /// A silence this long, while jobs are in flight, is a pause at one end or the other.
 const LONG_PAUSE: Duration = Duration::from_millis(1500);
+/// How long other frontends' jobs are taken to stay on a server that we no longer hear from.
+const TURNS_TO_FADE: u32 = 8;
+/// Each job in a batch delays each of the others. A newcomer counts its own loss, and half of theirs.
+const BATCH_TOLL: f32 = 1.5;
 
 pub struct Link {
     pub id: LinkId,
@@ -267,9 +271,20 @@ impl Link {
     pub fn fullness(&self, turn: Duration, now: Time) -> f32 {
         let mut others = f32::from(self.load.others);
         if self.flights.is_empty() {
-            others *= (1.0 - (now - self.last_heard).div_duration_f32(4 * turn)).max(0.0);
+            others *=
+                (1.0 - (now - self.last_heard).div_duration_f32(TURNS_TO_FADE * turn)).max(0.0);
         }
         (others + self.flights.len() as f32) / f32::from(self.lanes)
+    }
+
+    /// What one more job would lose, and cost the others, by making the next batch larger.
+    pub fn batch_toll(&self, turn: Duration, now: Time) -> Duration {
+        if !self.runs_batches() {
+            return Duration::ZERO;
+        }
+        let crowding = f32::from(self.load.crowding_percent.max(0)) / 100.0;
+        let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
+        turn.mul_f32(BATCH_TOLL * booked * crowding / self.batch_rows(now).max(1.0))
     }
 
     /// How long one more job would queue, or `None` if we have lost track of its batches.

@@ -238,9 +238,11 @@ impl Servers {
     }
 
     /// The server has ended the job.
-    pub fn land(&mut self, id: LinkId, job: JobId) -> Option<Flight> {
+    pub fn land(&mut self, id: LinkId, job: JobId, now: Time) -> Option<Flight> {
         let flight = self.link_mut(id)?.land(job)?;
-        self.stall_risk += (f32::from(flight.stalled) - self.stall_risk) / STALL_WINDOW;
+        // A busy machine pauses often and briefly, which costs nothing and should buy no redundancy.
+        let is_lost = flight.stalled && now > flight.expires;
+        self.stall_risk += (f32::from(is_lost) - self.stall_risk) / STALL_WINDOW;
         Some(flight)
     }
 
@@ -380,7 +382,7 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).count()
     }
 
-    /// The chance that a job's server stalls under it.
+    /// The chance that a job's server stalls under it, until it is too late.
     pub fn stall_risk(&self) -> f32 {
         self.stall_risk.max(LEAST_STALL_RISK)
     }

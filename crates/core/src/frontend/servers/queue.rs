@@ -23,6 +23,10 @@ impl Queue {
         self.opens
     }
 
+    pub fn booked(&self) -> u16 {
+        self.booked
+    }
+
     /// On a server whose lanes work apart, one comes free every so often.
     pub fn add_to_lane(&mut self, lanes: u16, turn: Duration, now: Time) {
         self.room = self.room.saturating_sub(1);

@@ -10,7 +10,10 @@ use crate::{Digest, Time};
 
 /// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
 /// It may well be idle, and if it is not, it says so at once.
-const UNKNOWN_WAIT: f32 = 0.2;
+const UNKNOWN_WAIT: f32 = 0.3;
+/// A server that we have not heard from for a turn is ranked as this much fuller. It may have frozen
+/// meanwhile, and it would owe us heartbeats that a server with our other jobs sends already.
+const UNHEARD: f32 = 0.25;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -45,7 +48,7 @@ struct Cost {
     too_full: bool,
     has_overdue_job: bool,
     rack_mates: usize,
-    wait: Duration,
+    delay: Duration,
     load: f32,
 }
 
@@ -54,8 +57,8 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
     let Needs { turn, blind, .. } = *needs;
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
-        // Our own jobs count twice. They are never out of date, and pile up on a stalled server.
-        let own = if blind { 0.0 } else { link.flights().len() as f32 / f32::from(link.lanes) };
+        let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
+        let toll = if blind { Duration::ZERO } else { link.batch_toll(turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let cost = Cost {
             suspect: link.condition.is_suspect(),
@@ -63,9 +66,9 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
             has_overdue_job: link.has_overdue_job(),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            wait: wait.unwrap_or(turn.mul_f32(UNKNOWN_WAIT)),
+            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            load: fullness + own + rng.random::<f32>() * 1e-3,
+            load: fullness + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
         };
         (
             cost,
