@@ -820,6 +820,7 @@ impl<C: Code, T> Frontend<C, T> {
             (None, Some(_)) if task.role.is_parity() && !task.may_have_run => {
                 let group = task.group.take().expect("it has one");
                 self.dissolve(group);
+                return self.finish(id, Err(refusal), now);
             }
             (None, Some(group)) if task.role.is_parity() => group.lose_parity(),
             _ => {}
