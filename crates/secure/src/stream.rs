@@ -68,15 +68,30 @@ impl AsRawFd for Stream {
     }
 }
 
+/// Notes a short read, which saves the read that would find nothing.
+struct Draining<'a> {
+    socket: &'a mut TcpStream,
+    is_empty: bool,
+}
+
+impl Read for Draining<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.socket.read(buffer).inspect(|&read| self.is_empty = read < buffer.len())
+    }
+}
+
 impl Tls {
     fn read(&mut self, socket: &mut TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut filled = 0;
+        let (mut socket, mut filled) = (Draining { socket, is_empty: false }, 0);
         while filled < buffer.len() {
             let step = match self.session.reader().read(&mut buffer[filled..]) {
                 Ok(0) => break,
                 Ok(read) => Ok(read),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    self.pull(socket).map(|()| 0)
+                    if socket.is_empty && filled > 0 {
+                        break;
+                    }
+                    self.pull(&mut socket).map(|()| 0)
                 }
                 Err(error) => Err(error),
             };
@@ -92,7 +107,7 @@ impl Tls {
         Ok(filled)
     }
 
-    fn pull(&mut self, socket: &mut TcpStream) -> io::Result<()> {
+    fn pull(&mut self, socket: &mut impl Read) -> io::Result<()> {
         self.session.read_tls(socket)?;
         let decrypted = self.session.process_new_packets();
         decrypted.map(drop).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
