@@ -223,3 +223,22 @@ def test_no_thread_is_so_starved_that_a_killed_frontend_keeps_its_clients_waitin
     for thread in map(int, os.listdir(f"/proc/{pid}/task")):
         assert os.sched_getscheduler(thread) == os.sched_getscheduler(pid)
         assert os.getpriority(os.PRIO_PROCESS, thread) <= os.getpriority(os.PRIO_PROCESS, pid) + 5
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["new connection", "open connection"])
+def test_a_request_that_waited_out_its_time_in_the_socket_is_refused(fleet, images, is_new):
+    def send(connection, timeout_us):
+        body = json.dumps(json_request(images[:1], {"timeout": timeout_us})).encode()
+        connection.sendall(post_head(len(body)) + body)
+
+    with connect(fleet.http) as old:
+        send(old, 20_000_000)
+        assert read_response(old)[0] == 200
+        with frozen(*fleet.pids("frontends")):
+            connection = connect(fleet.http) if is_new else old
+            time.sleep(0.5)
+            send(connection, 500_000)
+            time.sleep(0.7)
+        with connection:
+            status, body = read_response(connection)
+    assert (status, body["reason"]) == (504, "deadline")

@@ -1,10 +1,11 @@
-//! The one thread that serves queries, and how eagerly it wakes.
+//! The one thread that serves queries and how eagerly it wakes, and the one that shakes hands.
 
 use std::cell::Cell;
 use std::io;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 thread_local! {
@@ -23,6 +24,17 @@ pub fn build(gather: Duration) -> io::Result<Runtime> {
         });
     }
     builder.enable_all().build()
+}
+
+/// Where connections are opened. A TLS handshake costs as much as ten queries, and they come in
+/// hundreds just when a frontend is behind: its clients open more connections, and it more links.
+pub(crate) fn handshakes() -> &'static Handle {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("handshakes").enable_all().build();
+        runtime.expect("a frontend can start a thread")
+    });
+    RUNTIME.handle()
 }
 
 /// Ends at SIGTERM or SIGINT.

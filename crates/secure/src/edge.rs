@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rustls::ServerConfig;
 use rustls::sign::SingleCertAndKey;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -15,6 +15,7 @@ use crate::certificates::{follow, identity, provider};
 use crate::reload::Reloading;
 
 /// What one listener shows its clients.
+#[derive(Clone)]
 pub struct EdgeTls(Reloading<ServerConfig>);
 
 impl EdgeTls {
@@ -32,7 +33,10 @@ impl EdgeTls {
     }
 
     /// Takes as long as the client does, so it needs a time-out around it.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<TlsStream<S>> {
         let acceptor = TlsAcceptor::from(self.0.get().clone());
         acceptor.accept(socket).await
     }

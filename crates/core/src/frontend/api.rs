@@ -126,7 +126,7 @@ pub struct Reconstruction<I> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("the model servers are full; retry later, or add servers")]
+    #[error("the model servers are full, or this frontend is; retry later, or add more of them")]
     Overloaded,
     #[error("no model server with this version is reachable; retry later, or check the servers")]
     Unavailable,

@@ -207,6 +207,11 @@ impl<C: Code, T> Frontend<C, T> {
         self.servers.holding(bundle) > 0
     }
 
+    /// How long a query for this bundle usually takes, once that has been measured.
+    pub fn service_time(&self, bundle: Digest) -> Option<Duration> {
+        Some(self.versions.get(bundle)?.latency.measured(Role::Model)?.median)
+    }
+
     /// `None` if no healthy server holds this bundle.
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
         self.servers.room(bundle, now)

@@ -22,10 +22,12 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
 use super::encoder::Encoder;
+use super::lag::Lag;
 use super::report::Reporter;
 use super::shares::{Counted, Shares};
 use super::tracer::{Ticket, Tracer};
 use super::{Prediction, Reconstructed};
+use crate::runtime;
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
 const COMMANDS_PER_TURN: usize = 128;
@@ -34,7 +36,8 @@ const CATCH_UP_ROUNDS: usize = 3;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is a query")]
 pub enum Command {
-    Query(Query<Bundle, Client>),
+    /// And when it was submitted.
+    Query(Query<Bundle, Client>, Time),
     /// Some client has closed its end of [`Client::reply`].
     ClientGone,
     CanServe(Digest, oneshot::Sender<bool>),
@@ -69,6 +72,7 @@ pub struct Driver {
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
+    lag: Lag,
     shares: Shares,
     encoder: Encoder,
     audit: Audit,
@@ -88,6 +92,7 @@ impl Driver {
             peers: HashMap::new(),
             dialer,
             dials: JoinSet::new(),
+            lag: Lag::default(),
             shares: Shares::default(),
             encoder: Encoder::default(),
             audit,
@@ -112,6 +117,9 @@ impl Driver {
                 count = inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if open => {
                     open = count > 0;
                     commands.drain(..).try_for_each(|command| self.execute(command))?;
+                    if count < COMMANDS_PER_TURN {
+                        self.lag.end_round();
+                    }
                 }
                 Some(encoded) = self.encoder.release() => {
                     let (link, messages) = encoded?;
@@ -131,20 +139,11 @@ impl Driver {
 
     fn execute(&mut self, command: Command) -> io::Result<()> {
         match command {
-            Command::Query(query) if query.client.reply.is_closed() => {}
-            Command::Query(mut query) => {
+            Command::Query(query, _) if query.client.reply.is_closed() => {}
+            Command::Query(query, submitted) => {
                 let now = self.catch_up()?;
-                match self.shares.admit(query.tenant, || self.core.room(query.code.digest(), now)) {
-                    Ok(counted) => query.client.counted = counted,
-                    Err(refusal) => {
-                        _ = query.client.reply.send((Err(refusal), None));
-                        return Ok(());
-                    }
-                }
-                if let Some(tracer) = &mut self.tracer {
-                    tracer.admitted(&mut query.client.ticket, now);
-                }
-                self.handle(Event::Query(query), now);
+                self.lag.record(now - submitted);
+                self.admit(query, now);
             }
             Command::ClientGone => self.clients_have_gone = true,
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
@@ -159,6 +158,26 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    fn admit(&mut self, mut query: Query<Bundle, Client>, now: Time) {
+        let bundle = query.code.digest();
+        let service_time = || self.core.service_time(bundle).unwrap_or_default();
+        let admitted = if self.lag.sheds(query.deadline - now, service_time) {
+            self.reporter.shed();
+            Err(Refusal::Overloaded)
+        } else {
+            self.shares.admit(query.tenant, || self.core.room(bundle, now))
+        };
+        match admitted {
+            Ok(counted) => query.client.counted = counted,
+            Err(refusal) => return drop(query.client.reply.send((Err(refusal), None))),
+        }
+        if let Some(tracer) = &mut self.tracer {
+            tracer.admitted(&mut query.client.ticket, now);
+        }
+        query.deadline = query.deadline - self.lag.way_back();
+        self.handle(Event::Query(query), now);
     }
 
     fn end_turn(&mut self) -> io::Result<()> {
@@ -239,7 +258,8 @@ impl Driver {
             match action {
                 Action::Connect { link, address } => {
                     let socket = dial(self.dialer.clone(), Arc::clone(&address));
-                    let dialling = self.dials.spawn(async move { (link, socket.await) });
+                    let dialled = async move { (link, socket.await) };
+                    let dialling = self.dials.spawn_on(dialled, runtime::handshakes());
                     self.peers.insert(link, Peer { address, dialling });
                 }
                 Action::Disconnect(link, why) => {

@@ -6,6 +6,7 @@
 mod audit;
 mod driver;
 mod encoder;
+mod lag;
 mod meter;
 mod report;
 mod shares;
@@ -110,7 +111,7 @@ impl Dispatcher {
         } = request;
         let (claim, on_sent) = tracking.map(|it| (it.claim, it.on_sent)).unzip();
         let (reply, response) = oneshot::channel();
-        self.send(Command::Query(Query {
+        let query = Query {
             client: Client {
                 reply,
                 bundle: Arc::clone(&bundle),
@@ -125,7 +126,8 @@ impl Dispatcher {
             exact_only,
             min_confidence,
             claim,
-        }));
+        };
+        self.send(Command::Query(query, tailcut_wire::now()));
         let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {
             let (outcome, written) = awaited.response().await?;

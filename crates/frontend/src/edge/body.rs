@@ -28,9 +28,10 @@ impl Edge {
     pub(super) async fn read_body(
         &self,
         body: impl Body<Data = Bytes>,
-        Caller { tenant, arrived }: Caller,
+        Caller { tenant, .. }: Caller,
     ) -> Result<Bytes, Error> {
-        let until = arrived + self.settings.read_timeout();
+        // Not from its arrival: the time that it waited for us is no stall of the client's.
+        let until = Instant::now() + self.settings.read_timeout();
         let reading = collect(body, self.settings.max_body_bytes(), self.memory_of(tenant).lease());
         tokio::time::timeout_at(until.into(), reading).await.unwrap_or_else(|_| {
             let advice = format!(

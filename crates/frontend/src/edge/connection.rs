@@ -21,9 +21,11 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::activity::{Activity, Observer, State, Watched};
+use super::arrival::{Arrival, Stamped, stamp_packets};
 use super::error::{Error, Reason};
 use super::hangup::SharedSocket;
 use super::{Edge, grpc, http, relay};
+use crate::runtime;
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -57,6 +59,7 @@ pub enum Protocol {
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    stamp_packets(&socket);
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -131,15 +134,22 @@ impl Acceptor {
         };
         let this = self.clone();
         tokio::spawn(async move {
-            match this.edge.access.tls(protocol) {
-                None => this.serve(socket, protocol).await,
-                Some(tls) => Box::pin(this.serve_tls(socket, protocol, tls)).await,
+            let (socket, arrival) = Stamped::new(socket);
+            match this.edge.access.tls(protocol).cloned() {
+                None => this.serve(socket, &arrival, protocol).await,
+                Some(tls) => Box::pin(this.serve_tls(socket, &arrival, protocol, tls)).await,
             }
             drop(place);
         });
     }
 
-    async fn serve_tls(&self, mut socket: TcpStream, protocol: Protocol, tls: &EdgeTls) {
+    async fn serve_tls(
+        &self,
+        mut socket: Stamped,
+        arrival: &Arrival,
+        protocol: Protocol,
+        tls: EdgeTls,
+    ) {
         let handshake = async move {
             let mut first = [0];
             socket.peek(&mut first).await.ok()?;
@@ -152,16 +162,17 @@ impl Acceptor {
             tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
         };
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
-        if let Ok(Some(socket)) = timeout(self.edge.settings.read_timeout(), handshake).await {
-            self.serve(socket, protocol).await;
+        let handshake = timeout(self.edge.settings.read_timeout(), handshake);
+        if let Ok(Ok(Some(socket))) = runtime::handshakes().spawn(handshake).await {
+            self.serve(socket, arrival, protocol).await;
         }
     }
 
-    async fn serve(&self, mut socket: impl Socket, protocol: Protocol) {
+    async fn serve(&self, mut socket: impl Socket, arrival: &Arrival, protocol: Protocol) {
         match protocol {
-            Protocol::Http => self.serve_http(&mut socket).await,
+            Protocol::Http => self.serve_http(&mut socket, arrival).await,
             // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
-            Protocol::Grpc => Box::pin(self.serve_grpc(&mut socket)).await,
+            Protocol::Grpc => Box::pin(self.serve_grpc(&mut socket, arrival)).await,
         }
         let _ = timeout(self.edge.settings.read_timeout(), linger(socket)).await;
     }
@@ -184,13 +195,13 @@ impl Acceptor {
         });
     }
 
-    async fn serve_http(&self, socket: &mut impl Socket) {
+    async fn serve_http(&self, socket: &mut impl Socket, arrival: &Arrival) {
         let activity = Arc::new(Activity::default());
         let shared = &SharedSocket::new(socket);
         let mut socket = shared;
         let is_proxy = &AtomicBool::new(false);
         let service = service_fn(|request| {
-            let (arrived, busy) = (Instant::now(), activity.start_request());
+            let (arrived, busy) = (arrival.get(), activity.start_request());
             async move {
                 let _busy = busy;
                 if let Some(response) = relay::upgrade(&request) {
@@ -198,6 +209,8 @@ impl Acceptor {
                     return Ok(response);
                 }
                 let mut response = http::handle(&self.edge, request, arrived, shared.gone()).await;
+                // A pipelined request has been waiting for this one, and not for us.
+                arrival.advance_to(Instant::now());
                 if self.edge.draining.load(Relaxed) {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
@@ -227,10 +240,10 @@ impl Acceptor {
         }
     }
 
-    async fn serve_grpc(&self, socket: &mut impl Socket) {
+    async fn serve_grpc(&self, socket: &mut impl Socket, arrival: &Arrival) {
         let activity = Arc::new(Activity::default());
         let service = service_fn(|mut request| {
-            let (arrived, busy) = (Instant::now(), activity.start_request());
+            let (arrived, busy) = (arrival.get(), activity.start_request());
             if grpc::is_stream(&request) {
                 let (_busy, stopping) = (activity.start_request().into(), self.stopping.clone());
                 request.extensions_mut().insert(grpc::StreamContext { _busy, stopping });

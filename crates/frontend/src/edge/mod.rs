@@ -2,8 +2,9 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. [`connection`] accepts its socket, and closes it if the client stalls. [`access`] holds the
-//!    keys for TLS, and checks its token. A proxy's connection goes on to [`relay`].
+//! 1. [`connection`] accepts its socket, and closes it if the client stalls. Its time counts from its
+//!    [`arrival`]. [`access`] holds the keys for TLS, and checks its token. A proxy's connection goes
+//!    on to [`relay`].
 //! 2. [`body`] reads its bytes, within bounds of size, time and [`memory`].
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
 //!    would take long.
@@ -17,6 +18,7 @@
 
 mod access;
 mod activity;
+mod arrival;
 mod batch;
 mod body;
 mod connection;

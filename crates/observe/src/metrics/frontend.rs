@@ -20,6 +20,9 @@ pub struct FrontendSnapshot {
     pub stats: Stats,
     pub cut_offs: BTreeMap<String, u64>,
     pub cover: f32,
+    /// Queries refused because the frontend itself was behind.
+    #[serde(default)]
+    pub shed: u64,
     /// On the links to servers.
     #[serde(default)]
     pub bytes_sent: u64,
@@ -104,6 +107,8 @@ impl FrontendSnapshot {
         for (reason, count) in &self.errors {
             errors.with(&[("reason", reason)], *count);
         }
+        text.counter("tailcut_shed_total", "Queries refused because this frontend was behind.")
+            .with(&[], self.shed);
     }
 
     fn write_groups(&self, text: &mut Text) {
