@@ -34,6 +34,9 @@ pub struct Member {
 }
 
 impl Member {
+    /// How every frontend's key starts.
+    pub(crate) const FRONTEND_KEYS: &str = "frontend-";
+
     pub fn server(name: &str, address: &str, rack: &str) -> Self {
         Self {
             kind: Kind::Server,
@@ -57,7 +60,7 @@ impl Member {
     pub(crate) fn key(&self) -> String {
         match self.kind {
             Kind::Server => format!("server-{}", self.name),
-            Kind::Frontend => format!("frontend-{}", self.name),
+            Kind::Frontend => format!("{}{}", Self::FRONTEND_KEYS, self.name),
         }
     }
 }

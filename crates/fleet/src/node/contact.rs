@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Host;
 use super::registration::Standing;
+use crate::Member;
 use crate::store::{Section, Store};
-use crate::{Kind, Member};
 
 /// A frontend dials a new server within a second.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
@@ -44,8 +44,16 @@ pub async fn await_frontend(
     contact.send_replace(Contact::Settled);
 }
 
+/// Every server asks this as it starts. If each read the whole list, starting a fleet would cost the
+/// store the square of its size.
 async fn may_have_frontends(store: &dyn Store) -> bool {
-    let Ok(entries) = store.list(Section::Members).await else { return true };
-    let mut members = entries.values().filter_map(|json| serde_json::from_str::<Member>(json).ok());
-    members.any(|member| member.kind == Kind::Frontend && !member.leaving)
+    let stays = |json: &String| serde_json::from_str::<Member>(json).is_ok_and(|it| !it.leaving);
+    for most in [1, usize::MAX] {
+        match store.list_some(Section::Members, Member::FRONTEND_KEYS, most).await {
+            Ok(frontends) if frontends.is_empty() => break,
+            Ok(frontends) if !frontends.values().any(stays) => {}
+            _ => return true,
+        }
+    }
+    false
 }

@@ -185,6 +185,16 @@ impl Store for Etcd {
         Ok(self.snapshot(&self.prefix(section)).await?.0)
     }
 
+    async fn list_some(&self, section: Section, prefix: &str, most: usize) -> Result<Entries> {
+        let section = self.prefix(section);
+        let keys = &*format!("{section}{prefix}");
+        // To etcd, a limit of 0 is none.
+        let options = &GetOptions::new().with_prefix().with_limit(most.try_into().unwrap_or(0));
+        let reply =
+            self.call(|mut client| async move { client.get(keys, Some(options.clone())).await });
+        Ok(reply.await?.kvs().iter().map(|pair| entry(&section, pair)).collect())
+    }
+
     async fn swap(
         &self,
         section: Section,
