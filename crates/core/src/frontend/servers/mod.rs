@@ -15,6 +15,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
+use rustc_hash::FxHashMap;
 
 use super::{Disconnect, Health, LinkId, Room};
 use crate::protocol::{JobId, Load};
@@ -50,6 +51,8 @@ const STALL_WINDOW: f32 = 8192.0;
 pub struct Servers {
     frontend: Arc<str>,
     links: Vec<Link>,
+    /// Where each is in `links`. A hot frontend has hundreds, and looks one up for every message.
+    index: FxHashMap<LinkId, usize>,
     ring: Arc<Ring>,
     /// What each of the ring's pools has dealt us, as far as we have needed to know.
     hands: Vec<Vec<ServerInfo>>,
@@ -89,6 +92,7 @@ impl Servers {
         Self {
             frontend,
             links: Vec::new(),
+            index: FxHashMap::default(),
             ring: Arc::default(),
             hands: Vec::new(),
             racks: Vec::new(),
@@ -150,17 +154,20 @@ impl Servers {
         }
         let unwanted = self.links.extract_if(.., |link| !link.wanted && link.flights().is_empty());
         let open = unwanted.filter(|link| !matches!(link.state, State::Down { .. }));
-        open.map(|link| link.id).collect()
+        let open = open.map(|link| link.id).collect();
+        self.index.clear();
+        self.index.extend(self.links.iter().enumerate().map(|(index, link)| (link.id, index)));
+        open
     }
 
     /// Returns the jobs that were lost with the link.
     pub fn link_down(&mut self, id: LinkId, now: Time) -> Vec<Flight> {
-        let Some(link) = self.links.iter_mut().find(|link| link.id == id) else {
-            return Vec::new();
-        };
+        let Some(index) = self.index.remove(&id) else { return Vec::new() };
+        let link = &mut self.links[index];
         let wait = (FIRST_RETRY * (1 << link.failures.min(8))).min(SLOWEST_RETRY);
         self.last_link += 1;
         link.id = LinkId(self.last_link);
+        self.index.insert(link.id, index);
         link.state = State::Down { retry_at: now + wait };
         link.failures = link.failures.saturating_add(1);
         link.lose_flights()
@@ -207,6 +214,7 @@ impl Servers {
                     self.racks.len() - 1
                 });
             self.last_link += 1;
+            self.index.insert(LinkId(self.last_link), self.links.len());
             self.links.push(Link::new(LinkId(self.last_link), server.clone(), rack as u32, now));
             self.links.len() - 1
         });
@@ -214,11 +222,11 @@ impl Servers {
     }
 
     fn link(&self, id: LinkId) -> Option<&Link> {
-        self.links.iter().find(|link| link.id == id)
+        Some(&self.links[*self.index.get(&id)?])
     }
 
     fn link_mut(&mut self, id: LinkId) -> Option<&mut Link> {
-        self.links.iter_mut().find(|link| link.id == id)
+        Some(&mut self.links[*self.index.get(&id)?])
     }
 }
 

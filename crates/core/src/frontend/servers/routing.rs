@@ -15,6 +15,10 @@ const UNKNOWN_WAIT: f32 = 0.3;
 /// meanwhile, and it would owe us heartbeats that a server with our other jobs sends already.
 const UNHEARD: f32 = 0.25;
 
+/// A hot frontend has hundreds of links. It compares only this many, if one of them has nothing
+/// against it.
+const ENOUGH_CHOICE: usize = 32;
+
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
 pub struct Needs<'a> {
@@ -52,9 +56,19 @@ struct Cost {
     load: f32,
 }
 
+impl Cost {
+    /// Whether no other server could be better, but by being a little emptier.
+    fn is_flawless(&self) -> bool {
+        let has_flaw = self.suspect || self.leaving || self.too_full || self.has_overdue_job;
+        !has_flaw && self.rack_mates == 0 && self.wait.is_zero()
+    }
+}
+
 /// The best server that runs no other part of the job's group.
 pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
     let Needs { turn, blind, .. } = *needs;
+    let first = if links.len() > ENOUGH_CHOICE { rng.random_range(0..links.len()) } else { 0 };
+    let links = links[first..].iter().chain(&links[..first]);
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
         let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
@@ -81,7 +95,16 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
     };
     let taken =
         |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
-    let rated =
-        links.iter().filter(|link| link.serves(needs.bundle) && !taken(link.id)).map(&mut cost);
-    Some(rated.reduce(|best, next| if next.0 < best.0 { next } else { best })?.1)
+    let mut rated =
+        links.filter(|link| link.serves(needs.bundle) && !taken(link.id)).map(&mut cost);
+    let mut best = rated.next()?;
+    for (compared, next) in (2..).zip(rated) {
+        if next.0 < best.0 {
+            best = next;
+        }
+        if compared >= ENOUGH_CHOICE && best.0.is_flawless() {
+            break;
+        }
+    }
+    Some(best.1)
 }
