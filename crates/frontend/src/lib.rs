@@ -1,8 +1,8 @@
 //! The frontend process. A request enters at the [`edge`], the [`catalog`] names the version that
 //! must answer it, and [`dispatch`] gets that answer from the model servers.
 //!
-//! All of it shares one thread, so a query changes hands without a lock or a wake-up. For more
-//! cores, run more frontends.
+//! All of it shares one thread, so a query changes hands without a wake-up. While that thread is
+//! busy, `dispatch` takes a second. For more cores than two, run more frontends.
 
 pub mod catalog;
 mod command;

@@ -1,4 +1,4 @@
-//! The one thread that serves queries and how eagerly it wakes, and the one that shakes hands.
+//! The thread that serves queries and how eagerly it wakes, and the two that take work off it.
 
 use std::cell::Cell;
 use std::io;
@@ -29,12 +29,20 @@ pub fn build(gather: Duration) -> io::Result<Runtime> {
 /// Where connections are opened. A TLS handshake costs as much as ten queries, and they come in
 /// hundreds just when a frontend is behind: its clients open more connections, and it more links.
 pub(crate) fn handshakes() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name("handshakes").enable_all().build();
-        runtime.expect("a frontend can start a thread")
-    });
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("handshakes"));
     RUNTIME.handle()
+}
+
+/// Where the dispatch task runs while the frontend is busy.
+pub(crate) fn dispatch() -> &'static Handle {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
+    RUNTIME.handle()
+}
+
+fn on_one_thread(name: &str) -> Runtime {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+    runtime.expect("a frontend can start a thread")
 }
 
 /// Ends at SIGTERM or SIGINT.

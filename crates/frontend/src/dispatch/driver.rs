@@ -9,7 +9,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
     Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId, Suspect,
 };
-use tailcut_core::protocol::{Job, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
@@ -67,11 +67,15 @@ struct Peer {
 }
 
 pub struct Driver {
+    inbox: mpsc::UnboundedReceiver<Command>,
+    is_open: bool,
     core: Frontend<Bundle, Client>,
     links: Links<ToFrontend<Output>, Stream>,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
+    /// Jobs of this turn whose clients want to hear that they have left.
+    tracked: Vec<(LinkId, JobId)>,
     lag: Lag,
     shares: Shares,
     encoder: Encoder,
@@ -84,14 +88,22 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(config: Config, dialer: Dialer, audit: Audit) -> io::Result<Self> {
+    pub fn new(
+        config: Config,
+        dialer: Dialer,
+        audit: Audit,
+        inbox: mpsc::UnboundedReceiver<Command>,
+    ) -> io::Result<Self> {
         let (core, links) = (Frontend::new(config), Links::new()?);
         Ok(Self {
+            inbox,
+            is_open: true,
             core,
             links,
             peers: HashMap::new(),
             dialer,
             dials: JoinSet::new(),
+            tracked: Vec::new(),
             lag: Lag::default(),
             shares: Shares::default(),
             encoder: Encoder::default(),
@@ -103,19 +115,24 @@ impl Driver {
         })
     }
 
-    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) -> io::Result<()> {
+    /// Whether no command can come, and every query has had its response.
+    pub fn is_done(&self) -> bool {
+        !self.is_open && self.core.is_idle()
+    }
+
+    /// Runs until it is done, or `stop` says so between two turns. It can go on in any runtime.
+    pub async fn run_until(&mut self, mut stop: impl FnMut() -> bool) -> io::Result<()> {
         let readiness = watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
-        let mut open = true;
-        while open || !self.core.is_idle() {
+        while !self.is_done() && !stop() {
             tokio::select! {
                 ready = readiness.readable() => {
                     ready?.clear_ready();
                     self.links.check()?;
                     self.hear();
                 }
-                count = inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if open => {
-                    open = count > 0;
+                count = self.inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if self.is_open => {
+                    self.is_open = count > 0;
                     commands.drain(..).try_for_each(|command| self.execute(command))?;
                     if count < COMMANDS_PER_TURN {
                         self.lag.end_round();
@@ -192,10 +209,21 @@ impl Driver {
         loop {
             self.links.end_turn(self.core.next_tick())?;
             if !self.links.has_events() {
+                self.tell_of_tracked_jobs();
                 return Ok(());
             }
             // A write failed, and that link's jobs must go elsewhere.
             self.hear();
+        }
+    }
+
+    fn tell_of_tracked_jobs(&mut self) {
+        for (link, job) in self.tracked.drain(..) {
+            if let Some(status) = self.core.job_status(link, job)
+                && let Some(Client { on_sent: Some(on_sent), .. }) = status.client
+            {
+                on_sent(ServerId::of(&status.server.address));
+            }
         }
     }
 
@@ -285,11 +313,8 @@ impl Driver {
                     {
                         tracer.sent(link, job.id, status, now);
                     }
-                    if let ToServer::Run(Job { id, keep: Some(_), .. }) = message
-                        && let Some(status) = self.core.job_status(link, id)
-                        && let Some(Client { on_sent: Some(on_sent), .. }) = status.client
-                    {
-                        on_sent(ServerId::of(&status.server.address));
+                    if let ToServer::Run(Job { id, keep: Some(_), .. }) = message {
+                        self.tracked.push((link, id));
                     }
                     if let Some(message) = self.encoder.hold(link, message) {
                         self.links.send(link.0, &message);

@@ -8,6 +8,7 @@ mod driver;
 mod encoder;
 mod lag;
 mod meter;
+mod placement;
 mod report;
 mod shares;
 mod tracer;
@@ -50,7 +51,7 @@ pub struct Request {
 
 pub struct Tracking {
     pub claim: Claim,
-    /// Called for each job. What it wakes runs only after the job has been written to its server.
+    /// Called for each job, once it has been written to its server.
     pub on_sent: Box<dyn Fn(ServerId) + Send>,
 }
 
@@ -87,9 +88,9 @@ impl Dispatcher {
     ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
         let audit = Audit::open(&config.name, audit_log)?;
         let (commands, inbox) = mpsc::unbounded_channel();
-        let driver = Driver::new(config, dialer, audit)?;
+        let driver = Driver::new(config, dialer, audit, inbox)?;
         let suspects = driver.suspects.subscribe();
-        let task = tokio::spawn(driver.run(inbox));
+        let task = tokio::spawn(placement::run(driver));
         Ok((Self { commands, suspects, meter: Arc::default() }, task))
     }
 
