@@ -44,6 +44,7 @@ def start_etcd(folder: Path, host: str) -> subprocess.Popen:
     subprocess.run(script, cwd=folder, check=True, capture_output=True)
     command = [ETCD, f"--data-dir={folder}/data", f"--listen-peer-urls=http://{host}:23800"]
     command += [f"--{it}-client-urls=https://{host}:23790" for it in ("listen", "advertise")]
+    command += [f"--listen-metrics-urls=http://{host}:23810"]
     files = {"cert": "tls.crt", "key": "tls.key", "trusted-ca": "ca.crt"}
     command += [f"--{flag}-file={folder}/etcd/{name}" for flag, name in files.items()]
     return subprocess.Popen([*command, "--client-cert-auth"], stderr=subprocess.DEVNULL)
