@@ -60,7 +60,7 @@ impl Cost {
     /// Whether no other server could be better, but by being a little emptier.
     fn is_flawless(&self) -> bool {
         let has_flaw = self.suspect || self.leaving || self.too_full || self.has_overdue_job;
-        !has_flaw && self.rack_mates == 0 && self.wait.is_zero()
+        !has_flaw && self.rack_mates == 0 && self.delay.is_zero()
     }
 }
 
