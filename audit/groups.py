@@ -98,28 +98,18 @@ def _check_line(line, requests, versions, seats):
         yield "tenants apart", f"has members of {sorted(tenants)}"
 
 
-def _leeway(version, images, slot, size, right) -> np.ndarray:
-    """A window that was shrunk is known only to a grey level. This is what that can change."""
-    if "window" not in size or size["window"][2:] == size["tile"]:
-        return np.zeros(len(right))
-    noise = np.random.default_rng(0).choice((-1, 1), (2, *size["tile"]))
-    nearby = [version.rebuild(images, slot, size, nudge) for nudge in (-1, 1, *noise)]
-    return np.abs(np.array(nearby) - right).max((0, 2))
-
-
 def _compute_again(version, size, slot, claims, counts):
     names, images, confidences, probabilities = map(np.array, zip(*claims, strict=True))
     size = version.sizes[size]
     right = version.rebuild(images, slot, size)
-    leeway = _leeway(version, images, slot, size, right)
     # A photo's answer has only its top classes.
     errors = np.where(probabilities == UNSEEN, 0, np.abs(probabilities - right)).max(1)
-    for name, error, allowed in zip(names, errors, TOLERANCE + leeway, strict=True):
-        if not error <= allowed:
+    for name, error in zip(names, errors, strict=True):
+        if not error <= TOLERANCE:
             yield "own group", f"group {name} of {version.model}: a score is off by {error:.5f}"
     # The curve from gap to confidence rises up to about twice as fast as the gap.
     errors = np.abs(confidences - version.confidence(right, size))
-    for name in names[~(errors <= 10 * (TOLERANCE + leeway))]:
+    for name in names[~(errors <= 10 * TOLERANCE)]:
         yield "confidence", f"group {name} of {version.model}: its confidence is not the manifest's"
     agreeing = version.agree(probabilities, version.scores[images[:, slot]])
     counts["reconstructions computed again"] += len(names)

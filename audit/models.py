@@ -148,7 +148,7 @@ def _quantise(source, target):
 def _set_sizes(path: Path):
     """Times measured on a model of microseconds say nothing of the delay that stands in for it.
 
-    And only a plain crop can be computed again exactly, so all but groups of three get one.
+    Groups of three get a shrunken window, and the others a plain crop.
     """
     manifest = json.loads(path.read_text())
     for size in manifest["code"]["sizes"]:

@@ -105,10 +105,9 @@ class Version:
         curves = list(enumerate(self.code["confidence"], 1))[::-1]
         return [{"members": count, "confidence": curve} for count, curve in curves]
 
-    def rebuild(self, groups: np.ndarray, slot: int, size: dict, nudge=0) -> np.ndarray:
+    def rebuild(self, groups: np.ndarray, slot: int, size: dict) -> np.ndarray:
         """The probabilities of the member in `slot`, for each row of image numbers."""
-        tiles = self._tiles(self.images[groups.ravel()], size)
-        tiles = np.uint8(np.clip(tiles + nudge, 0, 255))
+        tiles = np.uint8(self._tiles(self.images[groups.ravel()], size))
         pairs = self._run_parity(tiles.reshape(*groups.shape, *tiles.shape[1:]))
         known, classes = np.zeros_like(pairs), self.output["classes"]
         for member in set(range(groups.shape[1])) - {slot}:
@@ -143,10 +142,8 @@ class Version:
         top, left, height, width = size["window"]
         if size["tile"] == [height, width]:
             return images[:, :, top : top + height, left : left + width]
-        images = images.astype(float)
-        down = _catmull_rom(images.shape[2], top, height, size["tile"][0])
-        across = _catmull_rom(images.shape[3], left, width, size["tile"][1])
-        return np.rint(np.rint(down @ images).clip(0, 255) @ across.T).clip(0, 255)
+        shrunk = _shrink(images.swapaxes(2, 3), top, height, size["tile"][0]).swapaxes(2, 3)
+        return _shrink(shrunk, left, width, size["tile"][1])
 
     def _run_parity(self, tiles: np.ndarray) -> np.ndarray:
         session = _session((self.bundle / "parity.onnx").read_bytes())
@@ -159,13 +156,20 @@ class Version:
         return session.run(["pairs"], {"parity": mosaic, "present": present})[0]
 
 
-def _catmull_rom(pixels: int, start: int, length: int, count: int) -> np.ndarray:
-    """Each new pixel's weights along one axis."""
-    places = start + (np.arange(count)[:, None] + 0.5) * length / count - 0.5
-    far = np.abs(np.arange(pixels) - places)
-    inner, outer = (1.5 * far - 2.5) * far**2 + 1, ((-0.5 * far + 2.5) * far - 4) * far + 2
+def _shrink(images: np.ndarray, start: int, length: int, count: int) -> np.ndarray:
+    """Along the last axis. Floats hold these whole numbers exactly, and multiply faster."""
+    places = start + (np.arange(count)[:, None] + 0.5) * (length / count) - 0.5
+    far = np.abs(np.arange(images.shape[-1]) - places)
+    inner, outer = (1.5 * far - 2.5) * far * far + 1, -0.5 * (((far - 5) * far + 8) * far - 4)
     weights = np.select([far < 1, far < 2], [inner, outer])
-    return weights / weights.sum(1, keepdims=True)
+    weights /= weights.cumsum(1)[:, -1:]
+    one = 2**15 if _rounded(weights.max() * 2**15) < 2**15 else 2**14
+    return ((images @ _rounded(weights * one).T + one // 2) // one).clip(0, 255)
+
+
+def _rounded(values):
+    """With halves away from zero."""
+    return np.trunc(values + np.copysign(0.5, values))
 
 
 def _values_of(slot: int, classes: int, k=4) -> list[int]:
