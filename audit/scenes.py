@@ -62,15 +62,20 @@ class Scenes:
         self.venue.models_open.value = True
 
     def send_nan(self):
-        # By docs/trust.md, under `parm` a reconstruction may come before the NaN does.
-        for door in (each.door for each in self.fleet.frontends if each.policy != "parm"):
+        for frontend in self.fleet.frontends:
+            for options in ({"exact_only": True}, {}):
 
-            def outcome(door=door):
-                exchange = self.ask(door, "tagger", GIVES_NAN)
-                return exchange.marks or "model_failed" in exchange.error and exchange.error
+                def outcome(door=frontend.door, options=options):
+                    exchange = self.ask(door, "tagger", GIVES_NAN, options=options)
+                    if exchange.marks:
+                        return f"a response marked {exchange.marks.get('kind')}"
+                    return exchange.error.startswith("model_failed") and "model_failed"
 
-            if "model_failed" not in (said := wait_for(outcome, f"{door.name} to judge a NaN")):
-                self.breach("model failed", f"{door.name} answered an input that gives NaN: {said}")
+                said = wait_for(outcome, f"{frontend.name} to judge a NaN")
+                # Under `parm` the first answer wins, and that may be the parity's.
+                may_be_rebuilt = frontend.policy == "parm" and not options
+                if said != "model_failed" and not (may_be_rebuilt and "reconstructed" in said):
+                    self.breach("model failed", f"{frontend.name} gave {said} for a NaN")
 
     def send_poison(self, image: int):
         """Again and again through one frontend, as a client that retries would."""
@@ -229,12 +234,10 @@ class Scenes:
     def ask(self, door, model="fashion", image=None, times=1, keep=True, **changes) -> Exchange:
         """Sends a query so many times at once, and returns the last. Those kept are checked too."""
         images = [len(SHADES) if image is None else image]
-        fields = {"pinned": "", "timeout_us": 10_000_000, "model": model} | changes
         options = {} if image is not None else {"exact_only": True}
+        fields = {"pinned": "", "timeout_us": 10_000_000, "model": model, "options": options}
         exchanges = [
-            Exchange(
-                f"scene-{next(self.numbers)}", door.name, "http", images, options=options, **fields
-            )
+            Exchange(f"scene-{next(self.numbers)}", door.name, "http", images, **fields | changes)
             for _ in range(times)
         ]
 
