@@ -6,6 +6,7 @@ import random
 import shutil
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from .plan import FULL, SHORT
@@ -16,6 +17,9 @@ from .verdict import describe, judge
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
     parser.add_argument("--short", action="store_true", help="two minutes, in place of fifteen")
+    parser.add_argument(
+        "--timed", action="store_true", help="hold the short form to the full one's deadlines"
+    )
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     parser.add_argument("--out", type=Path, help="a new folder for the record and the logs")
     parser.add_argument("--check", type=Path, metavar="DIR", help="only check a record again")
@@ -37,6 +41,8 @@ def main() -> bool:
             os.environ.get("TAILCUT") or shutil.which("tailcut", path=f"{sys.prefix}/bin")
         )
         plan = SHORT if arguments.short else FULL
+        if arguments.timed:
+            plan = replace(plan, late_ms=FULL.late_ms, grace_s=FULL.grace_s)
         play(plan, tailcut, folder.resolve(), arguments.seed, arguments.also)
     found = judge(folder)
     print(describe(found))

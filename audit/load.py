@@ -1,7 +1,7 @@
 """One client process: open-loop traffic, with every exchange written down.
 
 tritonclient writes every request and reads every answer. Most go over connections that have the
-kernel's timestamps, and the `stock` ones over its own.
+kernel's timestamps, and the `stock` ones over its own, through the tap.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from tritonclient.grpc._utils import _get_inference_request
 from tritonclient.http import InferenceServerClient
 from tritonclient.utils import InferenceServerException
 
-from . import wire
+from . import tap, wire
 from .models import SHADES
 from .plan import DEADLINE_MS, TENANTS
 from .record import Exchange
@@ -37,6 +37,8 @@ TIMEOUTS_MS = [None] * 12 + [DEADLINE_MS] * 4 + [230, 450, 2000, 60, 5]
 TRANSPORTS = ["http"] * 4 + ["grpc"] * 2 + ["grpc deadline", "stock http", "stock grpc"]
 HEAD_LENGTH = "inference-header-content-length"
 INFER = "/inference.GRPCInferenceService/ModelInfer"
+# gRPC clients in one process would otherwise share a connection.
+UNSHARED = {"channel_args": [("grpc.use_local_subchannel_pool", 1)]}
 GRPC_STATUSES = {str(code.value[0]): str(code) for code in StatusCode}
 
 
@@ -161,7 +163,7 @@ class Client:
             result = await self._stock_client(door, triton).infer(
                 exchange.model,
                 model_version=exchange.pinned,
-                headers=self._credentials(exchange),
+                headers=self._credentials(exchange) | {tap.ID: exchange.id},
                 **request,
             )
         elif triton is grpc:
@@ -229,11 +231,10 @@ class Client:
         """A new one for each of a frontend's lives, so that no failure echoes the last life."""
         key = door.name, door.boots.value, triton
         if key not in self.stock:
-            tls = {"ssl": True, "ssl_context": door.tls()} if door.certificate else {}
             self.stock[key] = (
-                http.InferenceServerClient(door.http, conn_limit=0, conn_timeout=GIVE_UP_S, **tls)
+                http.InferenceServerClient(door.tapped_http, conn_limit=0, conn_timeout=GIVE_UP_S)
                 if triton is http
-                else grpc.InferenceServerClient(door.grpc, **door.grpc_options)
+                else grpc.InferenceServerClient(door.tapped_grpc, **UNSHARED)
             )
         return self.stock[key]
 

@@ -33,6 +33,8 @@ class Exchange:
     ended: float = 0.0
     # When the kernel passed on the request's last byte, and the response's.
     stamps: tuple[float, float] | None = None
+    # If it went through the tap: from when that could have had it, until its response or its loss.
+    tapped: tuple[float, float] | None = None
     # An answer has these,
     echoed_id: str | None = None
     version: str | None = None
@@ -42,6 +44,21 @@ class Exchange:
     # and anything else these. There is no status if the connection failed.
     status: str | None = None
     error: str | None = None
+
+
+@dataclass(slots=True)
+class Passage:
+    """What the tap saw of one exchange."""
+
+    id: str
+    # When its connection was accepted, and when that could first carry a request.
+    opened: float
+    greeted: float
+    began: float
+    ended: float = 0.0
+    # The kernel's times, where they are this exchange's own.
+    left: float | None = None
+    came: float | None = None
 
 
 @dataclass
@@ -118,6 +135,21 @@ def read_pickles(path: Path):
     with path.open("rb") as file:
         while file.peek(1):
             yield pickle.load(file)
+
+
+def read_exchanges(path: Path):
+    """One client's, with the tap's times."""
+    tapped = path.parent.with_name("passages") / path.name
+    passages = {each.id: each for each in read_pickles(tapped)} if tapped.exists() else {}
+    for exchange in read_pickles(path):
+        if passage := passages.get(exchange.id):
+            # Waiting for a door to open a connection is the door's doing.
+            waited = exchange.sent < passage.greeted
+            began = max(exchange.sent, passage.opened) if waited else passage.began
+            exchange.tapped = began, passage.ended
+            if passage.left and passage.came:
+                exchange.stamps = passage.left, passage.came
+        yield exchange
 
 
 def read_audit_logs(folder: Path) -> list[dict]:

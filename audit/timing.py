@@ -12,9 +12,13 @@ from .record import Exchange, Life, Span
 
 # What a photo without a `timeout` may spend on its upload and decoding.
 PHOTO_EXTRA_S = 2
+# Until a frontend has spoken, a new proxy does not know the default deadline.
+NEW_PROXY_S = 5
 # Work piles up during a pause. A node that is half busy needs as long again to be through with it.
 # That excuses nothing, but the breaches that it could explain are counted.
 LONGEST_BACKLOG_S = 0.1
+
+Stretch = tuple[float, float]
 
 
 class Pauses:
@@ -50,31 +54,39 @@ class Deadlines:
         allowed_s = (exchange.timeout_us or DEADLINE_MS * 1000) / 1e6
         if exchange.transport in photos.FORMS and not exchange.timeout_us:
             allowed_s += PHOTO_EXTRA_S
-        sent, ended = exchange.stamps or (exchange.sent, exchange.ended)
-        freezes = [span for span in spans if span.state == "frozen" and span.start <= ended]
-        # A frozen frontend's clock starts, at the latest, when it wakes.
-        start = max([sent, *(span.end for span in freezes)])
-        late_s = ended - start - allowed_s
-        # Without a `timeout`, a proxy learns the deadline only when a receipt reaches it.
-        untold = exchange.door.startswith("proxy") and not exchange.timeout_us
-        if not (self.plan.late_ms and exchange.stamps) or untold or life.is_old:
-            self.counts["requests timed loosely"] += 1
-            if late_s > self.plan.grace_s:
-                yield "in time", f"ended {late_s:.3f} s after its deadline"
-            return
+        freezes = [span for span in spans if span.state == "frozen"]
+        is_untold = exchange.door.startswith("proxy") and not exchange.timeout_us
+        is_untold &= exchange.sent < life.start + NEW_PROXY_S
+        is_close = self.plan.late_ms and exchange.stamps and not (is_untold or life.is_old)
+        self.counts[f"requests timed {'closely' if is_close else 'loosely'}"] += 1
+        self.counts["requests timed at the tap"] += bool(exchange.tapped)
+        if is_close:
+            yield from self._closely(exchange, life, freezes, allowed_s)
+        # The tap's clock starts sooner than the kernel's, before any handshake.
+        if exchange.tapped or not is_close:
+            yield from self._loosely(exchange, freezes, allowed_s)
 
-        self.counts["requests timed closely"] += 1
-        limit_s = self.plan.late_ms / 1000
+    def _loosely(self, exchange: Exchange, freezes: list[Span], allowed_s: float):
+        clock = "tap" if exchange.tapped else "kernel" if exchange.stamps else "client"
+        times = exchange.tapped or exchange.stamps or (exchange.sent, exchange.ended)
+        self.counts["requests timed loosely: by the client alone"] += clock == "client"
+        if (late_s := _length(_awake(*times, freezes)) - allowed_s) > self.plan.grace_s:
+            yield "in time", f"ended {late_s:.3f} s after its deadline, by the {clock}'s clock"
+
+    def _closely(self, exchange: Exchange, life: Life, freezes: list[Span], allowed_s: float):
+        (sent, ended), limit_s = exchange.stamps, self.plan.late_ms / 1000
         if ended - sent <= allowed_s:
             return
+        awake = _awake(sent, ended, freezes)
+        late_s = _length(awake) - allowed_s
         if ended - sent <= allowed_s + limit_s:
             self.counts["requests timed closely: late, within the limit"] += 1
         elif late_s <= limit_s:
             self.counts["requests timed closely: late, and frozen"] += 1
-        elif late_s - (lost_s := self._lost(life, start, ended, late_s + life.margin_s)) <= limit_s:
+        elif late_s - (lost_s := self._lost(life, awake, late_s + life.margin_s)) <= limit_s:
             self.counts["requests timed closely: late, and paused"] += 1
         else:
-            just_woke = any(start < span.end + LONGEST_BACKLOG_S for span in freezes)
+            just_woke = any(sent - LONGEST_BACKLOG_S < span.end <= ended for span in freezes)
             backlog_s = LONGEST_BACKLOG_S if just_woke else min(lost_s, LONGEST_BACKLOG_S)
             after = "a freeze's" if just_woke else "a pause's"
             cause = f"within {after} backlog" if late_s - lost_s - backlog_s <= limit_s else "other"
@@ -82,8 +94,31 @@ class Deadlines:
             what = f"came {late_s * 1000:.1f} ms after its deadline of {allowed_s * 1000:.0f} ms"
             yield "in time", f"{what}, of which pauses explain {lost_s * 1000:.1f} ms ({cause})"
 
-    def _lost(self, life: Life, start: float, end: float, overdue_s: float) -> float:
+    def _lost(self, life: Life, awake: list[Stretch], overdue_s: float) -> float:
         """A pause matters before the request is read or once its response is due, not between."""
-        read_by, due_from = start + overdue_s, end - overdue_s
-        windows = [(start, end)] if read_by > due_from else [(start, read_by), (due_from, end)]
-        return sum(self.pauses.within(life.pid, *window) for window in windows)
+        total_s = _length(awake)
+        read_by_s, due_from_s = overdue_s, max(overdue_s, total_s - overdue_s)
+        stretches = [*_part(awake, 0, read_by_s), *_part(awake, due_from_s, total_s)]
+        return sum(self.pauses.within(life.pid, *stretch) for stretch in stretches)
+
+
+def _awake(start: float, end: float, freezes: list[Span]) -> list[Stretch]:
+    """A freeze excuses the time that it took, and none before it."""
+    stretches = []
+    for freeze in freezes:
+        if freeze.start < end and start < freeze.end:
+            stretches.append((start, freeze.start))
+            start = freeze.end
+    return [(first, last) for first, last in [*stretches, (start, end)] if first < last]
+
+
+def _length(stretches: list[Stretch]) -> float:
+    return sum(last - first for first, last in stretches)
+
+
+def _part(stretches: list[Stretch], from_s: float, to_s: float):
+    """What lies between two times, counted along the stretches."""
+    for first, last in stretches:
+        if (start := first + max(from_s, 0)) < (end := min(first + to_s, last)):
+            yield start, end
+        from_s, to_s = from_s - (last - first), to_s - (last - first)

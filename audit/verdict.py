@@ -8,7 +8,7 @@ from pathlib import Path
 
 from . import groups, photos, responses
 from .processes import CONTEXT, die_with_parent
-from .record import read_audit_logs, read_pickles
+from .record import read_audit_logs, read_exchanges
 from .reference import versions
 from .responses import Findings
 
@@ -23,7 +23,7 @@ KINDS = [
 
 
 def _check_client(path, history, plan) -> Findings:
-    return responses.check(read_pickles(path), history, path.parent.parent, plan)
+    return responses.check(read_exchanges(path), history, path.parent.parent, plan)
 
 
 def judge(folder: Path) -> Findings:
@@ -50,6 +50,7 @@ def judge(folder: Path) -> Findings:
         **{f"photos exact: {form}": plan.of_each_kind for form in photos.FORMS},
         **dict.fromkeys(KINDS, plan.of_each_kind),
         "requests timed closely": counts["requests"] // 2 if plan.late_ms else 0,
+        "requests timed at the tap": counts["requests"] // 16,
         f"photos reconstructed: {photos.LOSSLESS}": plan.of_each_kind,
     }.items():
         if counts[name] < least:

@@ -3,6 +3,7 @@ response came. However long the client waits for a core, those two times stay as
 """
 
 import asyncio
+import fcntl
 import socket
 import ssl
 import struct
@@ -19,6 +20,8 @@ import httptools
 # From Linux's networking/timestamping.rst.
 SO_TIMESTAMPING = 37
 TX_SOFTWARE, RX_SOFTWARE, SOFTWARE, OPT_TSONLY = 1 << 1, 1 << 3, 1 << 4, 1 << 11
+# From linux/sockios.h: how many bytes the kernel has yet to send.
+SIOCOUTQNSD = 0x894B
 STAMP_THIS = [(socket.SOL_SOCKET, SO_TIMESTAMPING, struct.pack("I", TX_SOFTWARE))]
 
 
@@ -79,7 +82,7 @@ class Line:
 
     def send(self, data: bytes, stamped=True):
         """What does not fit goes while the response is awaited, since that may come early."""
-        if self.tls:
+        if self.tls and data:
             self.tls.write(data)
             data = self.outgoing.read()
         self._write(data, stamped)
@@ -103,12 +106,21 @@ class Line:
         return data
 
     def stamps(self) -> tuple[float, float] | None:
-        """The kernel gives bytes that wait together the last one's time, even if it is a FIN's."""
         self._read_send_times()
+        return (self.left, self.came) if self.left and self.came_alone() else None
+
+    def came_alone(self) -> bool:
+        """The kernel gives bytes that wait together the last one's time, even if it is a FIN's."""
         with suppress(BlockingIOError, ConnectionError):
             self.socket.recv(1, socket.MSG_PEEK)
-            return None
-        return (self.left, self.came) if self.left and self.came and not self.ended else None
+            return False
+        return bool(self.came) and not self.ended
+
+    def all_left_at(self) -> float | None:
+        """When the last byte that was given to `send` left, if it has."""
+        waiting = self.unsent or any(fcntl.ioctl(self.socket, SIOCOUTQNSD, bytes(4)))
+        self._read_send_times()
+        return None if waiting else self.left
 
     def _write(self, data: bytes, stamped=True):
         self.unsent = bytes(self.unsent) + data if self.unsent and data else self.unsent or data

@@ -11,7 +11,7 @@ import onnxruntime
 
 from audit import groups, responses
 from audit.plan import FULL, SHORT, Plan
-from audit.record import Absence, Exchange, History, Sighting, read_audit_logs, read_pickles
+from audit.record import Absence, Exchange, History, Sighting, Span, read_audit_logs, read_exchanges
 from audit.reference import versions
 
 
@@ -44,7 +44,7 @@ class Record:
     @classmethod
     def read(cls, folder):
         _, history = pickle.loads((folder / "history").read_bytes())
-        exchanges = [each for path in folder.glob("exchanges/*") for each in read_pickles(path)]
+        exchanges = [each for path in folder.glob("exchanges/*") for each in read_exchanges(path)]
         return cls(folder, history, exchanges, read_audit_logs(folder))
 
     def broken_promises(self) -> set[str]:
@@ -111,7 +111,7 @@ def the_response_to_another_request(record):
 def a_late_response(record):
     record.history.spans.clear()
     answer = record.answer("exact")
-    answer.stamps, answer.ended = None, answer.ended + 30
+    answer.stamps, answer.tapped, answer.ended = None, None, answer.ended + 30
 
 
 @breaks("in time")
@@ -119,6 +119,31 @@ def a_response_six_milliseconds_late(record):
     """Long after the audit, so that no recorded pause explains it."""
     answer = record.answer("exact", timeout_us=300_000)
     answer.stamps = answer.ended + 1000, answer.ended + 1000.306
+    record.plan, record.exchanges = FULL, [answer]
+
+
+@breaks("in time")
+def a_response_that_was_overdue_before_its_frontend_froze(record):
+    answer = record.answer("exact", timeout_us=300_000)
+    sent = answer.ended + 1000
+    record.history.spans.append(Span(answer.door, "frozen", sent + 0.306, sent + 1))
+    answer.stamps = sent, sent + 1
+    record.plan, record.exchanges = FULL, [answer]
+
+
+@breaks("in time")
+def six_milliseconds_past_the_default_deadline_at_a_proxy(record):
+    answer = record.answer("exact", timeout_us=None)
+    answer.door, answer.sent = "proxy-0", answer.sent + 1000
+    answer.stamps = answer.sent, answer.sent + 0.306
+    record.plan, record.exchanges = FULL, [answer]
+
+
+@breaks("in time")
+def a_slow_handshake_behind_the_tap(record):
+    record.history.spans.clear()
+    answer = next(each for each in record.exchanges if each.tapped and each.stamps)
+    answer.tapped = answer.tapped[0] - 30, answer.tapped[1]
     record.plan, record.exchanges = FULL, [answer]
 
 
