@@ -217,7 +217,7 @@ fn a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not() {
         }
         tries.push(scene.sent.len() - before);
     }
-    assert_eq!((tries[0], tries[150..].iter().max()), (2, Some(&1)));
+    assert_eq!((tries[0], tries[100..].iter().max()), (2, Some(&1)));
     assert!(scene.outcomes.iter().all(|outcome| *outcome == Ok("full")));
 }
 
@@ -227,7 +227,7 @@ fn frontends_that_keep_falling_silent_get_a_tenth_more_calls_at_most() {
     for _ in 0..20_000 {
         let link = scene.call(None);
         scene.frozen = vec![link];
-        scene.wait_ms(30);
+        scene.wait_ms(20);
         scene.respond(scene.sent.len() - 1, "answer", None);
         scene.alive(link, true);
     }
