@@ -11,4 +11,5 @@ mod recovery;
 mod rescue;
 mod routing;
 mod spending;
+mod subsets;
 mod tenants;

@@ -5,7 +5,7 @@ use tailcut_core::Code;
 use tailcut_core::frontend::{Policy, Refusal};
 use tailcut_core::protocol::{Load, Update, Version};
 
-use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome};
+use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent};
 
 fn parity_jobs(h: &Harness) -> usize {
     h.sent.iter().filter(|sent| sent.job.role.is_parity()).count()
@@ -54,8 +54,20 @@ fn a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed() {
     let mut h = Harness::new(Policy::Auto, 2, 2);
     (0..64).for_each(|input| h.query(input));
     assert!(h.outcomes.is_empty());
-    let mut queries = h.sent.iter().filter(|sent| !sent.job.extra);
-    assert!(queries.all(|sent| sent.job.patience > Duration::from_millis(20)));
+    // The servers have 20 ms of work queued. Redundancy may decline to wait for that, but no query.
+    let is_patient = |sent: &Sent| sent.job.patience > Duration::from_millis(20);
+    assert_eq!(h.sent.iter().filter(|sent| !sent.job.extra && is_patient(sent)).count(), 64);
+    let mut next = 0;
+    while let Some(sent) = h.sent.get(next).cloned() {
+        if !is_patient(&sent) {
+            assert!(sent.job.extra);
+            h.turn_away(&sent);
+        }
+        next += 1;
+    }
+    h.run_until(25, &[]);
+    h.sent.clone().iter().filter(|sent| !sent.job.extra).for_each(|sent| h.complete(sent));
+    assert!((0..64).all(|input| h.outcome(input) == Some(&Outcome::Exact(input))));
 }
 
 #[test]

@@ -148,7 +148,9 @@ mod tests {
     fn subsets_share_the_servers_evenly_and_span_racks() {
         let mut users = BTreeMap::new();
         for subset in subsets(&kestrel(0..750)) {
-            assert!(subset.iter().map(|server| &server.rack).collect::<BTreeSet<_>>().len() >= 8);
+            let mut racks = BTreeMap::new();
+            subset.iter().for_each(|server| *racks.entry(server.rack.clone()).or_insert(0) += 1);
+            assert!(racks.len() >= 8 && racks.values().all(|&count| count <= 3), "{racks:?}");
             subset.into_iter().for_each(|server| *users.entry(server.name).or_insert(0) += 1);
         }
         assert_eq!(users.len(), 750);
@@ -169,7 +171,7 @@ mod tests {
     fn a_server_leaving_changes_each_subset_little() {
         let (before, after) = (kestrel(0..750), kestrel((0..750).filter(|&index| index != 77)));
         for (old, new) in subsets(&before).iter().zip(subsets(&after)) {
-            assert!(new.iter().filter(|server| !old.contains(server)).count() <= 5);
+            assert!(new.iter().filter(|server| !old.contains(server)).count() <= 4);
         }
     }
 }

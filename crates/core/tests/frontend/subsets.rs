@@ -1,0 +1,66 @@
+//! What a frontend's share of Kestrel's ring is for: a server or a rack can go, and cost no query.
+
+use std::sync::Arc;
+
+use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
+
+use crate::harness::{DEADLINE_MS, Harness, Outcome};
+
+const RACKS: usize = 30;
+const QUERIES: i64 = 32;
+
+/// Each `fleet` has other frontends beside ours, and so deals it other servers.
+fn join(h: &mut Harness, fleet: usize, without: Option<usize>) {
+    let server = |index: usize| ServerInfo {
+        name: index.to_string().into(),
+        address: index.to_string().into(),
+        rack: (index % RACKS).to_string().into(),
+    };
+    let servers = (0..750).filter(|&index| Some(index) != without).map(server).collect();
+    let others = (1..200).map(|index| format!("{index}-{fleet}").into());
+    h.handle(Event::Fleet(Arc::new(Ring::new(servers, others.chain(["f".into()]).collect()))));
+}
+
+/// Returns when its queries were sent.
+fn busy_frontend(fleet: usize) -> (Harness, u64) {
+    let mut h = Harness::new(Policy::Coded, 0, RACKS);
+    join(&mut h, fleet, None);
+    let start = h.warm_up(32);
+    (1..=QUERIES).for_each(|input| h.query(input));
+    (h, start)
+}
+
+#[test]
+fn a_server_leaving_costs_no_query_however_many_links_change() {
+    for fleet in 0..200 {
+        let (mut h, start) = busy_frontend(fleet);
+        let is_idle = |server: &usize| h.sent.iter().all(|sent| sent.server != *server);
+        let leaver = (fleet..750).find(is_idle);
+        join(&mut h, fleet, leaver);
+        h.run_until(start + 32, &[]);
+        for sent in h.sent.clone() {
+            assert!(h.disconnected.iter().all(|(link, _)| *link != sent.link));
+            h.complete(&sent);
+        }
+        assert!((1..=QUERIES).all(|input| h.outcome(input) == Some(&Outcome::Exact(input))));
+    }
+}
+
+#[test]
+fn any_one_rack_can_freeze_and_cost_no_query() {
+    for (fleet, rack) in (0..50).flat_map(|fleet| (0..RACKS).map(move |rack| (fleet, rack))) {
+        let (mut h, start) = busy_frontend(fleet);
+        let (lost, rest): (Vec<_>, Vec<_>) =
+            h.sent.iter().cloned().partition(|sent| sent.server % RACKS == rack);
+        let frozen = Vec::from_iter(lost.iter().map(|sent| sent.link));
+        h.run_until(start + 32, &frozen);
+        rest.iter().for_each(|sent| h.complete(sent));
+        h.run_until(start + DEADLINE_MS, &frozen);
+        for input in 1..=QUERIES {
+            let (Outcome::Exact(output) | Outcome::Rebuilt(output)) = h.outcomes[&input].0 else {
+                panic!("fleet {fleet} refused query {input} when rack {rack} froze");
+            };
+            assert_eq!(output, input);
+        }
+    }
+}
