@@ -218,7 +218,10 @@ class Client:
                 await line.connect(
                     door.grpc if kind is wire.Grpc else door.http, door.tls(kind.alpn)
                 )
-            yield line
+            try:
+                yield line
+            finally:
+                exchange.left = line.left
             exchange.stamps = line.stamps()
             if line.reusable:
                 idle.append(line)

@@ -10,6 +10,8 @@ import numpy as np
 
 from .plan import TENANTS
 
+Stretch = tuple[float, float]
+
 
 @dataclass(slots=True)
 class Exchange:
@@ -33,8 +35,10 @@ class Exchange:
     ended: float = 0.0
     # When the kernel passed on the request's last byte, and the response's.
     stamps: tuple[float, float] | None = None
-    # If it went through the tap: from when that could have had it, until its response or its loss.
-    tapped: tuple[float, float] | None = None
+    # The first of those, which is known even if the connection then ended.
+    left: float | None = None
+    # If it went through the tap: all the time for which its door kept it, handshakes included.
+    tapped: list[Stretch] | None = None
     # An answer has these,
     echoed_id: str | None = None
     version: str | None = None
@@ -51,9 +55,9 @@ class Passage:
     """What the tap saw of one exchange."""
 
     id: str
-    # When its connection was accepted, and when that could first carry a request.
-    opened: float
-    greeted: float
+    # For the door, while its connection was being opened.
+    waits: list[Stretch]
+    # From its first byte to its response's last, or to the connection's end.
     began: float
     ended: float = 0.0
     # The kernel's times, where they are this exchange's own.
@@ -143,10 +147,8 @@ def read_exchanges(path: Path):
     passages = {each.id: each for each in read_pickles(tapped)} if tapped.exists() else {}
     for exchange in read_pickles(path):
         if passage := passages.get(exchange.id):
-            # Waiting for a door to open a connection is the door's doing.
-            waited = exchange.sent < passage.greeted
-            began = max(exchange.sent, passage.opened) if waited else passage.began
-            exchange.tapped = began, passage.ended
+            waits = [(max(start, exchange.sent), end) for start, end in passage.waits]
+            exchange.tapped = [*waits, (passage.began, passage.ended)]
             if passage.left and passage.came:
                 exchange.stamps = passage.left, passage.came
         yield exchange

@@ -82,7 +82,8 @@ class Tap(asyncio.Protocol):
         follower = Frames if is_grpc else Messages
         self.requests, self.responses = follower(True), follower(False)
         self.line, self.loop = wire.Line(), asyncio.get_running_loop()
-        self.opened = self.greeted = time.monotonic()
+        # gRPC holds its calls back until the door has spoken.
+        self.greeting_due: float | None = None
         # What the client wrote while the line was being connected.
         self.held: bytes | None = b""
         self.open: dict[int, Passage] = {}
@@ -99,7 +100,7 @@ class Tap(asyncio.Protocol):
             self.leaving = []
         for stream, request_id in self.requests.feed(data):
             if request_id:
-                self.open[stream] = Passage(request_id, self.opened, self.greeted, time.monotonic())
+                self.open[stream] = Passage(request_id, self.line.waits, time.monotonic())
             elif stream in self.open and not self.open[stream].left:
                 self.leaving.append(self.open[stream])
         if self.held is None:
@@ -120,7 +121,11 @@ class Tap(asyncio.Protocol):
         except OSError:
             return self.client.close()
         held, self.held = self.held, None
+        for passage in self.open.values():
+            passage.began = time.monotonic()
         self._send(held)
+        if self.is_grpc:
+            self.greeting_due = self.line.left or time.monotonic()
         self.loop.add_reader(self.line.socket, self._receive)
         self._receive()
 
@@ -143,9 +148,9 @@ class Tap(asyncio.Protocol):
         if not data:
             return
         came = self.line.came or time.monotonic()
-        # gRPC holds its calls back until the door has spoken.
-        if self.is_grpc and self.greeted == self.opened:
-            self.greeted = came
+        if self.greeting_due:
+            self.line.note_wait(self.greeting_due)
+            self.greeting_due = None
         self._note_departures()
         ended = [stream for stream, _ in self.responses.feed(data) if stream in self.open]
         # Bytes that waited together all have the time of the last.

@@ -8,7 +8,7 @@ import numpy as np
 from . import photos
 from .pauses import MACHINE
 from .plan import DEADLINE_MS, Plan
-from .record import Exchange, Life, Span
+from .record import Exchange, Life, Span, Stretch
 
 # What a photo without a `timeout` may spend on its upload and decoding.
 PHOTO_EXTRA_S = 2
@@ -17,8 +17,6 @@ NEW_PROXY_S = 5
 # Work piles up during a pause. A node that is half busy needs as long again to be through with it.
 # That excuses nothing, but the breaches that it could explain are counted.
 LONGEST_BACKLOG_S = 0.1
-
-Stretch = tuple[float, float]
 
 
 class Pauses:
@@ -54,30 +52,30 @@ class Deadlines:
         allowed_s = (exchange.timeout_us or DEADLINE_MS * 1000) / 1e6
         if exchange.transport in photos.FORMS and not exchange.timeout_us:
             allowed_s += PHOTO_EXTRA_S
-        freezes = [span for span in spans if span.state == "frozen"]
         is_untold = exchange.door.startswith("proxy") and not exchange.timeout_us
         is_untold &= exchange.sent < life.start + NEW_PROXY_S
         is_close = self.plan.late_ms and exchange.stamps and not (is_untold or life.is_old)
         self.counts[f"requests timed {'closely' if is_close else 'loosely'}"] += 1
         self.counts["requests timed at the tap"] += bool(exchange.tapped)
         if is_close:
-            yield from self._closely(exchange, life, freezes, allowed_s)
+            yield from self._closely(exchange, life, spans, allowed_s)
         # The tap's clock starts sooner than the kernel's, before any handshake.
         if exchange.tapped or not is_close:
-            yield from self._loosely(exchange, freezes, allowed_s)
+            yield from self._loosely(exchange, spans, allowed_s)
 
-    def _loosely(self, exchange: Exchange, freezes: list[Span], allowed_s: float):
+    def _loosely(self, exchange: Exchange, spans: list[Span], allowed_s: float):
         clock = "tap" if exchange.tapped else "kernel" if exchange.stamps else "client"
-        times = exchange.tapped or exchange.stamps or (exchange.sent, exchange.ended)
+        times = exchange.tapped or [exchange.stamps or _by_the_client(exchange, spans)]
         self.counts["requests timed loosely: by the client alone"] += clock == "client"
-        if (late_s := _length(_awake(*times, freezes)) - allowed_s) > self.plan.grace_s:
+        late_s = sum(_length(_awake(*stretch, spans)) for stretch in times) - allowed_s
+        if late_s > self.plan.grace_s:
             yield "in time", f"ended {late_s:.3f} s after its deadline, by the {clock}'s clock"
 
-    def _closely(self, exchange: Exchange, life: Life, freezes: list[Span], allowed_s: float):
+    def _closely(self, exchange: Exchange, life: Life, spans: list[Span], allowed_s: float):
         (sent, ended), limit_s = exchange.stamps, self.plan.late_ms / 1000
         if ended - sent <= allowed_s:
             return
-        awake = _awake(sent, ended, freezes)
+        awake = _awake(sent, ended, spans)
         late_s = _length(awake) - allowed_s
         if ended - sent <= allowed_s + limit_s:
             self.counts["requests timed closely: late, within the limit"] += 1
@@ -86,7 +84,8 @@ class Deadlines:
         elif late_s - (lost_s := self._lost(life, awake, late_s + life.margin_s)) <= limit_s:
             self.counts["requests timed closely: late, and paused"] += 1
         else:
-            just_woke = any(sent - LONGEST_BACKLOG_S < span.end <= ended for span in freezes)
+            wakings = (span.end for span in spans if span.state == "frozen")
+            just_woke = any(sent - LONGEST_BACKLOG_S < woke <= ended for woke in wakings)
             backlog_s = LONGEST_BACKLOG_S if just_woke else min(lost_s, LONGEST_BACKLOG_S)
             after = "a freeze's" if just_woke else "a pause's"
             cause = f"within {after} backlog" if late_s - lost_s - backlog_s <= limit_s else "other"
@@ -102,13 +101,20 @@ class Deadlines:
         return sum(self.pauses.within(life.pid, *stretch) for stretch in stretches)
 
 
-def _awake(start: float, end: float, freezes: list[Span]) -> list[Stretch]:
+def _by_the_client(exchange: Exchange, spans: list[Span]) -> Stretch:
+    """Whenever the client heard of it, nothing came once the process that had it was killed."""
+    left = exchange.left or float("inf")
+    kills = [span.start for span in spans if span.state == "down" and left < span.start]
+    return exchange.sent, min([exchange.ended, *kills])
+
+
+def _awake(start: float, end: float, spans: list[Span]) -> list[Stretch]:
     """A freeze excuses the time that it took, and none before it."""
     stretches = []
-    for freeze in freezes:
-        if freeze.start < end and start < freeze.end:
-            stretches.append((start, freeze.start))
-            start = freeze.end
+    for span in spans:
+        if span.state == "frozen" and span.start < end and start < span.end:
+            stretches.append((start, span.start))
+            start = span.end
     return [(first, last) for first, last in [*stretches, (start, end)] if first < last]
 
 

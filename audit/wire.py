@@ -22,6 +22,8 @@ SO_TIMESTAMPING = 37
 TX_SOFTWARE, RX_SOFTWARE, SOFTWARE, OPT_TSONLY = 1 << 1, 1 << 3, 1 << 4, 1 << 11
 # From linux/sockios.h: how many bytes the kernel has yet to send.
 SIOCOUTQNSD = 0x894B
+# From linux/tcp.h: where `tcp_info` has this count.
+TOTAL_RETRANS = slice(100, 104)
 STAMP_THIS = [(socket.SOL_SOCKET, SO_TIMESTAMPING, struct.pack("I", TX_SOFTWARE))]
 
 
@@ -61,15 +63,28 @@ class Line:
         self.tls, self.incoming, self.outgoing = None, ssl.MemoryBIO(), ssl.MemoryBIO()
         self.unsent, self.ended = b"", False
         self.left = self.came = None
+        # When the other end kept it waiting to be connected.
+        self.waits: list[tuple[float, float]] = []
 
     async def connect(self, address: str, tls: ssl.SSLContext | None):
         host, port = address.split(":")
+        start = time.monotonic()
         await self.loop.sock_connect(self.socket, (host, int(port)))
+        # On loopback that takes no time, unless a listener's queue was full and the SYN went again.
+        if any(self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104)[TOTAL_RETRANS]):
+            self.waits.append((start, time.monotonic()))
         if tls:
             self.tls = tls.wrap_bio(self.incoming, self.outgoing, server_hostname=host)
             while not self._shaken_hands():
-                await self._wait()
-                self.incoming.write(self._read())
+                while not (data := self._read()):
+                    await self._wait()
+                self.incoming.write(data)
+                self.note_wait(self.left or start)
+
+    def note_wait(self, since: float):
+        """Until the last read, and not counting any time twice."""
+        since = max([since, *(end for _, end in self.waits)])
+        self.waits.append((since, self.came or time.monotonic()))
 
     def _shaken_hands(self) -> bool:
         try:

@@ -143,7 +143,7 @@ def six_milliseconds_past_the_default_deadline_at_a_proxy(record):
 def a_slow_handshake_behind_the_tap(record):
     record.history.spans.clear()
     answer = next(each for each in record.exchanges if each.tapped and each.stamps)
-    answer.tapped = answer.tapped[0] - 30, answer.tapped[1]
+    answer.tapped.append((answer.sent - 30, answer.sent))
     record.plan, record.exchanges = FULL, [answer]
 
 
