@@ -17,10 +17,11 @@ from .timing import Deadlines, Pauses
 TOLERANCE = 1e-4
 # Stands for a probability that an answer did not give.
 UNSEEN = -1.0
-REFUSALS = ("overloaded", "unavailable", "deadline")
+REFUSALS = ("overloaded", "unavailable", "deadline", "quarantined")
 STATUSES = {
     "overloaded": ("429", "RESOURCE_EXHAUSTED"),
     "unavailable": ("503", "UNAVAILABLE"),
+    "quarantined": ("503", "UNAVAILABLE"),
     "deadline": ("504", "DEADLINE_EXCEEDED"),
     "model_failed": ("422", "FAILED_PRECONDITION"),
     "poison": ("422", "FAILED_PRECONDITION"),
@@ -134,7 +135,10 @@ class Checker:
         if exchange.deserves:
             catching_up = reason == "unavailable" and bool(spans)
             # A proxy refuses what it cannot get any frontend to look at.
-            catching_up |= exchange.door.startswith("proxy") and reason in REFUSALS[1:]
+            catching_up |= exchange.door.startswith("proxy") and reason in (
+                "unavailable",
+                "deadline",
+            )
             if reason != exchange.deserves and not catching_up:
                 yield "clear errors", f"deserved {exchange.deserves}, and got {exchange.error}"
         elif reason == "unknown_version" and exchange.pinned and exchange.model == "fashion":

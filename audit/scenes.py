@@ -19,6 +19,8 @@ from .releases import Operator, bare_model
 
 # The documents say about 4 s from reaching the store, and a node must first reconnect.
 CATCH_UP_S = 15
+# Good images that are sent along with a poison, so that some share its backends.
+BYSTANDERS = 12
 
 
 class Scenes:
@@ -78,21 +80,44 @@ class Scenes:
                     self.breach("model failed", f"{frontend.name} gave {said} for a NaN")
 
     def send_poison(self, image: int):
-        """Again and again through one frontend, as a client that retries would."""
+        """Again and again through one frontend, while a supervisor restarts what it harms."""
         self.faults.note("poison: tagger")
-        before = self.fleet.frontends[0].stalls_noticed()
-        for _ in range(8):
-            self.ask(self.doors[0], "tagger", image, times=5, timeout_us=None)
-            time.sleep(1 if image == HANGS else 0.2)
-        said = self.ask(self.doors[0], "tagger", image).error or ""
-        victims = [each for each in self.fleet.backends if "poisoned" in each.output.read_text()]
-        self.history.counts["backends lost to poison"] += len(victims)
+        door, harmed, before = self.doors[0], [], self.fleet.frontends[0].stalls_noticed()
+        bystanders = range(1000 * image, 1000 * image + BYSTANDERS)
+
+        def reason() -> str:
+            return (self.ask(door, "tagger", image).error or "an answer").partition(":")[0]
+
+        def insist(beside=()) -> str:
+            for turn in range(8):
+                self.ask(door, "tagger", image, 5, () if turn else beside, timeout_us=None)
+                time.sleep(1 if image == HANGS else 0.2)
+            return reason()
+
+        def restart_victims():
+            victims = [it for it in self.fleet.backends if "poisoned" in it.output.read_text()]
+            harmed.extend(victim.name for victim in victims)
+            self.faults.kill(victims, 0)
+            self.wait_until_well()
+
+        first = insist(bystanders)
+        restart_victims()
+        wait_for(lambda: reason() == "poison", "a poison's trial")
+        restart_victims()
+        last = insist()
+        restart_victims()
+        self.history.counts["backends lost to poison"] += len(set(harmed))
         silences = self.fleet.frontends[0].stalls_noticed() - before
-        if len(victims) > 2 or not said.startswith("poison"):
-            cost = f"{len(victims)} backends, with {silences} stalls noticed"
-            self.breach("poison", f"it cost {cost}, and last got {said!r}")
-        self.faults.kill(victims, 0)
-        self.wait_until_well()
+        # Its trial may harm one of the two again.
+        if len(set(harmed)) > 2 or len(harmed) > 3:
+            self.breach("poison", f"it cost {harmed}, with {silences} stalls noticed")
+        if first not in ("quarantined", "poison") or last != "poison":
+            self.breach("poison", f"it got {first} at first, and {last} after its trial")
+        for each in bystanders:
+            wait_for(
+                lambda each=each: self.ask(door, "tagger", each).marks,
+                f"image {each}, which was beside a poison, to be answered",
+            )
 
     def try_as_a_stranger(self):
         keys = self.fleet.keys
@@ -231,14 +256,16 @@ class Scenes:
                 f"{door.name} to serve {model}",
             )
 
-    def ask(self, door, model="fashion", image=None, times=1, keep=True, **changes) -> Exchange:
-        """Sends a query so many times at once, and returns the last. Those kept are checked too."""
-        images = [len(SHADES) if image is None else image]
+    def ask(self, door, model="fashion", image=None, times=1, beside=(), keep=True, **changes):
+        """Sends a query so many times at once, with any images `beside` it, and returns its last
+        exchange. Those kept are checked too.
+        """
+        images = [*beside, *[len(SHADES) if image is None else image] * times]
         options = {} if image is not None else {"exact_only": True}
         fields = {"pinned": "", "timeout_us": 10_000_000, "model": model, "options": options}
         exchanges = [
-            Exchange(f"scene-{next(self.numbers)}", door.name, "http", images, **fields | changes)
-            for _ in range(times)
+            Exchange(f"scene-{next(self.numbers)}", door.name, "http", [each], **fields | changes)
+            for each in images
         ]
 
         async def send(client):

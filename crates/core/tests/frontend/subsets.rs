@@ -1,6 +1,7 @@
 //! What a frontend's share of Kestrel's ring is for: a server or a rack can go, and cost no query.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
 
@@ -22,23 +23,27 @@ fn join(h: &mut Harness, fleet: usize, without: Option<usize>) {
 }
 
 /// Returns when its queries were sent.
-fn busy_frontend(fleet: usize) -> (Harness, u64) {
+fn busy_frontend(fleet: usize, extra_time: Duration) -> (Harness, u64) {
     let mut h = Harness::new(Policy::Coded, 0, RACKS);
     join(&mut h, fleet, None);
     let start = h.warm_up(32);
-    (1..=QUERIES).for_each(|input| h.query(input));
+    for input in 1..=QUERIES {
+        h.query_with(input, |query| query.deadline = query.deadline + extra_time);
+    }
     (h, start)
 }
 
 #[test]
 fn a_server_leaving_costs_no_query_however_many_links_change() {
     for fleet in 0..200 {
-        let (mut h, start) = busy_frontend(fleet);
+        let (mut h, start) = busy_frontend(fleet, Duration::from_secs(1));
         let is_idle = |server: &usize| h.sent.iter().all(|sent| sent.server != *server);
         let leaver = (fleet..750).find(is_idle);
         join(&mut h, fleet, leaver);
-        h.run_until(start + 32, &[]);
-        for sent in h.sent.clone() {
+        let sent = h.sent.clone();
+        // Long enough for the new links to open, and for idle old ones to close.
+        h.run_until(start + 250, &[]);
+        for sent in sent {
             assert!(h.disconnected.iter().all(|(link, _)| *link != sent.link));
             h.complete(&sent);
         }
@@ -49,7 +54,7 @@ fn a_server_leaving_costs_no_query_however_many_links_change() {
 #[test]
 fn any_one_rack_can_freeze_and_cost_no_query() {
     for (fleet, rack) in (0..50).flat_map(|fleet| (0..RACKS).map(move |rack| (fleet, rack))) {
-        let (mut h, start) = busy_frontend(fleet);
+        let (mut h, start) = busy_frontend(fleet, Duration::ZERO);
         let (lost, rest): (Vec<_>, Vec<_>) =
             h.sent.iter().cloned().partition(|sent| sent.server % RACKS == rack);
         let frozen = Vec::from_iter(lost.iter().map(|sent| sent.link));
