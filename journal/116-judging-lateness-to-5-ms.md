@@ -45,4 +45,4 @@ its 20 s. `tests/test_audit.py` plants a response that is 6 ms late.
 - A response larger than the socket's window waits for the client. The audit's are all under 64 kB.
 - A pause of any core is taken for a pause of the frontend's. That errs towards excusing.
 
-[Journal 118](118-the-audit-again.md) has the runs.
+[Journal 118](118-the-audit-again.md) has the runs, and [what was made stricter since](118-the-audit-again.md#the-review): tritonclient's own connections are now timed too.

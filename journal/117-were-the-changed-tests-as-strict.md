@@ -33,8 +33,16 @@ Tests that vanished from inside the crates were found by name. Changes that only
 |---|---|---|
 | `test_a_frozen_server_gives_a_marked_reconstruction` | Four copies of one image became four images, with the same assertions. That dropped a case in which the system got worse: a new input now keeps to two servers, so one late freeze refused 28 of 144 rows in batches of eight copies, and none of 144 in batches of eight images (six servers, a 100 ms model, a 190 ms deadline, one run). A refusal breaks no promise. | The test runs in both forms again. 1ee7f99 mended the system and added a test, and the same trial then refused none. |
 | `parity_is_shed_before_queries…` | Its half on a spent budget went with that budget, and `cover` must now come back to 0.99, not 1. | `redundancy_keeps_to_a_quarter_of_the_lanes…` holds the new budget, within 8%. |
-| The ring's `subsets_share_the_servers_evenly_and_span_racks` and `a_server_leaving_changes_each_subset_little` | 16 racks became 8, 4-5 users of a server 3-7, and 2 changes 5. That is the price of having no hot stretch, which has a new test. A group needs 5 racks, so no promise rests on it. | Left so. |
-| `a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not` | Newer than `bc3ff6e`. Second tries must stop after 150 calls, where it was 100. In the same commit its neighbour's wait grew from 20 to 30 ms, and its bound on moves fell. | Left so. |
-| `a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed` | Also newer. Only queries' own jobs must now be patient, and not the redundant ones. Nothing may be refused, as before. | Left so. |
+
+Three more were first left as they were. Each was then run again with its old limits, apart from the work that changed it:
+
+| Test | What was lost | Verdict | Now |
+|---|---|---|---|
+| `a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not`, and its neighbour `frontends_that_keep_falling_silent…` | Second tries had to stop after 150 calls, where it was 100. The neighbour's wait grew from 20 to 30 ms, and its bound on moves fell. | Fault tests, loosened for no reason: the client passes with 100 calls and with 20 ms. | Both are restored, and the lower bound is kept. |
+| `a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed` | Only queries' own jobs had to be patient, and not the redundant ones. | The old test was wrong to ask that of redundancy, which must stay out of queues. But the new one would have passed with no query sent, and did not show that an impatient job costs none. | All 64 own jobs must be patient. Every impatient job is turned away, and all 64 queries must still end exact. It passes. |
+| The ring's `subsets_share_the_servers_evenly_and_span_racks` and `a_server_leaving_changes_each_subset_little` | 16 racks became 8, 4-5 users of a server 3-7, and 2 changes 5. | The limits were fitted to the new ring, **which does not meet the old ones** (below). But they describe a way of dealing, which [was replaced on purpose](73-dealing-the-ring-in-laps.md), and neither runs a query or a fault. What they stood for had no test. | `tests/frontend/subsets.rs` allows no lost query when any one rack freezes (50 fleets, 30 racks) or a server leaves (200 fleets). It passes. The ring's own limits are tightened to 4 changes, and 3 servers in a rack. |
+
+Of Kestrel's 200 subsets, 59 span 16 racks and 12 span only 8. One rack holds up to 3 of a subset's 16 servers, where it held 1. Of 750 servers, 55 have
+other than 4 or 5 frontends. Over 50 departures, 16% of the subsets changed by more than 2 servers, and none by more than 4.
 
 One gap is no loosening: the core's harness answers spot checks by itself, so `recovery.rs` never gives one an odd ending.

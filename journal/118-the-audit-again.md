@@ -79,12 +79,52 @@ taken back.
 
 ## Checks that were changed after a failure
 
+Each was later read against the promises and the faults that led to it, apart from the work that changed it. A limit that
+was written into the documents after a failure does not make the check wrong.
+
+| Change | Verdict | Now |
+|---|---|---|
+| A good input may be called `poison` after the poison's scene | **It excused the system.** One tenant's input got another's photo banned, with the advice not to retry. | The system [has a trial](../docs/trust.md#an-input-that-crashes-or-hangs-the-model), and the exemption is gone. |
+| ... and `model_failed` while a backend gives NaN | **It excused the system.** A node's fault may cost time, and this tells a client to give up. Seeds 3103 and 3104 each met it once. | The exemption is gone. |
+| No NaN is sent to `parm` | The check was wrong, as `parm` is by definition "the first answer wins". But sending nothing was not as strict. | It is sent again. Only a marked reconstruction may stand in for `model_failed`, and not with `exact_only`. |
+| The short form times nothing closely | Right: `make test` holds no timed tests. The full form kept the 5 ms, and 20 s is what the short one had in release 0.1. | `--short --timed` has the close check. |
+| A pause excuses its backlog. The short form excuses a silent server | Both were tried, and rightly taken back. | |
+
+## The review
+
+Reading the rest of the checks found three more that were lax, and one that could not say who was late. The runs here are
+of 50571f3 on two busy cores, with 6 or 12 servers.
+
+**A freeze excused more than itself.** The deadline counted afresh from the waking, so a response that was already overdue
+when its frontend froze was forgiven. Now only the frozen time is taken off.
+
+**A proxy had a second's grace for every request without a `timeout`,** which is most of them. It now has 5 ms, once it has run for 5 s.
+
+**The three Lite0 reconstructions were the check's fault.** It shrank a window in floats, and a frontend does so in fixed point. Only 3 pixels in
+10,000 differ, but an 8-bit model turns that into up to 0.08 of a probability. Given 300 reconstructions that were right by construction,
+the old check failed 10, by 0.002 to 0.028 beyond its leeway (seed 3105). So it was both too strict and too lax, and more tries of noise would only have made it laxer.
+[The documents](../docs/bundles.md#tiles) now give the arithmetic, which was read from the resizing library's source, and there is no leeway.
+That arithmetic gave the library's own pixels for 3,002 random windows. With every size of Lite0 shrunken, 24 of 24 live reconstructions matched within 1e-4 (seed 3104),
+and so has every shrunken one of the audit's own models. The first run's record was not kept, so its three could not be computed again.
+
+**Whose second was it, on tritonclient's own connections?**
+
 | | |
 |---|---|
-| A good input may be called `poison` after the poison's scene, and `model_failed` while a backend gives NaN | [The documents](../docs/trust.md) came to state both limits. Such refusals are counted. They are real costs: one client's input can get another's photo banned. |
-| No NaN is sent to `parm` | The same. |
-| The short form times nothing closely | `make test` holds no timed tests. |
-| A pause excuses its backlog. The short form excuses a silent server | Both were tried and taken back. |
+| Record the client's pauses | It would excuse a frontend that was late at the same time. And an event loop that is only behind never pauses. Not built. |
+| A tap, timed by its own clock from when it accepts a connection | Failed once in 610 (seed 3102): the client, and perhaps the tap, were starved during a TLS handshake, and it could not say whose 1.4 s that was. |
+| **A tap that has the kernel's times, for each turn of a handshake too** | Chosen. It follows HTTP/2's frames, so multiplexed calls are timed one by one. |
+
+With a client stopped four times for 2 s, 16 such requests ended over a second late by its clock, and none at the tap (seed 3103). The share of requests that are held to 5 ms
+rose from two thirds to 98%. The price is that the tap speaks TLS to the frontend in tritonclient's place, which now does so only for hostile requests.
+
+That run failed twice. A response that its frontend's death had robbed of its timestamp waited in the stopped client, so no time now counts after a kill. And four rows of Lite0 over gRPC
+(2.4 MB, with a 5 ms `timeout`) were refused 18.5 ms late, of which waits for a core explain 12.1. That one is the system's, and **open**.
+
+**`quarantined` changed the poison's scene.** Two inputs that were lost on the same two backends cannot be told apart without running one again, so the scene's demand for `poison`
+while both were dead was wrong. It now takes either reason then, restarts the backends, and demands `poison`, no third backend, and an answer for each of twelve good images that were sent beside it.
+
+Still lax, and known: a pause of any core excuses every frontend, which was 2 to 3% of these runs. And `unknown_version` for a pinned version is judged only until a frontend has seen a rollout.
 
 ## What we guessed wrong
 We expected wrong answers from batching, receipts and a restored etcd, and found none. Most of what broke was new code that decides whom to blame.
