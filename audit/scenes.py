@@ -33,8 +33,6 @@ class Scenes:
     def finale(self, thorough: bool):
         self.wait_until_well()
         self.send_nan()
-        # By docs/trust.md, what shared both backends with it is `poison` too, until a restart.
-        self.history.allowances.append(bystanders := Allowance(("poison",), time.monotonic()))
         for image in (CRASHES, HANGS) if thorough else (CRASHES,):
             self.send_poison(image)
         self.try_as_a_stranger()
@@ -42,7 +40,6 @@ class Scenes:
             self.revoke_a_token()
             self.undeploy_a_model()
         last = self.kill_everything()
-        bystanders.end = time.monotonic()
         if thorough:
             with self.faults.stalls():
                 self.lose_the_store(last)
