@@ -80,7 +80,7 @@ class Scenes:
         """Again and again through one frontend, while a supervisor restarts what it harms."""
         self.faults.note("poison: tagger")
         door, harmed, before = self.doors[0], [], self.fleet.frontends[0].stalls_noticed()
-        bystanders = range(1000 * image, 1000 * image + BYSTANDERS)
+        bystanders = range(BYSTANDERS * image, BYSTANDERS * (image + 1))
 
         def reason() -> str:
             return (self.ask(door, "tagger", image).error or "an answer").partition(":")[0]
