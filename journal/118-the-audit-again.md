@@ -123,6 +123,7 @@ That run failed twice. A response that its frontend's death had robbed of its ti
 
 **`quarantined` changed the poison's scene.** Two inputs that were lost on the same two backends cannot be told apart without running one again, so the scene's demand for `poison`
 while both were dead was wrong. It now takes either reason then, restarts the backends, and demands `poison`, no third backend, and an answer for each of twelve good images that were sent beside it.
+The system passed that for a crash and for a hang (seed 3106), but no good image happened to be quarantined, so the last demand has not been put to the test.
 
 Still lax, and known: a pause of any core excuses every frontend, which was 2 to 3% of these runs. And `unknown_version` for a pinned version is judged only until a frontend has seen a rollout.
 
