@@ -4,15 +4,12 @@ mod packing;
 
 use std::fmt;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use flate2::Compression;
-use flate2::read::GzDecoder;
-use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tailcut_workload::{Client, FaultEvent, Spent, Workload};
@@ -21,8 +18,8 @@ use crate::assets::Images;
 use crate::machine::Ticks;
 use crate::split::Part;
 
-/// A record file is this line, then a [`Saved`] in postcard's encoding, gzipped.
-const MAGIC: &[u8] = b"tailcut record 6\n";
+/// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
+const MAGIC: &[u8] = b"tailcut record 7\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -123,7 +120,8 @@ impl Record {
             };
             let mut file = File::create(path)?;
             file.write_all(MAGIC)?;
-            let mut body = GzEncoder::new(file, Compression::default());
+            let mut body = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+            body.include_checksum(true)?;
             body.write_all(&postcard::to_stdvec(&saved)?)?;
             Ok(body.finish()?.sync_all()?)
         };
@@ -136,8 +134,7 @@ impl Record {
             let zipped = file
                 .strip_prefix(MAGIC)
                 .context("it is not from this version of `tailcut bench --out`")?;
-            let mut body = Vec::new();
-            GzDecoder::new(zipped).read_to_end(&mut body)?;
+            let body = zstd::decode_all(zipped)?;
             let Saved { record, logs, image_count } = postcard::from_bytes(&body)?;
             let workload = record.workload()?;
             let logs = logs.iter().map(|log| packing::unpack(log, &workload, image_count));

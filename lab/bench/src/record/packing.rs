@@ -2,7 +2,7 @@
 //! a run of millions. Nothing is lost, since logs keep time in whole microseconds.
 //!
 //! Each field has a column of its own, and holds only how it differs from a guess: arrivals follow
-//! from the seed, and an image mostly gets the response that it got before. Deflate does the rest.
+//! from the seed, and an image mostly gets the response that it got before. Zstd does the rest.
 
 use std::time::Duration;
 
