@@ -9,13 +9,10 @@ use prost::Message;
 use sha2::{Digest as _, Sha256};
 use tailcut_core::{Digest, Role};
 
-use crate::bare::form::{self, Meaning};
 use crate::code::Scheme;
-use crate::{Form, Graph, Manifest, PhotoError, onnx, photo};
-
-pub const MANIFEST_FILE: &str = "manifest.json";
-pub const MODEL_FILE: &str = "model.onnx";
-pub const PARITY_FILE: &str = "parity.onnx";
+use crate::form::{self, Meaning};
+use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE};
+use crate::{Graph, PhotoError, onnx, photo};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";

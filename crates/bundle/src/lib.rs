@@ -7,10 +7,13 @@
 pub mod bare;
 mod bundle;
 mod code;
+mod coding;
 mod dataset;
 mod demo;
 pub mod eval;
+mod form;
 mod graph;
+mod input;
 mod library;
 mod likeness;
 pub mod manifest;
@@ -21,15 +24,18 @@ mod runtime;
 mod scores;
 mod tensor;
 
-pub use bundle::{Bundle, BundleError, MANIFEST_FILE, MODEL_FILE, PARITY_FILE};
-pub use code::{Input, ParityInput};
+pub use bundle::{Bundle, BundleError};
+pub use code::ParityInput;
 pub use dataset::{Dataset, DatasetError, Split};
 pub use demo::demo_dir;
 pub use graph::Graph;
+pub use input::Input;
 pub use library::python_prefixes;
-pub use manifest::{CodeName, Datatype, Layout, Manifest};
+pub use manifest::{
+    CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
+};
 pub use photo::{PhotoError, is_small_photo};
 pub use runtime::{Device, Interrupter, Provider, Runtime, RuntimeError};
-pub use scores::{Form, top_class};
+pub use scores::top_class;
 pub use tailcut_core::Output;
 pub use tensor::{InputError, Size};

@@ -6,7 +6,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::others::{ANY_SIZE, Element, TensorSpec};
-use crate::{Form, MODEL_FILE, PARITY_FILE};
+
+pub const MANIFEST_FILE: &str = "manifest.json";
+pub const MODEL_FILE: &str = "model.onnx";
+pub const PARITY_FILE: &str = "parity.onnx";
 
 /// The newest manifest format that this build reads. Format 2 may hold what a reader of format 1
 /// would overlook, and so serve wrongly.
@@ -201,6 +204,30 @@ macro_rules! require {
     };
 }
 pub(crate) use require;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Form {
+    /// One class for each photo, before softmax.
+    #[default]
+    Logits,
+    /// One class for each photo, after softmax.
+    Probabilities,
+    /// Any number of tags for each photo, before their sigmoids.
+    TagLogits,
+    /// Any number of tags for each photo, after their sigmoids.
+    TagProbabilities,
+}
+
+impl Form {
+    pub fn is_tags(self) -> bool {
+        matches!(self, Self::TagLogits | Self::TagProbabilities)
+    }
+
+    pub fn is_logits(self) -> bool {
+        matches!(self, Self::Logits | Self::TagLogits)
+    }
+}
 
 impl Manifest {
     /// Parses a manifest and checks that it is possible, so that no later arithmetic has to.

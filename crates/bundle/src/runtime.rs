@@ -48,11 +48,8 @@ impl Interrupter {
 
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
-    #[error(
-        "cannot load ONNX Runtime: {0}\nhint: run `make build` or `pip install onnxruntime`, or \
-         set ORT_DYLIB_PATH to a libonnxruntime.so of version 1.22 or later"
-    )]
-    Library(String),
+    #[error(transparent)]
+    Library(#[from] library::LoadError),
     #[error(
         "this ONNX Runtime does not have that `--execution-provider`\nhint: install `{package}` in \
          place of `onnxruntime`, or set ORT_DYLIB_PATH to its library"
@@ -102,8 +99,7 @@ impl Runtime {
         });
         let parity = parity.transpose()?;
 
-        let options =
-            RunOptions::new().map_err(|error| RuntimeError::Library(error.to_string()))?;
+        let options = RunOptions::new().map_err(|error| library::LoadError(error.to_string()))?;
         let interrupter = Interrupter(Arc::new(options));
         let mut runtime = Self { input: input.clone(), parity_inputs, model, parity, interrupter };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.

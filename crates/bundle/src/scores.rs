@@ -3,37 +3,11 @@
 //! A classifier's answer is its top class. A tagger decides each class alone, and its answer is the
 //! set of those that reach the threshold. `python/tailcut/train/forms.py` is the twin that trains.
 
-use serde::{Deserialize, Serialize};
-
-use crate::manifest::OutputSpec;
+use crate::manifest::{Form, OutputSpec};
 
 /// How near a rebuilt probability may come to certainty, so that it has a logit.
 const FLOOR: f32 = 1e-6;
 const DEFAULT_THRESHOLD: f32 = 0.5;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Form {
-    /// One class for each photo, before softmax.
-    #[default]
-    Logits,
-    /// One class for each photo, after softmax.
-    Probabilities,
-    /// Any number of tags for each photo, before their sigmoids.
-    TagLogits,
-    /// Any number of tags for each photo, after their sigmoids.
-    TagProbabilities,
-}
-
-impl Form {
-    pub fn is_tags(self) -> bool {
-        matches!(self, Self::TagLogits | Self::TagProbabilities)
-    }
-
-    pub fn is_logits(self) -> bool {
-        matches!(self, Self::Logits | Self::TagLogits)
-    }
-}
 
 /// The class with the highest score; the first of them in a tie.
 pub fn top_class(scores: &[f32]) -> usize {

@@ -16,6 +16,7 @@ pub mod rollout;
 mod settings;
 mod status;
 pub mod store;
+mod trial;
 
 pub use commands::deploy::deploy;
 pub use member::{Kind, Member, Report, Withdrawn};

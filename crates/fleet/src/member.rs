@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::Settings;
-use crate::rollout::Counts;
 use crate::store::{Section, Store};
+use crate::trial::Counts;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -72,7 +71,7 @@ pub struct Report {
     pub member: Member,
     /// For each model, the [`Model::epoch`](crate::Model::epoch) that this node is acting on.
     pub epochs: BTreeMap<String, u64>,
-    /// Likewise for each [`Settings::epoch`]. `None` from release 0.1, which knows no settings.
+    /// Likewise for each [`Settings::epoch`](crate::Settings::epoch). `None` from release 0.1, which knows no settings.
     pub settings: Option<BTreeMap<String, u64>>,
     /// The models that are placed on other servers than this one.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -169,10 +168,10 @@ impl Report {
         self.is_server() && !self.elsewhere.contains(model)
     }
 
-    /// Whether it acts on these settings, or never will.
-    pub(crate) fn follows(&self, model: &str, settings: &Settings) -> bool {
+    /// Whether it acts on this epoch of the settings, or never will.
+    pub(crate) fn follows(&self, model: &str, epoch: u64) -> bool {
         let seen = |epochs: &BTreeMap<String, u64>| epochs.get(model).copied().unwrap_or(0);
-        self.settings.as_ref().is_none_or(|epochs| seen(epochs) == settings.epoch)
+        self.settings.as_ref().is_none_or(|epochs| seen(epochs) == epoch)
     }
 
     pub(crate) fn has_seen(&self, model: &str, epoch: u64) -> bool {

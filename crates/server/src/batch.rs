@@ -1,8 +1,6 @@
 //! Runs jobs together that happen to be ready together. They share one call to the model, one look
 //! at the sockets and one write to each frontend. No job ever waits for a batch to fill.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
@@ -10,19 +8,8 @@ use rand_pcg::Pcg32;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::Role;
 
-use crate::model::Inference;
-
 /// Beyond this a row gets no cheaper.
 const MOST_ROWS: usize = 8;
-
-/// Takes the oldest inference, and those behind it that can run with it.
-pub fn take(ready: &mut VecDeque<Inference>) -> Vec<Inference> {
-    let Some(oldest) = ready.front() else { return Vec::new() };
-    let (model, role) = (Arc::clone(&oldest.model), oldest.role);
-    let fits = |other: &Inference| other.role == role && Arc::ptr_eq(&other.model, &model);
-    let next = || ready.remove(ready.iter().position(fits)?);
-    std::iter::from_fn(next).take(model.most_rows_inline(role).unwrap_or(1)).collect()
-}
 
 /// The largest batch that takes less than `limit`, and gives each row the very bits that it gets
 /// alone. Only the graph can show that rows do not affect each other. The probes find the rest: a

@@ -17,7 +17,6 @@ use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
 use tokio::sync::watch;
 
-use crate::batch;
 use crate::gate::Gate;
 use crate::mailbox::Command;
 use crate::meter::Meter;
@@ -93,7 +92,7 @@ impl Driver {
             {
                 self.links.wait()?;
             } else {
-                let batch = batch::take(&mut self.inline);
+                let batch = Inference::take_batch(&mut self.inline);
                 Inference::run_together(batch, |outcome| self.gate.finish(outcome, now()));
                 self.links.check()?;
             }

@@ -1,5 +1,6 @@
 //! A bundle that is loaded and warm, and inferences on it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -102,7 +103,16 @@ impl Inference {
         }
     }
 
-    /// Runs a batch from [`batch::take`](crate::batch::take) on the serving loop.
+    /// Takes the oldest inference, and those behind it that can run with it.
+    pub fn take_batch(ready: &mut VecDeque<Self>) -> Vec<Self> {
+        let Some(oldest) = ready.front() else { return Vec::new() };
+        let (model, role) = (Arc::clone(&oldest.model), oldest.role);
+        let fits = |other: &Self| other.role == role && Arc::ptr_eq(&other.model, &model);
+        let next = || ready.remove(ready.iter().position(fits)?);
+        std::iter::from_fn(next).take(model.most_rows_inline(role).unwrap_or(1)).collect()
+    }
+
+    /// Runs a batch from [`Self::take_batch`] on the serving loop.
     pub fn run_together(batch: Vec<Self>, mut report: impl FnMut(Outcome)) {
         if let [Self { model, role, .. }, _, ..] = &batch[..] {
             let inputs: Vec<&[u8]> = batch.iter().map(|inference| &inference.input[..]).collect();

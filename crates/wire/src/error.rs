@@ -3,8 +3,6 @@ use std::ops::RangeInclusive;
 
 use tailcut_core::protocol::Version;
 
-use crate::MAX_BACKLOG_BYTES;
-
 /// Why a link ended. None can be recovered from: the frontend connects again.
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -28,8 +26,8 @@ pub enum LinkError {
     Checksum,
     #[error("a message was malformed")]
     Malformed,
-    #[error("the peer has left more than {MAX_BACKLOG_BYTES} bytes unread")]
-    Backlog,
+    #[error("the peer has left more than {0} bytes unread")]
+    Backlog(usize),
 }
 
 impl From<bytes::TryGetError> for LinkError {

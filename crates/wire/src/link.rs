@@ -73,7 +73,7 @@ impl<S: Read + Write> Link<S> {
     pub fn send(&mut self, message: &impl Encode) -> Result<(), LinkError> {
         let version = self.version().ok_or(LinkError::NotGreeted)?;
         if self.outbox.len() > MAX_BACKLOG_BYTES {
-            return Err(LinkError::Backlog);
+            return Err(LinkError::Backlog(MAX_BACKLOG_BYTES));
         }
         if message.since() <= version {
             self.frame(|out| message.encode(version, out));

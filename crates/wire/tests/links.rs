@@ -66,7 +66,7 @@ fn a_frozen_peer_costs_its_link_and_never_blocks() {
         sender.send(0, &megabyte(0));
         sender.end_turn(None).unwrap();
     }
-    assert!(matches!(sender.next_heard(), Some(Heard::Closed(0, LinkError::Backlog))));
+    assert!(matches!(sender.next_heard(), Some(Heard::Closed(0, LinkError::Backlog(_)))));
     assert!(!sender.has_events());
 }
 

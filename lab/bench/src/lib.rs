@@ -14,6 +14,7 @@ mod live;
 pub mod load;
 mod machine;
 mod plot;
+mod query_id;
 pub mod record;
 pub mod report;
 mod rollouts;

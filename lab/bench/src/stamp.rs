@@ -5,7 +5,7 @@
 
 use tailcut_bundle::manifest::InputSpec;
 
-use crate::record::QueryId;
+use crate::query_id::QueryId;
 
 /// Each is one hexadecimal digit: three of the query's home, and seven of its number.
 const VALUES: usize = 10;

@@ -1,6 +1,6 @@
 //! Naming a workload on the command line, and changing any of its keys there.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use toml::{Table, Value};
 
@@ -29,8 +29,34 @@ impl WorkloadArgs {
     }
 }
 
+impl Workload {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, WorkloadError> {
+        Self::load_with(path, &[]).map(|(workload, _)| workload)
+    }
+
+    /// Like [`Self::parse_with`], on a file.
+    pub fn load_with(
+        path: impl AsRef<Path>,
+        changes: &[String],
+    ) -> Result<(Self, String), WorkloadError> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path)
+            .map_err(|reason| WorkloadError::Unreadable { path: path.into(), reason })?;
+        Self::parse_with(text, changes).map_err(|problem| WorkloadError::InFile {
+            path: path.into(),
+            problem: Box::new(problem),
+        })
+    }
+
+    /// Applies each `KEY=VALUE` of `changes`, and also returns the text that results.
+    pub fn parse_with(text: String, changes: &[String]) -> Result<(Self, String), WorkloadError> {
+        let text = changed(text, changes)?;
+        Ok((text.parse()?, text))
+    }
+}
+
 /// The file's text after each `KEY=VALUE` of `changes`.
-pub(crate) fn changed(text: String, changes: &[String]) -> Result<String, WorkloadError> {
+fn changed(text: String, changes: &[String]) -> Result<String, WorkloadError> {
     if changes.is_empty() {
         return Ok(text);
     }

@@ -1,12 +1,12 @@
 //! The workload file, key for key. `workloads/README.md` says what each one means.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
 use serde::Deserialize;
 
-use crate::Service;
+use crate::service::{Service, one};
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
@@ -137,10 +137,6 @@ fn default_warmup_s() -> f64 {
     5.0
 }
 
-pub(crate) fn one() -> f64 {
-    1.0
-}
-
 impl FromStr for Workload {
     type Err = WorkloadError;
 
@@ -152,30 +148,6 @@ impl FromStr for Workload {
 }
 
 impl Workload {
-    pub fn load(path: impl AsRef<Path>) -> Result<Self, WorkloadError> {
-        Self::load_with(path, &[]).map(|(workload, _)| workload)
-    }
-
-    /// Like [`Self::parse_with`], on a file.
-    pub fn load_with(
-        path: impl AsRef<Path>,
-        changes: &[String],
-    ) -> Result<(Self, String), WorkloadError> {
-        let path = path.as_ref();
-        let text = std::fs::read_to_string(path)
-            .map_err(|reason| WorkloadError::Unreadable { path: path.into(), reason })?;
-        Self::parse_with(text, changes).map_err(|problem| WorkloadError::InFile {
-            path: path.into(),
-            problem: Box::new(problem),
-        })
-    }
-
-    /// Applies each `KEY=VALUE` of `changes`, and also returns the text that results.
-    pub fn parse_with(text: String, changes: &[String]) -> Result<(Self, String), WorkloadError> {
-        let text = crate::args::changed(text, changes)?;
-        Ok((text.parse()?, text))
-    }
-
     pub fn deadline(&self) -> Duration {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }

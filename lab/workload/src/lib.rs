@@ -25,8 +25,8 @@ pub use file::{Count, Fault, FaultKind, Fleet, Rollout, Target, Traffic, Workloa
 pub use histogram::Histogram;
 pub use schedule::{Change, FaultEvent, Node};
 pub use service::{Job, ModelClock, Service, Spent};
-pub use summary::{Row, Summary, table};
-pub use tally::{Counts, Ending, Tally};
+pub use summary::{Counts, Row, Summary, table};
+pub use tally::{Ending, Tally};
 pub use work_log::WorkLog;
 
 use rand::SeedableRng;

@@ -6,8 +6,6 @@ use rand::Rng;
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
-use crate::file::one;
-
 /// A workload's `[service]` table.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +25,10 @@ pub struct Service {
     pub slow_factor: f64,
     #[serde(default)]
     pub batches: bool,
+}
+
+pub(crate) fn one() -> f64 {
+    1.0
 }
 
 /// What one job asks of a server.

@@ -4,7 +4,38 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::Counts;
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counts {
+    pub offered: u64,
+    pub exact: u64,
+    pub reconstructed: u64,
+    pub refused: u64,
+    pub late: u64,
+    pub broken: u64,
+}
+
+impl Counts {
+    pub fn answered(&self) -> u64 {
+        self.exact + self.reconstructed
+    }
+
+    pub fn missed(&self) -> f64 {
+        self.per_query((self.refused + self.late + self.broken) as f64)
+    }
+
+    pub fn per_query(&self, total: f64) -> f64 {
+        total / self.offered.max(1) as f64
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.offered += other.offered;
+        self.exact += other.exact;
+        self.reconstructed += other.reconstructed;
+        self.refused += other.refused;
+        self.late += other.late;
+        self.broken += other.broken;
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Summary {

@@ -3,9 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::Serialize;
-
-use crate::{Histogram, Spent, Summary, Workload};
+use crate::{Counts, Histogram, Spent, Summary, Workload};
 
 /// What a client saw. Whether it came in time is the tally's business.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,39 +19,6 @@ pub enum Ending {
     Broken,
     /// Nothing had come when the run ended. Counted as late.
     Unanswered,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Counts {
-    pub offered: u64,
-    pub exact: u64,
-    pub reconstructed: u64,
-    pub refused: u64,
-    pub late: u64,
-    pub broken: u64,
-}
-
-impl Counts {
-    pub fn answered(&self) -> u64 {
-        self.exact + self.reconstructed
-    }
-
-    pub fn missed(&self) -> f64 {
-        self.per_query((self.refused + self.late + self.broken) as f64)
-    }
-
-    pub fn per_query(&self, total: f64) -> f64 {
-        total / self.offered.max(1) as f64
-    }
-
-    fn add(&mut self, other: &Self) {
-        self.offered += other.offered;
-        self.exact += other.exact;
-        self.reconstructed += other.reconstructed;
-        self.refused += other.refused;
-        self.late += other.late;
-        self.broken += other.broken;
-    }
 }
 
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 """Which of a model's outputs holds its class scores, and in what form.
 
 A wrong guess here would make every reconstruction nonsense, so what the file leaves in doubt is
-asked for. `crates/bundle/src/bare/form.rs` follows the same rules for `tailcut deploy MODEL.onnx`.
+asked for. `crates/bundle/src/form.rs` follows the same rules for `tailcut deploy MODEL.onnx`.
 """
 
 import re

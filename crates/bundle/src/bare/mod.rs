@@ -1,7 +1,6 @@
 //! A bundle of a model alone, made from its ONNX file with no training and no Python. It has no
 //! parity model, so it gives exact answers only.
 
-pub(crate) mod form;
 mod input;
 mod outputs;
 mod weights;

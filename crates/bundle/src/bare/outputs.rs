@@ -9,8 +9,8 @@ use ort::value::{DynValue, Tensor};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 
-use super::form::{self, Meaning};
 use super::{Args, FormFlag};
+use crate::form::{self, Meaning};
 use crate::manifest::{Datatype, InputSpec, OutputSpec};
 use crate::onnx::Graph;
 use crate::others::TensorSpec;

@@ -16,7 +16,7 @@ pub(super) fn check(curve: &[(f32, f32)]) -> Result<(), String> {
 }
 
 /// The chance that scores with this `gap`, rebuilt at this size, give the model's answer.
-pub(super) fn estimate(size: &SizeSpec, gap: f32) -> f32 {
+pub fn estimate(size: &SizeSpec, gap: f32) -> f32 {
     let curve = &size.confidence;
     if curve.is_empty() {
         return size.agreement;

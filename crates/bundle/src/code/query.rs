@@ -1,7 +1,7 @@
 //! A parity query of one size: how it is made, and which tensors its bytes are.
 
 use super::grid::Grid;
-use super::{Encoder, Input, filter, sum, tile, window};
+use super::{Encoder, filter, sum, tile, window};
 use crate::manifest::{InputSpec, SizeSpec, require};
 use crate::{CodeName, Manifest};
 
@@ -79,7 +79,7 @@ impl Query {
         self.inputs.iter().map(ParityInput::bytes).sum()
     }
 
-    pub fn encode(&self, members: &[Input]) -> Vec<u8> {
+    pub fn encode(&self, members: &[impl AsRef<[u8]>]) -> Vec<u8> {
         let images: Vec<_> = members.iter().map(|row| self.member.pixels(row.as_ref())).collect();
         let members: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
         let mut query = vec![0; self.bytes()];

@@ -2,6 +2,7 @@
 
 mod operators;
 mod rows;
+mod tensor;
 #[cfg(test)]
 mod tests;
 

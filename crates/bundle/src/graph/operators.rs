@@ -3,8 +3,8 @@
 //! A rule marks each side that its operator works along as [`Steady`], or removes it. If that was
 //! the batch's side it is gone from the output, and [`apply`] refuses.
 
-use super::rows::Side::{self, Batch, Is, Steady};
-use super::rows::{LONGEST_LIST, Tensor};
+use super::tensor::Side::{self, Batch, Is, Steady};
+use super::tensor::{LONGEST_LIST, Tensor};
 use crate::onnx::{INT64, Node};
 
 /// Each number of the output comes from the numbers in the same place, after broadcasting.

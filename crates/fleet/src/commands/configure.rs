@@ -81,7 +81,7 @@ impl Args {
             }
         })
         .await?;
-        let follows = |node: &Report| node.follows(name, &settings);
+        let follows = |node: &Report| node.follows(name, settings.epoch);
         let nodes = wait_for_nodes(store, super::PATIENCE, follows).await?;
         if let Some(names) = warnings::names(nodes.iter().filter(|node| !follows(node))) {
             eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
@@ -142,7 +142,7 @@ impl Args {
             |node: &Report| node.is_server() && moving.placement.includes(&node.member);
         let has_tried = |node: &Report| {
             let ended = node.loaded.contains(digest) || node.problems.contains_key(digest);
-            node.follows(&model.name, moving) && (ended || !is_new_home(node))
+            node.follows(&model.name, moving.epoch) && (ended || !is_new_home(node))
         };
         let patience = Duration::from_secs(self.load_timeout_s);
         let mut nodes = wait_for_nodes(store, patience, has_tried).await?;

@@ -10,12 +10,18 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Host;
-use super::registration::Standing;
 use crate::Member;
 use crate::store::{Section, Store};
 
 /// A frontend dials a new server within a second.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    Joining,
+    Joined,
+    Left,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Contact {

@@ -29,10 +29,9 @@ use crate::rollout::Trial;
 use crate::store::StoreArgs;
 use crate::{Defaults, Kind, Member, Withdrawn};
 use cache::Cache;
-use contact::Contact;
+use contact::{Contact, Standing};
 use follower::Follower;
 use loader::Loader;
-use registration::Standing;
 
 /// How long a node that is leaving tries to say so. Peers also find out from its connections.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);

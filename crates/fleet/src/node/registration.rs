@@ -8,7 +8,7 @@ use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::contact::Contact;
+use super::contact::{Contact, Standing};
 use super::follower::State;
 use crate::backoff::{Backoff, jittered};
 use crate::store::{Lease, Section, Store};
@@ -17,13 +17,6 @@ use crate::{Report, Withdrawn};
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
 const LEASE: Duration = Duration::from_secs(12);
 const RENEW_EVERY: Duration = Duration::from_secs(4);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Standing {
-    Joining,
-    Joined,
-    Left,
-}
 
 /// A lease, and what is known to be stored under it.
 struct Registration {

@@ -137,3 +137,11 @@ fn too_slow(model: &Model, rollout: &Rollout, fleet: &[Report]) -> String {
         example.unwrap_or_default()
     )
 }
+
+impl Counts {
+    /// Of all the frontends that act on the model's latest state.
+    pub fn of(model: &Model, fleet: &[Report]) -> Self {
+        let current = fleet.iter().filter(|node| node.has_seen(&model.name, model.epoch));
+        current.filter_map(|node| node.trials.get(&model.name).copied()).sum()
+    }
+}

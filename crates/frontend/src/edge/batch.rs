@@ -10,7 +10,7 @@ use tailcut_bundle::{Datatype, Input};
 
 use super::error::{Error, Reason};
 use super::memory::Memory;
-use super::request::Question;
+use super::question::Question;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;

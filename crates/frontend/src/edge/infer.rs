@@ -9,9 +9,9 @@ use tailcut_fleet::Defaults;
 
 use super::batch::Batch;
 use super::error::Error;
+use super::question::Question;
 use super::relay::ProxyCall;
 use super::reply::Reply;
-use super::request::Question;
 use super::selection::reserve;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};

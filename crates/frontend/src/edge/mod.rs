@@ -31,6 +31,7 @@ mod memory;
 mod metadata;
 mod options;
 mod photo;
+mod question;
 pub mod relay;
 mod reply;
 mod request;

@@ -9,7 +9,7 @@ use tailcut_core::frontend::Refusal;
 
 use super::batch::Batch;
 use super::error::{Error, Reason};
-use super::request::Question;
+use super::question::Question;
 use super::workers::Work;
 use super::{Caller, Edge};
 

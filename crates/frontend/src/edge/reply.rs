@@ -8,7 +8,7 @@ use tailcut_core::frontend::Refusal;
 
 use super::error::{Error, Reason};
 use super::memory::Lease;
-use super::request::Question;
+use super::question::Question;
 use super::selection::Source;
 use super::tensors::Tensor;
 use crate::dispatch::{Prediction, Reconstructed};

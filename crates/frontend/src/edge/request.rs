@@ -1,29 +1,16 @@
 //! An inference request that has been parsed, whichever transport brought it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tailcut_bundle::Bundle;
 use tailcut_observe::trace::Parent;
 
 use super::batch::Batch;
 use super::error::Error;
 use super::options::Options;
+use super::question::Question;
 use super::reply::Reply;
-use super::selection::Selection;
 use super::{Caller, Edge};
-
-/// An id is kept while its query lives, and is written to the audit log.
-const MAX_ID_BYTES: usize = 256;
-
-/// All of a request but its images.
-pub struct Question {
-    pub bundle: Arc<Bundle>,
-    pub id: Option<Arc<str>>,
-    pub options: Options,
-    pub selection: Selection,
-}
 
 pub enum Request {
     Rows(Batch),
@@ -35,23 +22,6 @@ impl Request {
     pub fn options(&mut self) -> &mut Options {
         let (Self::Rows(Batch { question, .. }) | Self::Photos(question, _)) = self;
         &mut question.options
-    }
-}
-
-impl Question {
-    pub fn new(
-        bundle: Arc<Bundle>,
-        id: Option<&str>,
-        mut options: Options,
-        selection: Selection,
-    ) -> Result<Self, Error> {
-        if id.is_some_and(|id| id.len() > MAX_ID_BYTES) {
-            return Err(Error::bad_input(format!(
-                "the `id` is too long; keep it to {MAX_ID_BYTES} bytes"
-            )));
-        }
-        options.exact_only |= selection.needs_exact();
-        Ok(Self { bundle, id: id.filter(|id| !id.is_empty()).map(Arc::from), options, selection })
     }
 }
 

@@ -11,7 +11,7 @@ use tailcut_fleet::rollout::Trial;
 
 use super::Edge;
 use super::batch::Batch;
-use super::request::Question;
+use super::question::Question;
 use crate::dispatch::{Prediction, Request};
 
 /// Nothing is mirrored for this long after a query was refused as overloaded.

@@ -6,8 +6,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::Serialize;
 use tailcut_core::frontend::Stats;
 
-use super::watcher::Snapshots;
 use crate::metrics::{FrontendSnapshot, Histogram, Outcomes};
+
+/// The nodes that answered, by name.
+pub type Snapshots<S> = BTreeMap<String, S>;
 
 /// A little more than the charts show.
 const KEEP_S: f64 = 65.0;

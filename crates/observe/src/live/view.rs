@@ -7,8 +7,7 @@ use serde_json::{Value, json};
 use tailcut_core::frontend::Health;
 use tailcut_fleet::{Kind, Member, Status};
 
-use super::history::History;
-use super::watcher::Snapshots;
+use super::history::{History, Snapshots};
 use crate::metrics::{Agreement, FrontendSnapshot, ServerSnapshot};
 
 #[derive(Default, Serialize)]

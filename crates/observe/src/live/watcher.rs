@@ -1,7 +1,6 @@
 //! Keeps the page's view fresh.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +11,9 @@ use tailcut_fleet::store::Store;
 use tailcut_fleet::{Kind, Member, Status};
 use tokio::time::MissedTickBehavior;
 
+use super::history::Snapshots;
 use super::view::View;
 use crate::web;
-
-/// The nodes that answered, by name.
-pub type Snapshots<S> = BTreeMap<String, S>;
 
 pub struct Watcher {
     store: Arc<dyn Store>,

@@ -2,7 +2,6 @@
 
 mod packing;
 
-use std::fmt;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -16,6 +15,7 @@ use tailcut_workload::{Client, FaultEvent, Spent, Workload};
 
 use crate::assets::Images;
 use crate::machine::Ticks;
+pub use crate::query_id::QueryId;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
@@ -153,29 +153,6 @@ struct Saved {
 
 pub fn digest_of(images: &Images) -> [u8; 32] {
     images.each.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into()
-}
-
-/// The `number`th arrival meant for the frontend `home`, wherever it was sent in the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct QueryId {
-    pub home: u32,
-    pub number: u32,
-}
-
-impl QueryId {
-    /// The length of every request id, so that all requests share one template.
-    pub const LENGTH: usize = 16;
-
-    pub fn parse(id: &str) -> Option<Self> {
-        let bits = u64::from_str_radix(id, 16).ok().filter(|_| id.len() == Self::LENGTH)?;
-        Some(Self { home: (bits >> 32) as u32, number: bits as u32 })
-    }
-}
-
-impl fmt::Display for QueryId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:08x}{:08x}", self.home, self.number)
-    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

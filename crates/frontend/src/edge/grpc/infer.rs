@@ -18,8 +18,9 @@ use crate::edge::Edge;
 use crate::edge::batch::{self, Batch, Declared};
 use crate::edge::error::Error;
 use crate::edge::options::Options;
+use crate::edge::question::Question;
 use crate::edge::reply::{Parameter, Reply};
-use crate::edge::request::{Envelope, Question, Request};
+use crate::edge::request::{Envelope, Request};
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported::Extension;
 

@@ -14,7 +14,8 @@ use super::parameters::Parameters;
 use super::values;
 use crate::edge::batch::{self, Batch, Declared};
 use crate::edge::error::Error;
-use crate::edge::request::{Question, Request};
+use crate::edge::question::Question;
+use crate::edge::request::Request;
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported::Extension;
 

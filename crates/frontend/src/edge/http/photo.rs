@@ -16,8 +16,8 @@ use crate::edge::Edge;
 use crate::edge::body::Encoding;
 use crate::edge::error::{Error, Reason};
 use crate::edge::options::Options;
+use crate::edge::question::Question;
 use crate::edge::reply::Reply;
-use crate::edge::request::Question;
 use crate::edge::selection::Selection;
 use crate::edge::tensors::best_first;
 

@@ -5,8 +5,6 @@ use std::sync::Mutex;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Model, Report};
-
 /// A canary may miss this many times the old version's share, and [`SLACK`] more. It has fewer
 /// queries to group and to learn its times from, so even the same weights do a little worse.
 const TOLERATED_RATIO: f64 = 1.5;
@@ -59,12 +57,6 @@ impl Trial {
 }
 
 impl Counts {
-    /// Of all the frontends that act on the model's latest state.
-    pub fn of(model: &Model, fleet: &[Report]) -> Self {
-        let current = fleet.iter().filter(|node| node.has_seen(&model.name, model.epoch));
-        current.filter_map(|node| node.trials.get(&model.name).copied()).sum()
-    }
-
     /// Whether the canary misses more than the old version, beyond doubt.
     pub fn is_worse(&self) -> bool {
         // A version with few requests or none is given the benefit of the doubt: up to a third.

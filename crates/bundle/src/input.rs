@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
-use super::query::Query;
 use crate::Bundle;
+use crate::code::Query;
 
 /// Members of up to this many bytes in all are encoded sooner than another thread could be woken.
 const QUICK_BYTES: usize = 16 << 10;
@@ -51,7 +51,7 @@ impl Input {
         }
     }
 
-    pub(super) fn parity(query: &Arc<Query>, members: &[Self]) -> Self {
+    pub(crate) fn parity(query: &Arc<Query>, members: &[Self]) -> Self {
         if members.iter().map(|member| member.as_ref().len()).sum::<usize>() <= QUICK_BYTES {
             return Bytes::from(query.encode(members)).into();
         }
