@@ -35,9 +35,9 @@ class Nodes(ExitStack):
             "TAILCUT_CACHE": str(folder / "cache"),
         }
 
-    def run(self, *arguments, check=True, cwd=None) -> subprocess.CompletedProcess:
+    def run(self, *arguments, check=True, cwd=None, program=TAILCUT) -> subprocess.CompletedProcess:
         result = subprocess.run(
-            [TAILCUT, *arguments],
+            [program, *arguments],
             cwd=cwd,
             env=self.environment,
             capture_output=True,

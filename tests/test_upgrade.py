@@ -1,6 +1,7 @@
 """This release beside the one before it, and servers that nobody can talk to."""
 
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -25,7 +26,8 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
     """`parm` sends parity whatever the deadline, and never sends a lost job again."""
     flags = ["--releases", "old", "new", "old", "--rollouts", "--policy=parm"]
     flags += ["--deadline-ms=20000", "--qps=100", "--pause-s=0.3"]
-    printed = subprocess.check_output([sys.executable, ROOT / "benchmarks/upgrade.py", *flags])
+    command = [sys.executable, ROOT / "benchmarks/upgrade.py", *flags]
+    printed = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": ROOT / "harness"})
     up, down = map(json.loads, printed.splitlines())
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
