@@ -14,12 +14,12 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from urllib.request import urlopen
 
 from gauges import cpu_s, peak_mb, pin, run_scenarios
 from saturation import SECONDS, check, client
 
 from fleets import ROOT, TAILCUT, free_ports, running_fleet, wait_until
+from monitoring import is_ready
 from proxies import addresses
 
 # Without its probes, so that only the hop is counted.
@@ -73,13 +73,6 @@ def saturate(fleet, command: list, cores: list[int]) -> dict:
     own, frontends = (round(cpu / kinds.total() * 1e6, 1) for cpu in used)
     figures = {"qps": round(kinds.total() / SECONDS), "refused": kinds["refused"]}
     return figures | {"proxy_cpu_us": own, "frontend_cpu_us": frontends, "proxy_rss_mb": memory}
-
-
-def is_ready(address: str) -> bool:
-    try:
-        return bool(urlopen(f"http://{address}/v2/health/ready").read())
-    except OSError:
-        return False
 
 
 def report(scenario: str, sidecar: str, figures: dict):

@@ -26,7 +26,7 @@ import onnxruntime
 
 from etcd import Etcd, own_host
 from fleets import PATIENCE_S, wait_until
-from monitoring import get
+from monitoring import is_ready
 from nodes import Nodes
 from tailcut.client import AsyncClient, Refused
 
@@ -93,7 +93,7 @@ class Fleet(Nodes):
         name = f"{kind}-{index}"
         node = self.start(kind, f"--name={name}", *flags, program=PROGRAMS[release])
         self.processes[name] = node.process
-        wait_until(lambda: answers(*ready), name)
+        wait_until(lambda: is_ready(*ready), name)
 
     def order(self, release: str, *arguments) -> str:
         return self.run(*arguments, program=PROGRAMS[release]).stdout
@@ -101,14 +101,6 @@ class Fleet(Nodes):
     def cut_links(self) -> list[str]:
         lines = (line for log in self.folder.glob("*.log") for line in log.read_text().splitlines())
         return list(filter(CUT_LINK.search, lines))
-
-
-def answers(address: str, path: str) -> bool:
-    try:
-        get(address, path)
-    except OSError:
-        return False
-    return True
 
 
 def images_and_truths() -> tuple[np.ndarray, dict[str, np.ndarray]]:

@@ -17,6 +17,15 @@ def get(address: str, path: str) -> str:
         return response.read().decode()
 
 
+def is_ready(address: str, path="/v2/health/ready") -> bool:
+    """A server says so at `/ready` on its metrics port."""
+    try:
+        get(address, path)
+    except OSError:
+        return False
+    return True
+
+
 def metrics_addresses(fleet, kind: str) -> list[str]:
     """Of each "server" or each "frontend"."""
     status = [TAILCUT, "status", "--json", "--store", fleet.description["store"]]

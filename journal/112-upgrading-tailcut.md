@@ -34,7 +34,8 @@ still said it was not. A test caught that, and `/ready` now reads the fact itsel
 ## Measured
 
 ```sh
-make build previous && .venv/bin/python benchmarks/upgrade.py --seeds 9963 19228 718 2256 436 23826
+make build previous .venv/test.installed
+PYTHONPATH=harness .venv/bin/python benchmarks/upgrade.py --seeds 9963 19228 718 2256 436 23826
 ```
 
 At `8a95042`, on a quiet machine with 32 cores: ten servers and two frontends on etcd, 1,600 queries a second

@@ -12,7 +12,7 @@ import pytest
 
 from containers import Project, run
 from fleets import DEMO_BUNDLE, Oracle, wait_until
-from monitoring import get
+from monitoring import is_ready
 from tailcut.client import Client
 
 CALLERS = 8
@@ -27,14 +27,6 @@ def project(tmp_path):
         wait_until(lambda: project.prometheus("tailcut_server_loaded") == 5, "the servers")
         wait_until(lambda: all(map(is_ready, project.frontends)), "the frontends")
         yield project
-
-
-def is_ready(frontend: str) -> bool:
-    try:
-        get(frontend, "/v2/health/ready")
-    except OSError:
-        return False
-    return True
 
 
 def call_through_the_sidecar(project) -> dict:
