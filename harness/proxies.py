@@ -63,7 +63,7 @@ class Relay:
     def __init__(self, address: str):
         host, port = address.split(":")
         self.socket = socket.create_connection((host, int(port)), PATIENCE_S)
-        self.socket.sendall(b"GET / HTTP/1.1\r\nupgrade: tailcut-relay/1\r\n\r\n")
+        self.socket.sendall(b"GET / HTTP/1.1\r\nupgrade: tailcut-relay/2\r\n\r\n")
         self.stream = self.socket.makefile("rb")
         assert b" 101 " in self.stream.readline()
         while self.stream.readline().strip():

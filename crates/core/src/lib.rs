@@ -4,15 +4,18 @@
 //! drivers of the same [`frontend::Frontend`] and [`server::Server`], which talk to each other in
 //! the messages of [`protocol`]. The same goes for the [`client::Client`] that runs beside a caller.
 
+mod backoff;
 pub mod client;
 mod clock;
 mod code;
 pub mod frontend;
+mod point;
 pub mod protocol;
 pub mod server;
 mod time;
 
 pub use clock::PeerClock;
 pub use code::{Code, ParitySize, Rebuilt};
+pub use point::Point;
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;

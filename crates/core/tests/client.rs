@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tailcut_core::Time;
 use tailcut_core::client::{
     Action, CallId, Client, Config, Event, FromClient, FromFrontend, Payload,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
+use tailcut_core::{Point, Time};
 
 const DEADLINE: Duration = Duration::from_millis(60);
 
@@ -80,7 +80,11 @@ impl Scene {
     }
 
     fn alive(&mut self, link: LinkId, ready: bool) {
-        let message = FromFrontend::Alive { ready, usual_timeout: Some(DEADLINE) };
+        let message = FromFrontend::Alive {
+            ready,
+            usual_timeout: Some(DEADLINE),
+            point: Point(link.0 << 56),
+        };
         self.handle(Event::Message { link, message });
     }
 
@@ -93,8 +97,12 @@ impl Scene {
     }
 
     fn acknowledge(&mut self, receipt: &'static str) {
+        self.acknowledge_with(receipt, Duration::ZERO, Point(0));
+    }
+
+    fn acknowledge_with(&mut self, receipt: &'static str, held: Duration, server: Point) {
         let &Sent { link, id, .. } = self.sent.last().unwrap();
-        let message = FromFrontend::Receipt { id, receipt, timeout: DEADLINE };
+        let message = FromFrontend::Receipt { id, receipt, timeout: DEADLINE, held, server };
         self.handle(Event::Message { link, message });
     }
 
@@ -296,7 +304,7 @@ fn a_call_that_took_long_to_decode_moves_in_time_to_be_decoded_again() {
     let mut scene = Scene::new(2);
     let first = scene.call(Some(DEADLINE));
     scene.wait_ms(15);
-    scene.acknowledge("receipt");
+    scene.acknowledge_with("receipt", Duration::from_millis(15), Point(0));
     scene.frozen.push(first);
     scene.wait_ms(15);
     assert_eq!(scene.sent.len(), 2);
@@ -359,5 +367,80 @@ fn many_stalls_do_not_pass_for_a_slow_network() {
             scene.call(None);
             scene.respond(scene.sent.len() - 1, "answer", None);
         }
+    }
+}
+
+#[test]
+fn the_collector_is_the_frontend_nearest_to_the_server() {
+    for nearest in 0..16 {
+        let mut scene = Scene::new(16);
+        let (first, nearest) = (scene.call(None), scene.links[nearest].0);
+        scene.acknowledge_with("receipt", Duration::ZERO, Point((nearest.0 << 56) + 1000));
+        scene.handle(Event::LinkDown(first));
+        assert!(first == nearest || scene.sent[1].link == nearest);
+    }
+}
+
+/// Makes calls one after another, whose receipts and pings take 9 ms at `slow`. Returns its share.
+fn play_with_a_slow_frontend(scene: &mut Scene, slow: LinkId) -> usize {
+    scene.frozen = vec![slow];
+    let mut share = 0;
+    for _ in 0..400 {
+        let sent = scene.sent.len();
+        let is_slow = scene.call(None) == slow;
+        scene.wait_ms(if is_slow { 5 } else { 1 });
+        scene.acknowledge("receipt");
+        scene.wait_ms(if is_slow { 4 } else { 8 });
+        scene.alive(slow, true);
+        scene.respond(sent, "answer", None);
+        share += usize::from(is_slow);
+    }
+    share
+}
+
+#[test]
+fn a_frontend_that_lags_is_avoided_until_its_pings_are_quick_again() {
+    let mut scene = Scene::new(4);
+    let (slow, _) = scene.links[0];
+    assert!(play_with_a_slow_frontend(&mut scene, slow) < 10);
+    scene.frozen.clear();
+    play_with_refusals(&mut scene, &[], 4);
+    assert!(play_with_refusals(&mut scene, &[], 1).iter().filter(|&&it| it == slow).count() > 80);
+}
+
+#[test]
+fn one_slow_frontend_does_not_make_us_wait_longer_for_the_others() {
+    let mut scene = Scene::new(4);
+    let (slow, _) = scene.links[0];
+    play_with_a_slow_frontend(&mut scene, slow);
+    let (sent, first) = (scene.sent.len(), scene.call(None));
+    scene.acknowledge("receipt");
+    scene.frozen.push(first);
+    scene.wait_ms(44);
+    assert_eq!(scene.sent.len(), sent + 2);
+}
+
+#[test]
+fn while_nobody_is_heard_few_are_pinged_and_nothing_expired_is_cancelled() {
+    let mut scene = Scene::new(64);
+    scene.frozen = scene.links.iter().map(|(link, _)| *link).collect();
+    for _ in 0..30 {
+        scene.call(Some(DEADLINE));
+        scene.wait_ms(2);
+    }
+    assert!(scene.client.status(scene.now).stats.pings < 8);
+    scene.wait_ms(60);
+    assert_eq!((scene.outcomes.len(), scene.cancelled.len()), (30, 0));
+}
+
+#[test]
+fn calls_that_name_no_deadline_are_refused_at_the_usual_one_though_they_moved_just_before() {
+    let mut scene = Scene::new(4);
+    // Every frontend is frozen for so long that its connection is opened again, and its calls move.
+    scene.frozen = (0..100).map(LinkId).collect();
+    for made in 0..5000_usize {
+        assert!(scene.outcomes.len() >= made.saturating_sub(58), "at {made} ms");
+        scene.call(None);
+        scene.wait_ms(1);
     }
 }

@@ -2,9 +2,12 @@
 
 use std::cell::Cell;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -43,6 +46,14 @@ fn on_one_thread(name: &str) -> Runtime {
     let runtime =
         Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
     runtime.expect("a frontend can start a thread")
+}
+
+/// Lets a task wait until `source` is readable.
+#[expect(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
+pub fn watch(source: &impl AsFd) -> io::Result<AsyncFd<OwnedFd>> {
+    let fd = source.as_fd().try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` stays open, and the same, for as long as the `AsyncFd` owns it.
+    Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
 }
 
 /// Ends at SIGTERM or SIGINT.

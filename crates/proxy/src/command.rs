@@ -91,7 +91,7 @@ async fn serve(args: Args) -> Result<()> {
     let signalled = tailcut_frontend::runtime::shutdown_signal()?;
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
-    let client = Driver::start(config, tls);
+    let client = Driver::start(config, tls)?;
     let mut names = Names::new(args.frontends.clone());
     client.set_frontends(names.look_up().await);
     tokio::spawn(names.follow(client.clone()));

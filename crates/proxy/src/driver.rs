@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::pin::pin;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,10 +16,10 @@ use tailcut_core::client::{
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_frontend::edge::relay::intake::{Error, Reason};
 use tailcut_secure::CallerTls;
-use tailcut_wire::now;
+use tailcut_wire::{Timer, now};
+use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep};
 
 use crate::link::{self, Request, Response, Target};
 use crate::names::Found;
@@ -114,7 +114,9 @@ pub struct Driver {
 
 impl Driver {
     /// Spawns the task, with no frontends until [`Handle::set_frontends`].
-    pub fn start(config: Config, tls: Option<CallerTls>) -> Handle {
+    pub fn start(config: Config, tls: Option<CallerTls>) -> io::Result<Handle> {
+        let timer = Timer::new()?;
+        let alarm = tailcut_frontend::runtime::watch(&timer)?;
         let (commands, inbox) = mpsc::unbounded_channel();
         let handle = Handle { commands, last_call: Arc::default() };
         let driver = Self {
@@ -125,29 +127,31 @@ impl Driver {
             links: HashMap::new(),
             troubles: HashMap::new(),
         };
-        tokio::spawn(driver.run(inbox));
-        handle
+        tokio::spawn(driver.run(inbox, timer, alarm));
+        Ok(handle)
     }
 
-    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) {
+    /// Tokio's own timers are a millisecond late on average, which is all of a refusal's margin.
+    async fn run(
+        mut self,
+        mut inbox: mpsc::UnboundedReceiver<Command>,
+        mut timer: Timer,
+        alarm: AsyncFd<OwnedFd>,
+    ) {
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
-        let (mut alarm, mut set_for) = (pin!(sleep(Duration::ZERO)), None);
         loop {
-            let tick = self.core.next_tick();
-            if let Some(tick) = tick.filter(|_| tick != set_for) {
-                alarm.as_mut().reset(Instant::now() + (tick - now()));
-            }
-            set_for = tick;
+            timer.set(self.core.next_tick()).expect("any time can be set");
             tokio::select! {
                 biased;
-                () = &mut alarm, if tick.is_some() => {
+                Ok(mut ready) = alarm.readable() => {
+                    ready.clear_ready();
+                    timer.fired();
                     // This polls the sockets, so that whatever is waiting there is heard first.
                     tokio::task::yield_now().await;
                     while let Ok(command) = inbox.try_recv() {
                         self.apply(command);
                     }
                     self.tell(Event::Tick);
-                    set_for = None;
                 }
                 _ = inbox.recv_many(&mut commands, COMMANDS_PER_TURN) => {
                     commands.drain(..).for_each(|command| self.apply(command));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
+use tailcut_core::Point;
 use tailcut_core::client::{CallId, FromClient, FromFrontend};
 use tailcut_frontend::edge::relay::frames::{
     self, FromProxy, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
@@ -128,11 +129,11 @@ fn encode(message: FromClient<Relayed>) -> (FromProxy, Bytes) {
 
 fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
     Ok(match head {
-        ToProxy::Alive { ready, usual_timeout } => {
-            FromFrontend::Alive { ready, usual_timeout: Some(usual_timeout) }
+        ToProxy::Alive { ready, usual_timeout, point } => {
+            FromFrontend::Alive { ready, usual_timeout: Some(usual_timeout), point: Point(point) }
         }
-        ToProxy::Receipt { id, receipt, timeout } => {
-            FromFrontend::Receipt { id: CallId(id), receipt, timeout }
+        ToProxy::Receipt { id, receipt, timeout, held, server } => {
+            FromFrontend::Receipt { id: CallId(id), receipt, timeout, held, server: Point(server) }
         }
         ToProxy::Response { id, response: ResponseHead { status, headers, trailers } } => {
             let (status, headers) = (status.try_into().map_err(malformed)?, headers.parse()?);

@@ -17,6 +17,7 @@ use hyper::StatusCode;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{CONNECTION, UPGRADE};
 use hyper_util::rt::TokioIo;
+use tailcut_core::Point;
 use tailcut_core::client::{FromClient, FromFrontend};
 use tailcut_core::frontend::Refusal;
 use tailcut_frontend::edge::Protocol;
@@ -60,7 +61,9 @@ impl Pool<'_> {
         message: FromClient<Relayed>,
         hear: &impl Fn(FromFrontend<Relayed>),
     ) -> io::Result<()> {
-        let alive = |ready| hear(FromFrontend::Alive { ready, usual_timeout: None });
+        let alive = |ready| {
+            hear(FromFrontend::Alive { ready, usual_timeout: None, point: Point::default() })
+        };
         match message {
             FromClient::Ping { .. } => {
                 let probe = hyper::Request::get("/v2/health/ready").header(UPGRADE, PROTOCOL);

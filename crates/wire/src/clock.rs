@@ -1,7 +1,7 @@
 //! The monotonic clock, and a timer as precise as it is.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use rustix::time::{
@@ -25,7 +25,7 @@ pub fn time_of(instant: Instant) -> Time {
 
 /// A descriptor that becomes readable at a given time. Tokio's and epoll's own time-outs round up
 /// to a millisecond, which is a third of a fast model.
-pub(crate) struct Timer {
+pub struct Timer {
     fd: OwnedFd,
     armed: Option<Time>,
 }
@@ -56,9 +56,9 @@ impl Timer {
     }
 }
 
-impl AsRawFd for Timer {
-    fn as_raw_fd(&self) -> RawFd {
-        self.fd.as_raw_fd()
+impl AsFd for Timer {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.fd.as_fd()
     }
 }
 

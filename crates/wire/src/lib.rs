@@ -11,7 +11,7 @@ mod link;
 mod links;
 mod os;
 
-pub use clock::{now, time_of};
+pub use clock::{Timer, now, time_of};
 pub use codec::{Decode, Encode};
 pub use error::LinkError;
 pub use link::{Link, MAX_BACKLOG_BYTES};

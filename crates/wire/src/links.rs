@@ -61,7 +61,11 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let timer = Timer::new()?;
-        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
+        poll.registry().register(
+            &mut SourceFd(&timer.as_fd().as_raw_fd()),
+            TIMER,
+            Interest::READABLE,
+        )?;
         Ok(Self {
             poll,
             events: Events::with_capacity(EVENTS_PER_POLL),

@@ -13,6 +13,9 @@ use tailcut_workload::Node;
 use crate::symbols::Symbol;
 use crate::world::{Event, World};
 
+/// A round trip for TCP and one for TLS, and then the end of the handshake is on its way.
+const LEGS_TO_OPEN: usize = 5;
+
 /// A connection's index is its id at the server.
 pub struct Connection {
     pub frontend: usize,
@@ -53,7 +56,8 @@ impl World<'_> {
             self.counters.messages += 1;
             self.counters.heartbeats += u64::from(heartbeat);
         }
-        let delay = self.network_delay();
+        let legs = if matches!(packet, Packet::Open) { LEGS_TO_OPEN } else { 1 };
+        let delay: Duration = (0..legs).map(|_| self.network_delay()).sum();
         let arrival =
             &mut self.connections[connection].last_arrival[usize::from(packet.is_for_server())];
         *arrival = (self.now + delay).max(*arrival);

@@ -1,6 +1,7 @@
 //! The simulator's driver for tailcut's own client, and the frontends' end of its connections.
 
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -10,7 +11,7 @@ use tailcut_core::client::{
 };
 use tailcut_core::frontend::{Claim, LinkId, Refusal, ServerId};
 use tailcut_core::protocol::Tag;
-use tailcut_core::{PeerClock, Time};
+use tailcut_core::{PeerClock, Point, Time};
 use tailcut_workload::{Ending, Node};
 
 use crate::clients::Request;
@@ -178,7 +179,11 @@ impl World<'_> {
                 clock.prompt_arrival(sent_at, self.now);
                 let (ready, usual_timeout) =
                     (node.condition.looks_ready(self.now), Some(self.workload.deadline()));
-                self.relay(channel, Relayed::ToProxy(FromFrontend::Alive { ready, usual_timeout }));
+                let point = Point::of_frontend(&Node::Frontend(frontend).to_string());
+                self.relay(
+                    channel,
+                    Relayed::ToProxy(FromFrontend::Alive { ready, usual_timeout, point }),
+                );
                 None
             }
             // It came before on a connection that has since been given up.
@@ -198,15 +203,19 @@ impl World<'_> {
     /// A job has left for `server` with this tag.
     pub fn send_receipt(&mut self, frontend: usize, tag: Tag, server: usize) {
         let input = u64::from_le_bytes(std::array::from_fn(|at| tag.0[at]));
+        let server = ServerId::of(&server.to_string());
         let accepted = self.frontends[frontend].accepted.get_mut(&input);
         let Some(proxy_call) = accepted.and_then(|accepted| accepted.proxy_call.as_mut()) else {
             return;
         };
-        proxy_call.receipt.servers.push(ServerId::of(&server.to_string()));
+        proxy_call.receipt.servers.push(server);
         let (channel, id, receipt) =
             (proxy_call.channel, proxy_call.id, proxy_call.receipt.clone());
-        let timeout = self.workload.deadline();
-        self.relay(channel, Relayed::ToProxy(FromFrontend::Receipt { id, receipt, timeout }));
+        let (timeout, held, server) = (self.workload.deadline(), Duration::ZERO, server.point());
+        self.relay(
+            channel,
+            Relayed::ToProxy(FromFrontend::Receipt { id, receipt, timeout, held, server }),
+        );
     }
 
     pub fn respond_to_proxy(&mut self, to: &ProxyCall, response: Ending, refusal: Option<Refusal>) {

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Time;
 use crate::frontend::{LinkId, Refusal};
+use crate::{Point, Time};
 
 /// What a client carries and never looks into.
 pub trait Payload {
@@ -90,6 +90,7 @@ pub enum FromFrontend<C: Payload> {
         ready: bool,
         /// The deadline of a request that names none, as a rule.
         usual_timeout: Option<Duration>,
+        point: Point,
     },
     /// The call's jobs have left for their servers. It replaces any earlier receipt.
     Receipt {
@@ -97,6 +98,10 @@ pub enum FromFrontend<C: Payload> {
         receipt: C::Receipt,
         /// The deadline that the call really has.
         timeout: Duration,
+        /// How long the frontend has had the call. The rest of our wait was the round trip.
+        held: Duration,
+        /// Where its latest job went.
+        server: Point,
     },
     Response {
         id: CallId,

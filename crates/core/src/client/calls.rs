@@ -6,8 +6,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::{CallId, Payload, Reply};
-use crate::Time;
 use crate::frontend::LinkId;
+use crate::{Point, Time};
 
 pub struct Call<C: Payload> {
     pub caller: C::Caller,
@@ -15,11 +15,14 @@ pub struct Call<C: Payload> {
     pub arrived: Time,
     /// The caller's own, or else the one from a receipt.
     pub timeout: Option<Duration>,
-    pub receipt: Option<C::Receipt>,
+    /// With the server that it names last.
+    pub receipt: Option<(C::Receipt, Point)>,
     /// Whether the frontend that we count on has sent one.
     pub acknowledged: bool,
     /// How long the first receipt took. A collector needs as long again, to decode a photo, say.
     pub preparation: Duration,
+    /// When it left for the frontend that we count on.
+    pub sent_at: Time,
     /// Every connection that it has been sent on.
     pub tried: SmallVec<[LinkId; 2]>,
     /// Those that may yet answer. The last is the one that we count on.
@@ -43,6 +46,7 @@ impl<C: Payload> Call<C> {
             receipt: None,
             acknowledged: false,
             preparation: Duration::ZERO,
+            sent_at: arrived,
             tried: SmallVec::new(),
             open: SmallVec::new(),
             refusal: None,

@@ -9,18 +9,18 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use rustc_hash::FxSeededState;
 
+use super::round_trip::RoundTrip;
 use super::{Action, FromClient, Payload};
-use crate::Time;
+use crate::backoff::retry_after;
 use crate::frontend::LinkId;
+use crate::{Point, Time};
 
 /// Each client draws this many at random. With fewer, some frontends would be drawn far more often
 /// than others. An idle connection carries nothing, so more cost only descriptors.
-const MOST_CONNECTIONS: usize = 64;
+pub const MOST_CONNECTIONS: usize = 64;
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 /// A new connection is quicker than TCP's backed-off retransmission, once a partition has healed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const SLOWEST_RETRY: Duration = Duration::from_millis(800);
 /// A frontend that was silent is avoided for as long again, up to this. It has a backlog to work
 /// off, or a path that will drop the next packet too.
 const LONGEST_REST: Duration = Duration::from_millis(500);
@@ -37,6 +37,8 @@ const ONE_RESTING_IN: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Good,
+    /// It replies much more slowly than most, as on a machine that is short of CPU.
+    Lagging,
     Resting,
     /// It answers pings, but drains, has no model yet, or is no longer listed.
     NotReady,
@@ -61,6 +63,9 @@ pub struct Frontend {
     pub last_heard: Time,
     /// When the ping left that it has not answered.
     pub pinged_at: Option<Time>,
+    pub round_trip: RoundTrip,
+    pub point: Point,
+    lags: bool,
     state: State,
     /// On this connection.
     has_spoken: bool,
@@ -78,6 +83,7 @@ impl Frontend {
             State::Up { ready } if !(ready && self.wanted) => Health::NotReady,
             State::Up { .. } if now < self.rests_until => Health::Resting,
             State::Up { .. } if self.on_probation && self.open_calls > 0 => Health::Resting,
+            State::Up { .. } if self.lags => Health::Lagging,
             State::Up { .. } => Health::Good,
             State::Connecting => Health::Connecting,
             State::Silent => Health::Silent,
@@ -159,13 +165,25 @@ impl Frontends {
 
     /// Among the healthiest that are no worse than `worst`, the less busy of two. That spreads the
     /// load, without all clients choosing alike.
-    pub fn choose(&mut self, tried: &[LinkId], worst: Health, now: Time) -> Option<&mut Frontend> {
+    /// To collect from a server, it is the nearest to that.
+    pub fn choose(
+        &mut self,
+        tried: &[LinkId],
+        worst: Health,
+        server: Option<Point>,
+        now: Time,
+    ) -> Option<&mut Frontend> {
         let untried = self.connected.iter().enumerate().filter(|(_, it)| !tried.contains(&it.link));
         let best = untried.clone().map(|(_, it)| it.health(now)).min().filter(|&it| it <= worst)?;
         let choices = untried.filter(|(_, frontend)| frontend.health(now) == best);
-        let count = choices.clone().count();
-        let two = [(); 2].map(|()| choices.clone().nth(self.rng.random_range(0..count)));
-        let (index, _) = two.into_iter().flatten().min_by_key(|(_, it)| it.open_calls)?;
+        let (index, _) = match server {
+            Some(server) => choices.min_by_key(|(_, it)| it.point.distance(server))?,
+            None => {
+                let count = choices.clone().count();
+                let two = [(); 2].map(|()| choices.clone().nth(self.rng.random_range(0..count)));
+                two.into_iter().flatten().min_by_key(|(_, it)| it.open_calls)?
+            }
+        };
         Some(&mut self.connected[index])
     }
 
@@ -192,7 +210,7 @@ impl Frontends {
         self.last_link += 1;
         let fresh = LinkId(self.last_link);
         let Some(frontend) = self.get_mut(link) else { return };
-        let wait = (FIRST_RETRY * (1 << frontend.failures.min(8))).min(SLOWEST_RETRY);
+        let wait = retry_after(frontend.failures);
         let was_well = frontend.is_settled();
         frontend.state = State::Down { retry_at: now + wait };
         frontend.failures = frontend.failures.saturating_add(1);
@@ -205,6 +223,31 @@ impl Frontends {
     /// A client whose frontends are all well never wakes for them.
     pub fn next_upkeep(&self) -> Option<Time> {
         (!self.connected.iter().all(Frontend::is_settled)).then_some(self.next_upkeep)
+    }
+
+    pub fn upkeep_is_due(&self, now: Time) -> bool {
+        now >= self.next_upkeep
+    }
+
+    /// Marks those whose round trips are over `tolerance` longer than the median's. They get no
+    /// calls, so pings must show when they are better.
+    pub fn find_laggards<C: Payload>(
+        &mut self,
+        tolerance: Duration,
+        now: Time,
+        out: &mut VecDeque<Action<C>>,
+    ) {
+        let measured =
+            self.connected.iter().filter(|it| it.is_settled() && it.round_trip.is_measured());
+        let mut bounds = Vec::from_iter(measured.map(|it| it.round_trip.bound()));
+        bounds.sort_unstable();
+        let Some(&median) = bounds.get(bounds.len().saturating_sub(1) / 2) else { return };
+        for frontend in self.connected.iter_mut().filter(|it| it.is_settled()) {
+            frontend.lags = frontend.round_trip.bound() > median + tolerance;
+            if frontend.lags && frontend.pinged_at.is_none() {
+                out.push_back(frontend.ping(now));
+            }
+        }
     }
 
     /// Opens, retries and closes connections to follow the list. Returns those that are stuck.
@@ -242,6 +285,9 @@ impl Frontends {
                     open_calls: 0,
                     last_heard: now,
                     pinged_at: None,
+                    round_trip: RoundTrip::default(),
+                    point: Point::default(),
+                    lags: false,
                     state: State::Down { retry_at: now },
                     has_spoken: false,
                     wanted: true,

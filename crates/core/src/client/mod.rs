@@ -3,13 +3,14 @@
 //! A frontend owes a call two things: a receipt at once, and the response in good time. When either
 //! is overdue the frontend is pinged, and if it lets that go unanswered too, its calls move. One
 //! that has a receipt is not run again: the next frontend collects the output from its server.
-//! While all is well there are no pings at all.
+//! While all is well there are no pings at all. Receipts also time each frontend's round trip, and
+//! one that lags far behind the others is given no calls.
 
 mod api;
 mod budget;
 mod calls;
 mod frontends;
-mod round_trips;
+mod round_trip;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,8 +18,9 @@ use std::time::Duration;
 pub use api::{Action, CallId, Event, FromClient, FromFrontend, Payload, Reply, Stats, Status};
 use budget::Budget;
 use calls::{Call, Calls};
+pub(crate) use frontends::MOST_CONNECTIONS;
 use frontends::{Frontends, Health};
-use round_trips::RoundTrips;
+use round_trip::RoundTrip;
 
 use crate::Time;
 use crate::frontend::{LinkId, Refusal};
@@ -60,7 +62,6 @@ pub struct Client<C: Payload> {
     usual_timeout: Duration,
     frontends: Frontends,
     calls: Calls<C>,
-    round_trips: RoundTrips,
     budget: Budget,
     stats: Stats,
     actions: VecDeque<Action<C>>,
@@ -69,16 +70,34 @@ pub struct Client<C: Payload> {
 /// The moments that matter in a call's life.
 #[derive(Clone, Copy)]
 struct Schedule {
-    /// How long a receipt may take, and then the answer to a ping.
-    receipt_wait: Duration,
+    timeout: Duration,
+    /// On a quick path.
     patience: Duration,
-    /// What is kept from the frontend's time. It sees any delay on the way there for itself.
-    way_back: Duration,
     response_due: Time,
     /// `None` while only its frontend knows.
     expires: Option<Time>,
     /// When to stop waiting for a frontend that is silent.
     last_hope: Time,
+}
+
+/// Whatever has misled an estimate of the round trip, it cannot cost a call much of its time.
+impl Schedule {
+    fn receipt_wait(&self, round_trip: RoundTrip) -> Duration {
+        (self.patience / 2).max(round_trip.bound().min(self.timeout / 6))
+    }
+
+    fn ping_wait(&self, round_trip: RoundTrip) -> Duration {
+        self.patience.max(self.receipt_wait(round_trip))
+    }
+
+    /// What is kept from the frontend's time. It sees any delay on the way there for itself.
+    fn way_back(&self, round_trip: RoundTrip) -> Duration {
+        round_trip.mean().min(self.timeout / 8) / 2
+    }
+}
+
+fn patience_for(timeout: Duration, share: f32) -> Duration {
+    timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE)
 }
 
 impl<C: Payload> Client<C> {
@@ -88,7 +107,6 @@ impl<C: Payload> Client<C> {
             usual_timeout: GUESSED_TIMEOUT,
             frontends: Frontends::new(config.seed),
             calls: Calls::new(),
-            round_trips: RoundTrips::default(),
             budget: Budget::new(),
             stats: Stats::default(),
             actions: VecDeque::new(),
@@ -103,8 +121,11 @@ impl<C: Payload> Client<C> {
                 self.stats.calls += 1;
                 self.budget.earn(self.calls.len());
                 self.move_on(id, now);
+                if self.frontends.upkeep_is_due(now) {
+                    self.upkeep(now);
+                }
             }
-            Event::HungUp(id) => _ = self.withdraw(id),
+            Event::HungUp(id) => _ = self.withdraw(id, now),
             Event::Message { link, message } => self.hear(link, message, now),
             Event::LinkDown(link) => self.link_down(link, now),
             Event::Frontends(addresses) => {
@@ -142,24 +163,31 @@ impl<C: Payload> Client<C> {
     fn hear(&mut self, link: LinkId, message: FromFrontend<C>, now: Time) {
         let Some(frontend) = self.frontends.get_mut(link) else { return };
         frontend.last_heard = now;
+        self.budget.heard();
+        // Any slower, and it was a stall.
+        let is_usual = |took: &Duration| *took <= self.usual_timeout / 4;
         match message {
-            FromFrontend::Alive { ready, usual_timeout } => {
-                // Any slower, and it was a stall. Among many frontends, those are a good part of all pings.
-                let is_network = |took: &Duration| *took <= self.usual_timeout / 4;
-                if let Some(took) = frontend.is_alive(ready, now).filter(is_network) {
-                    self.round_trips.record(took);
+            FromFrontend::Alive { ready, usual_timeout, point } => {
+                if let Some(took) = frontend.is_alive(ready, now).filter(is_usual) {
+                    frontend.round_trip.record(took);
                 }
+                frontend.point = point;
                 self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
             }
-            FromFrontend::Receipt { id, receipt, timeout } => {
+            FromFrontend::Receipt { id, receipt, timeout, held, server } => {
                 let call = self.calls.get_mut(id).filter(|call| call.open.last() == Some(&link));
                 let Some(call) = call else { return };
-                call.receipt = Some(receipt);
+                call.receipt = Some((receipt, server));
                 call.timeout.get_or_insert(timeout);
-                if call.tried.len() == 1 && !call.acknowledged {
-                    call.preparation = now - (call.arrived + self.round_trips.slow());
+                if !std::mem::replace(&mut call.acknowledged, true) {
+                    let took = (now - call.sent_at).saturating_sub(held);
+                    if is_usual(&took) {
+                        frontend.round_trip.record(took);
+                    }
+                    if call.tried.len() == 1 {
+                        call.preparation = (call.sent_at - call.arrived) + held;
+                    }
                 }
-                call.acknowledged = true;
                 self.check(id, now, now);
             }
             FromFrontend::Response { id, response, refusal } => {
@@ -213,6 +241,10 @@ impl<C: Payload> Client<C> {
     }
 
     fn upkeep(&mut self, now: Time) {
+        if let Some(share) = self.patience {
+            let tolerance = patience_for(self.usual_timeout, share);
+            self.frontends.find_laggards(tolerance, now, &mut self.actions);
+        }
         for link in self.frontends.upkeep(now, &mut self.actions) {
             // It may be all that a call with a long deadline has.
             let mut calls = self.calls.open_on(link).into_iter();
@@ -225,10 +257,11 @@ impl<C: Payload> Client<C> {
 
     /// Looks at a call and its frontend, as was `due`. It ends the call, or sets its next check.
     fn check(&mut self, id: CallId, due: Time, now: Time) {
-        let Schedule { patience, response_due, expires, last_hope, .. } = self.schedule(id);
+        let schedule @ Schedule { response_due, expires, last_hope, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("only open calls are checked");
         let link = *call.open.last().expect("a call with no frontend has ended");
         let frontend = self.frontends.get_mut(link).expect("it has an open call");
+        let patience = schedule.ping_wait(frontend.round_trip);
         if expires.is_some_and(|expires| now >= expires) {
             // Without pings, this is the only sign: it should have refused the call by now.
             let is_silent = self.patience.is_none() && frontend.last_heard <= response_due;
@@ -238,17 +271,28 @@ impl<C: Payload> Client<C> {
             }
             return self.finish(id, Err(Refusal::Deadline), now);
         }
+        // Its deadline may be later than the usual one, but only a frontend that speaks can say so.
+        let is_doubted = call.tried.len() > 1 || self.budget.hears_nobody();
+        if is_doubted
+            && frontend.last_heard <= call.sent_at
+            && call.sent_at < last_hope
+            && now >= last_hope
+        {
+            return self.finish(id, Err(Refusal::Deadline), now);
+        }
         if frontend.health(now) == Health::Silent {
             return self.move_on(id, now);
         }
         let news_due = response_due.max(frontend.last_heard + patience);
         let next = match frontend.pinged_at {
             _ if call.acknowledged && now < news_due => news_due,
-            None => {
+            None if self.budget.spend_ping(self.usual_timeout, now) => {
                 self.stats.pings += 1;
                 self.actions.push_back(frontend.ping(now));
                 now + patience
             }
+            None if now < last_hope => now + patience,
+            None => return self.finish(id, Err(Refusal::Deadline), now),
             Some(pinged_at) if now < pinged_at + patience => pinged_at + patience,
             Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
             Some(_) => {
@@ -265,7 +309,8 @@ impl<C: Payload> Client<C> {
         let Schedule { patience, expires, last_hope, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("it is open");
         let has_none = call.open.is_empty();
-        let has_hope = call.refusal.is_none() && expires.is_none_or(|expires| now < expires);
+        let has_time = now < last_hope || (expires.is_none() && has_none);
+        let has_hope = call.refusal.is_none() && has_time;
         let worst = if has_none { Health::Silent } else { Health::Resting };
         // Taking over from a frontend that has gone adds no load.
         if has_hope && (has_none || self.budget.can_move()) && self.send(id, worst, now) {
@@ -285,9 +330,12 @@ impl<C: Payload> Client<C> {
 
     /// Returns whether there was a frontend for it.
     fn send(&mut self, id: CallId, worst: Health, now: Time) -> bool {
-        let Schedule { receipt_wait, way_back, last_hope, .. } = self.schedule(id);
+        let schedule @ Schedule { last_hope, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("it is open");
-        let Some(frontend) = self.frontends.choose(&call.tried, worst, now) else { return false };
+        let (receipt, server) = call.receipt.clone().unzip();
+        let Some(frontend) = self.frontends.choose(&call.tried, worst, server, now) else {
+            return false;
+        };
         if !call.tried.is_empty() {
             if call.tried.len() >= MOST_TRIES {
                 return false;
@@ -298,12 +346,12 @@ impl<C: Payload> Client<C> {
         frontend.open_calls += 1;
         call.tried.push(frontend.link);
         call.open.push(frontend.link);
-        call.acknowledged = false;
-        let (request, receipt) = (call.request.clone(), call.receipt.clone());
-        let arrived = call.arrived - way_back;
+        (call.acknowledged, call.sent_at) = (false, now);
+        let request = call.request.clone();
+        let arrived = call.arrived - schedule.way_back(frontend.round_trip);
         let message = FromClient::Call { id, request, receipt, arrived, sent_at: now };
         self.actions.push_back(Action::Send { link: frontend.link, message });
-        let receipt_due = now + receipt_wait;
+        let receipt_due = now + schedule.receipt_wait(frontend.round_trip);
         self.calls
             .check_at(id, if now < last_hope { receipt_due.min(last_hope) } else { receipt_due });
         true
@@ -314,20 +362,17 @@ impl<C: Payload> Client<C> {
         let timeout = call.timeout.unwrap_or(self.usual_timeout);
         let last_hope = call.arrived + timeout - MARGIN.min(timeout / 8);
         let expires = call.timeout.map(|_| last_hope);
-        // Whatever has misled the estimate, it cannot cost a call much of its time.
-        let round_trip = self.round_trips.slow().min(timeout / 8);
         let (patience, response_due) = match self.patience {
             None => (2 * timeout, timeout / 2),
             Some(share) => {
-                let patience = timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+                let patience = patience_for(timeout, share);
                 let kept = patience * KEPT_FOR_COLLECTING + call.preparation;
                 (patience, timeout.saturating_sub(kept).min(patience * RESPONSE_DUE))
             }
         };
         Schedule {
-            receipt_wait: (patience / 2).max(round_trip * 3 / 2),
-            patience: patience.max(round_trip * 3 / 2),
-            way_back: round_trip / 2,
+            timeout,
+            patience,
             response_due: call.arrived + response_due,
             expires,
             last_hope,
@@ -335,18 +380,21 @@ impl<C: Payload> Client<C> {
     }
 
     /// The only way for a call to leave the table. A frontend that wakes finds the cancellation
-    /// right behind the call.
-    fn withdraw(&mut self, id: CallId) -> Option<Call<C>> {
+    /// right behind the call, unless that has expired anyway.
+    fn withdraw(&mut self, id: CallId, now: Time) -> Option<Call<C>> {
         let call = self.calls.remove(id)?;
+        let has_expired = call.timeout.is_some_and(|it| now + MARGIN >= call.arrived + it);
         for &link in &call.open {
             self.frontends.get_mut(link).expect("it has an open call").open_calls -= 1;
-            self.actions.push_back(Action::Send { link, message: FromClient::Cancel(id) });
+            if !has_expired {
+                self.actions.push_back(Action::Send { link, message: FromClient::Cancel(id) });
+            }
         }
         Some(call)
     }
 
     fn finish(&mut self, id: CallId, outcome: Result<Reply<C>, Refusal>, now: Time) {
-        let Some(call) = self.withdraw(id) else { return };
+        let Some(call) = self.withdraw(id, now) else { return };
         // If we were paused ourselves, an answer may be waiting that is no longer wanted.
         let is_late = call.timeout.is_some_and(|timeout| now > call.arrived + timeout);
         let outcome = if is_late { Err(Refusal::Deadline) } else { outcome };

@@ -134,7 +134,7 @@ impl<C: Code, T> Frontend<C, T> {
             versions: Versions::new(config.agreement_floor),
             tasks: Tasks::new(),
             groups: Groups::new(config.policy.codes_every_query()),
-            collection: Collection::new(),
+            collection: Collection::new(&config.name),
             quarantine: Quarantine::new(),
             crosscheck: Crosscheck::new(),
             timers: Timers::default(),

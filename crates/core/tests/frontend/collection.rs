@@ -1,8 +1,10 @@
 //! Queries that come with another frontend's receipt.
 
-use tailcut_core::Digest;
-use tailcut_core::frontend::{Claim, Event, Policy, Refusal, ServerId};
+use std::sync::Arc;
+
+use tailcut_core::frontend::{Claim, Event, Policy, Refusal, Ring, ServerId, ServerInfo};
 use tailcut_core::protocol::{Tag, Update};
+use tailcut_core::{Digest, Point};
 
 use crate::harness::{Harness, Outcome};
 
@@ -70,4 +72,29 @@ fn nothing_is_kept_for_a_stock_client() {
     let mut harness = Harness::new(Policy::Coded, 16, 8);
     [1, 10, 100, 1000].into_iter().for_each(|input| harness.query(input));
     assert!(harness.sent.iter().all(|sent| sent.job.keep.is_none()));
+}
+
+#[test]
+fn a_frontend_that_proxies_use_links_to_the_servers_nearest_to_it_beforehand() {
+    let mut harness = Harness::new(Policy::Plain, 100, 10);
+    let mut nearest = Vec::from_iter(0..100_usize);
+    let point = Point::of_frontend("f");
+    nearest.sort_by_key(|it| point.distance(ServerId::of(&it.to_string()).point()));
+    let server = |index: &usize| {
+        let name = Arc::<str>::from(index.to_string());
+        ServerInfo { address: name.clone(), rack: name.clone(), name }
+    };
+    let frontends = (0..51).map(|index| format!("f{index}").into()).collect();
+    harness
+        .handle(Event::Fleet(Arc::new(Ring::new(nearest.iter().map(server).collect(), frontends))));
+    let before = harness.servers.len();
+    for input in 0..20 {
+        let claim = Claim { tag: Tag([input; 16]), servers: [].into_iter().collect() };
+        harness.query_with(input.into(), |query| query.claim = Some(claim));
+        harness.run_until(20 * (u64::from(input) + 1), &[]);
+    }
+    let mut linked = Vec::from_iter(harness.servers.values().skip(before).copied());
+    linked.sort_unstable();
+    nearest[..10].sort_unstable();
+    assert_eq!(linked, nearest[..10]);
 }

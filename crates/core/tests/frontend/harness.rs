@@ -109,7 +109,7 @@ pub struct Harness {
     pub frontend: Frontend<Multiply, i64>,
     pub versions: [Arc<Multiply>; 2],
     now: Time,
-    servers: BTreeMap<LinkId, usize>,
+    pub servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
     pub cancelled: Vec<JobId>,
     pub asked_to_collect: Vec<LinkId>,

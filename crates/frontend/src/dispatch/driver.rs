@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
@@ -15,8 +14,6 @@ use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_wire::{Heard, Link, LinkError, Links, now, prepare_socket};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -122,7 +119,7 @@ impl Driver {
 
     /// Runs until it is done, or `stop` says so between two turns. It can go on in any runtime.
     pub async fn run_until(&mut self, mut stop: impl FnMut() -> bool) -> io::Result<()> {
-        let readiness = watch(&self.links)?;
+        let readiness = crate::runtime::watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
         while !self.is_done() && !stop() {
             tokio::select! {
@@ -341,13 +338,6 @@ impl Driver {
         });
         Prediction { scores: answer.output, reconstructed }
     }
-}
-
-#[expect(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
-fn watch(links: &impl AsFd) -> io::Result<AsyncFd<OwnedFd>> {
-    let fd = links.as_fd().try_clone_to_owned()?;
-    // SAFETY: an `OwnedFd` stays open, and the same, for as long as the `AsyncFd` owns it.
-    Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
 }
 
 async fn dial(dialer: Dialer, address: Arc<str>) -> io::Result<Stream> {

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tailcut_bundle::{Bundle, Input};
+use tailcut_core::Point;
 pub use tailcut_core::frontend::Refusal;
 use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Suspect, Tenant};
 use tailcut_core::{Digest, Output};
@@ -76,6 +77,7 @@ pub struct Dispatcher {
     pub meter: Arc<Meter>,
     /// The inputs that other frontends should beware of.
     pub suspects: watch::Receiver<Vec<Suspect>>,
+    pub point: Point,
 }
 
 impl Dispatcher {
@@ -87,11 +89,12 @@ impl Dispatcher {
         audit_log: Option<&Path>,
     ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
         let audit = Audit::open(&config.name, audit_log)?;
+        let point = Point::of_frontend(&config.name);
         let (commands, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(config, dialer, audit, inbox)?;
         let suspects = driver.suspects.subscribe();
         let task = tokio::spawn(placement::run(driver));
-        Ok((Self { commands, suspects, meter: Arc::default() }, task))
+        Ok((Self { commands, suspects, point, meter: Arc::default() }, task))
     }
 
     /// Queues the query at once, not at the first poll, so that a batch's rows go out together.

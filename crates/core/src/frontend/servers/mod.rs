@@ -18,6 +18,7 @@ pub use routing::{Needs, Route};
 use rustc_hash::FxHashMap;
 
 use super::{Disconnect, Health, LinkId, Room};
+use crate::backoff::retry_after;
 use crate::protocol::{JobId, Load};
 use crate::{Digest, Time};
 
@@ -34,8 +35,6 @@ const LINKS_PER_EJECTION: usize = 8;
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const SLOWEST_RETRY: Duration = Duration::from_millis(800);
 /// A link is reopened when a job is this far past its deadline. After a partition heals, that is
 /// quicker than waiting for TCP's backed-off retransmission.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -164,7 +163,7 @@ impl Servers {
     pub fn link_down(&mut self, id: LinkId, now: Time) -> Vec<Flight> {
         let Some(index) = self.index.remove(&id) else { return Vec::new() };
         let link = &mut self.links[index];
-        let wait = (FIRST_RETRY * (1 << link.failures.min(8))).min(SLOWEST_RETRY);
+        let wait = retry_after(link.failures);
         self.last_link += 1;
         link.id = LinkId(self.last_link);
         self.index.insert(link.id, index);

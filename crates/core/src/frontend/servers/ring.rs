@@ -12,6 +12,8 @@ use std::sync::Arc;
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use crate::point::stable_hash;
+
 /// The first stretch is at least this long, so that every frontend has this many racks if there are.
 const FIRST_STRETCH: usize = 8;
 
@@ -60,7 +62,7 @@ impl Ring {
         Self { pools: pools.collect(), ..self }
     }
 
-    pub(super) fn frontends(&self) -> usize {
+    pub(crate) fn frontends(&self) -> usize {
         self.frontends.len()
     }
 
@@ -89,8 +91,10 @@ impl Ring {
     /// The first `count` servers that `frontend` should use, in order. It need not be listed yet.
     pub(super) fn dealt_to(&self, frontend: &str, count: usize) -> Vec<ServerInfo> {
         let (servers, frontends) = (self.servers.len(), self.frontends.len().max(1));
-        let (own, others) =
-            (hash(frontend), Vec::from_iter(self.frontends.iter().map(|it| hash(it))));
+        let (own, others) = (
+            stable_hash(frontend),
+            Vec::from_iter(self.frontends.iter().map(|it| stable_hash(it))),
+        );
         let mut is_dealt = vec![false; servers];
         let mut dealt = Vec::new();
         for lap in 0.. {
@@ -112,13 +116,6 @@ impl Ring {
         }
         dealt
     }
-}
-
-/// FNV-1a. Unlike a library's default, it is the same in every process and every release.
-fn hash(name: &str) -> u64 {
-    name.bytes().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
-        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
-    })
 }
 
 fn shuffle(name: u64, lap: u64) -> u64 {

@@ -19,7 +19,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use crate::edge::Protocol;
 
 /// Any change to the frames needs a new number here.
-pub const PROTOCOL: &str = "tailcut-relay/1";
+pub const PROTOCOL: &str = "tailcut-relay/2";
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;
@@ -37,8 +37,8 @@ pub enum FromProxy {
 
 #[derive(Serialize, Deserialize)]
 pub enum ToProxy {
-    Alive { ready: bool, usual_timeout: Duration },
-    Receipt { id: u64, receipt: Bytes, timeout: Duration },
+    Alive { ready: bool, usual_timeout: Duration, point: u64 },
+    Receipt { id: u64, receipt: Bytes, held: Duration, server: u64, timeout: Duration },
     Response { id: u64, response: ResponseHead },
 }
 

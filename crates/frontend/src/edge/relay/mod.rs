@@ -173,7 +173,8 @@ impl Session<'_> {
             self.pinged.notified().await;
             let (ready, usual_timeout) =
                 (self.edge.is_ready().await, self.edge.settings.deadline());
-            let alive = ToProxy::Alive { ready, usual_timeout };
+            let alive =
+                ToProxy::Alive { ready, usual_timeout, point: self.edge.dispatcher.point.0 };
             _ = self.outbox.send(Outgoing::Frame(alive, Bytes::new(), self.take_place().await));
         }
     }

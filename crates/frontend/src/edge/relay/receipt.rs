@@ -42,7 +42,9 @@ struct Receipt {
 /// Goes with one request from a proxy, and keeps its receipt up to date.
 pub struct ProxyCall {
     id: u64,
+    /// At the proxy, and here.
     arrived: Instant,
+    received: Instant,
     outbox: UnboundedSender<Outgoing>,
     state: Mutex<State>,
 }
@@ -65,7 +67,7 @@ impl ProxyCall {
         let fresh = || Receipt { secret: rand::random(), bundle: [0; 32], jobs: Vec::new() };
         let receipt = shown.filter(|it| it.jobs.len() <= MOST_JOBS).unwrap_or_else(fresh);
         let state = Mutex::new(State { receipt, timeout: Duration::ZERO, queued: false });
-        Self { id, arrived, outbox, state }
+        Self { id, arrived, received: Instant::now(), outbox, state }
     }
 
     pub(super) fn scope<F: Future>(self, handling: F) -> impl Future<Output = F::Output> {
@@ -126,6 +128,13 @@ impl ProxyCall {
         let mut state = self.state.lock().unwrap();
         state.queued = false;
         let receipt = postcard::to_stdvec(&state.receipt).expect("it is plain data");
-        ToProxy::Receipt { id: self.id, receipt: Bytes::from(receipt), timeout: state.timeout }
+        let &(_, server) = state.receipt.jobs.last().expect("a job has left");
+        ToProxy::Receipt {
+            id: self.id,
+            receipt: Bytes::from(receipt),
+            timeout: state.timeout,
+            held: self.received.elapsed(),
+            server: ServerId(server).point().0,
+        }
     }
 }

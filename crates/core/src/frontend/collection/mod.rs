@@ -1,23 +1,22 @@
 //! Collects the outputs of queries that another frontend sent to their servers before it fell silent.
 //!
-//! Those servers are seldom in our own subset, so this part dials them on demand, on links of its
-//! own. A query that none of them has is handed back, to be admitted like any other.
+//! Those servers are seldom in our own subset, so this part has [`links`] of its own. A query that
+//! none of them has is handed back, to be admitted like any other.
+
+mod links;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
+use links::Links;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Action, Answer, Disconnect, LinkId, Query, Refusal, Ring};
+use crate::point::stable_hash;
 use crate::protocol::{Tag, ToServer, Update};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Digest, Point, Role, Time};
 
-/// Our links are numbered from here, far above the subset's.
-const FIRST_LINK: u64 = 1 << 62;
-/// A frontend that has stalled once may well do so again.
-const LINK_LINGERS: Duration = Duration::from_secs(5);
 /// Enough to dial a server. Time that is shorter than this is of no use for running the query anew.
 const LEAST_PATIENCE: Duration = Duration::from_millis(15);
 const MOST_PATIENCE: Duration = Duration::from_millis(500);
@@ -37,18 +36,13 @@ pub struct Claim {
 pub struct ServerId(pub u64);
 
 impl ServerId {
-    /// FNV-1a, since frontends of different releases must agree.
     pub fn of(address: &str) -> Self {
-        let step = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-        Self(address.bytes().fold(0xcbf2_9ce4_8422_2325, step))
+        Self(stable_hash(address))
     }
-}
 
-struct Link {
-    id: LinkId,
-    server: ServerId,
-    greeted: bool,
-    close_at: Time,
+    pub fn point(self) -> Point {
+        Point::scatter(self.0)
+    }
 }
 
 struct Wanted<C: Code, T> {
@@ -63,20 +57,16 @@ struct Wanted<C: Code, T> {
 type Actions<C, T> = VecDeque<Action<C, T>>;
 
 pub struct Collection<C: Code, T> {
-    addresses: FxHashMap<ServerId, Arc<str>>,
-    links: Vec<Link>,
-    last_link: u64,
+    links: Links,
     wanted: FxHashMap<Tag, Wanted<C, T>>,
     to_run: VecDeque<Query<C, T>>,
     collected: u64,
 }
 
 impl<C: Code, T> Collection<C, T> {
-    pub fn new() -> Self {
+    pub fn new(frontend: &str) -> Self {
         Self {
-            addresses: FxHashMap::default(),
-            links: Vec::new(),
-            last_link: FIRST_LINK,
+            links: Links::new(Point::of_frontend(frontend)),
             wanted: FxHashMap::default(),
             to_run: VecDeque::new(),
             collected: 0,
@@ -84,16 +74,18 @@ impl<C: Code, T> Collection<C, T> {
     }
 
     pub fn follow(&mut self, ring: &Ring) {
-        let entry = |address: &Arc<str>| (ServerId::of(address), address.clone());
-        self.addresses = ring.addresses().map(entry).collect();
+        self.links.follow(ring);
     }
 
     pub fn owns(&self, link: LinkId) -> bool {
-        link.0 > FIRST_LINK
+        Links::owns(link)
     }
 
     /// Takes a query that may run somewhere already, and hands any other straight back.
     pub fn begin(&mut self, query: Query<C, T>, expires: Time, now: Time, out: &mut Actions<C, T>) {
+        if query.claim.is_some() {
+            self.links.stand_by(now, out);
+        }
         let claim = query.claim.as_ref().filter(|claim| !self.wanted.contains_key(&claim.tag));
         let Some(&Claim { tag, ref servers }) = claim.filter(|_| now < expires) else {
             return self.to_run.push_back(query);
@@ -115,16 +107,7 @@ impl<C: Code, T> Collection<C, T> {
         expires: Time,
         out: &mut Actions<C, T>,
     ) -> Option<LinkId> {
-        let address = self.addresses.get(&server)?;
-        let index = self.links.iter().position(|link| link.server == server).unwrap_or_else(|| {
-            self.last_link += 1;
-            let id = LinkId(self.last_link);
-            out.push_back(Action::Connect { link: id, address: address.clone() });
-            self.links.push(Link { id, server, greeted: false, close_at: expires });
-            self.links.len() - 1
-        });
-        let link = &mut self.links[index];
-        link.close_at = link.close_at.max(expires + LINK_LINGERS);
+        let link = self.links.reach(server, expires, out)?;
         if link.greeted {
             out.push_back(Action::Send { link: link.id, message: ToServer::Collect(tag) });
         }
@@ -138,7 +121,7 @@ impl<C: Code, T> Collection<C, T> {
         now: Time,
         out: &mut Actions<C, T>,
     ) {
-        let Some(link) = self.links.iter_mut().find(|link| link.id == id) else { return };
+        let Some(link) = self.links.get_mut(id) else { return };
         if let Update::Collected { tag, found } = update {
             return self.take_output(id, tag, found, now, out);
         }
@@ -179,14 +162,14 @@ impl<C: Code, T> Collection<C, T> {
     }
 
     pub fn link_down(&mut self, id: LinkId) {
-        self.links.retain(|link| link.id != id);
+        self.links.forget(id);
         self.wanted.values_mut().for_each(|wanted| wanted.asked.retain(|(asked, _)| *asked != id));
         self.hand_back_lost();
     }
 
     pub fn next_tick(&self) -> Option<Time> {
         let queries = self.wanted.values().map(|wanted| wanted.ask_again_at.min(wanted.expires));
-        queries.chain(self.links.iter().map(|link| link.close_at)).min()
+        queries.chain(self.links.next_sweep()).min()
     }
 
     /// A server that still runs the job answers each question with a heartbeat. One that does not
@@ -196,19 +179,18 @@ impl<C: Code, T> Collection<C, T> {
             let outcome = Err(Refusal::Deadline);
             out.push_back(Action::Respond { client: wanted.query.client, outcome });
         }
-        let mut silent = Vec::new();
+        let mut done = self.links.sweep(now);
         for (&tag, wanted) in self.wanted.iter_mut().filter(|(_, it)| now >= it.ask_again_at) {
             wanted.ask_again_at = now + wanted.patience;
             for (link, has_spoken) in &mut wanted.asked {
                 if std::mem::take(has_spoken) {
                     out.push_back(Action::Send { link: *link, message: ToServer::Collect(tag) });
-                } else {
-                    silent.push(*link);
+                } else if !done.contains(link) {
+                    done.push(*link);
                 }
             }
         }
-        let is_done = |link: &&Link| now >= link.close_at || silent.contains(&link.id);
-        for link in Vec::from_iter(self.links.iter().filter(is_done).map(|link| link.id)) {
+        for link in done {
             out.push_back(Action::Disconnect(link, Disconnect::Unneeded));
             self.link_down(link);
         }

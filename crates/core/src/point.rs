@@ -1,0 +1,28 @@
+/// A place on a circle, which pairs servers with the frontends that can collect from them at once.
+///
+/// Each frontend keeps links open to the servers nearest to it. So a client need only know the
+/// points to choose a collector that has no server to dial.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Point(pub u64);
+
+impl Point {
+    pub fn of_frontend(name: &str) -> Self {
+        Self::scatter(stable_hash(name))
+    }
+
+    /// Names that differ only at the end have hashes that are close. Their points must not be.
+    pub(crate) fn scatter(hash: u64) -> Self {
+        Self((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    pub fn distance(self, other: Self) -> u64 {
+        self.0.wrapping_sub(other.0).cast_signed().unsigned_abs()
+    }
+}
+
+/// FNV-1a. Unlike a library's default, it is the same in every process and every release.
+pub(crate) fn stable_hash(name: &str) -> u64 {
+    name.bytes().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+    })
+}
