@@ -20,7 +20,7 @@ import pytest
 from PIL import Image
 from tritonclient.utils import InferenceServerException
 
-from clients import TRANSPORTS, Triton, connect, read_response
+from clients import TRANSPORTS, Triton, connect, json_request, post_head, read_response
 from fleets import (
     DEMO_BUNDLE,
     PATIENCE_S,
@@ -165,6 +165,30 @@ def test_the_callers_timeout_holds_when_every_frontend_is_frozen(start_fleet, tr
             client.infer(images[:1], timeout=200_000)
         assert raised.value.message().startswith("deadline: no frontend answered")
         assert time.monotonic() - started < 30
+
+
+def test_a_request_that_waited_out_its_time_in_the_socket_is_refused(proxy, images):
+    body = json.dumps(json_request(images[:1], {"timeout": 500_000})).encode()
+    with connect(proxy.http) as connection:
+        with frozen(proxy.process.pid):
+            time.sleep(0.5)
+            connection.sendall(post_head(len(body)) + body)
+            time.sleep(0.7)
+        status, refusal = read_response(connection)
+    assert (status, refusal["reason"]) == (504, "deadline")
+
+
+def test_a_frozen_frontend_does_not_keep_the_bodies_of_requests_that_have_ended(start_fleet):
+    fleet = start_fleet(policy="plain")
+    body = b'{"parameters": {"timeout": 10000}}'.ljust(1 << 20)
+    with (
+        running_proxy([fleet.http], "--max-body-mb=2", "--max-buffered-mb=8") as proxy,
+        frozen(*fleet.pids("frontends")),
+        connect(proxy.http) as connection,
+    ):
+        for _ in range(40):
+            connection.sendall(post_head(len(body)) + body)
+            assert read_response(connection)[1]["reason"] != "overloaded"
 
 
 def test_a_wrong_address_is_explained(fleet):

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,7 +30,8 @@ pub struct Relayed;
 
 impl Payload for Relayed {
     type Caller = oneshot::Sender<Outcome>;
-    type Request = Arc<Request>;
+    /// Its caller owns it, so one that has ended is neither kept for a frozen frontend nor sent.
+    type Request = Weak<Request>;
     type Receipt = Bytes;
     type Response = Response;
 }
@@ -60,7 +61,8 @@ impl Handle {
         timeout: Option<Duration>,
     ) -> Outcome {
         let id = CallId(self.last_call.fetch_add(1, Relaxed));
-        let ((caller, outcome), request) = (oneshot::channel(), Arc::new(request));
+        let ((caller, outcome), owned) = (oneshot::channel(), Arc::new(request));
+        let request = Arc::downgrade(&owned);
         self.send(Command::Event(Event::Call { id, caller, request, arrived, timeout }));
         let mut waiting = Waiting { handle: self, id: Some(id) };
         let outcome = outcome.await.expect("the core ends every call");

@@ -113,9 +113,10 @@ async fn upgrade(socket: &mut impl Socket, host: &str) -> io::Result<bool> {
     Err(io::ErrorKind::UnexpectedEof.into())
 }
 
-fn encode(message: FromClient<Relayed>) -> (FromProxy, Bytes) {
-    match message {
+fn encode(message: FromClient<Relayed>) -> Option<(FromProxy, Bytes)> {
+    Some(match message {
         FromClient::Call { id: CallId(id), request, receipt, arrived, sent_at } => {
+            let request = request.upgrade()?;
             let (arrived, sent_at, body) = (arrived.as_nanos(), sent_at.as_nanos(), &request.body);
             let request = request.head.clone();
             (FromProxy::Call { id, arrived, sent_at, receipt, request }, body.clone())
@@ -124,7 +125,7 @@ fn encode(message: FromClient<Relayed>) -> (FromProxy, Bytes) {
         FromClient::Ping { sent_at } => {
             (FromProxy::Ping { sent_at: sent_at.as_nanos() }, Bytes::new())
         }
-    }
+    })
 }
 
 fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {

@@ -5,15 +5,17 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
+use hyper::Version;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use tailcut_frontend::edge::arrival::{Arrival, Stamped};
 use tailcut_secure::EdgeTls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, UnixListener};
@@ -112,18 +114,19 @@ impl Listener {
             Socket::Unix { listener, is_private } => {
                 let (socket, _) = listener.accept().await?;
                 if !is_private || socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
-                    tokio::spawn(serve(socket, proxy, all.watcher()));
+                    tokio::spawn(serve(socket, None, proxy, all.watcher()));
                 }
                 return Ok(());
             }
         };
         let ((socket, _), watcher) = (listener.accept().await?, all.watcher());
         _ = socket.set_nodelay(true);
+        let (socket, arrival) = Stamped::new(socket);
         match tls {
-            None => tokio::spawn(serve(socket, proxy, watcher)),
+            None => tokio::spawn(serve(socket, Some(arrival), proxy, watcher)),
             Some(tls) => tokio::spawn(async move {
                 if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-                    serve(socket, proxy, watcher).await;
+                    serve(socket, Some(arrival), proxy, watcher).await;
                 }
             }),
         };
@@ -131,8 +134,10 @@ impl Listener {
     }
 }
 
+/// A Unix socket has no `arrival`, so its requests count from when they are read.
 async fn serve(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    arrival: Option<Arrival>,
     proxy: Arc<Proxy>,
     watcher: Watcher,
 ) {
@@ -140,7 +145,17 @@ async fn serve(
     builder.http1().half_close(true).auto_date_header(false).max_buf_size(READ_BUFFER_BYTES);
     (builder.http2().auto_date_header(false).max_concurrent_streams(STREAMS))
         .max_pending_accept_reset_streams(STREAMS as usize);
-    let service = service_fn(move |request| proxy.clone().handle(request).map(Ok::<_, Infallible>));
+    let service = service_fn(move |request: hyper::Request<_>| {
+        let waited = arrival.as_ref().map(|it| it.get().elapsed()).unwrap_or_default();
+        let in_line = arrival.clone().filter(|_| request.version() < Version::HTTP_2);
+        proxy.clone().handle(request, tailcut_wire::now() - waited).map(move |response| {
+            // A pipelined request has been waiting for this one, and not for us.
+            if let Some(arrival) = in_line {
+                arrival.advance_to(Instant::now());
+            }
+            Ok::<_, Infallible>(response)
+        })
+    });
     if let Err(error) = watcher.watch(builder.serve_connection(TokioIo::new(socket), service)).await
     {
         tracing::debug!("lost a caller: {error}");

@@ -72,13 +72,16 @@ impl Pool<'_> {
                 self.is_outdated.fetch_or(status == StatusCode::SWITCHING_PROTOCOLS, Relaxed);
                 alive(status == StatusCode::OK);
             }
-            FromClient::Call { id, request, .. } if request.head.protocol == Protocol::Grpc => {
-                let advice = "gRPC through a proxy needs frontends of release 0.2; upgrade them";
-                let error = Error::new(Reason::Refused(Refusal::Unavailable), advice);
-                hear(whole(error_response(Protocol::Grpc, &error)).await?.answering(id));
-            }
             FromClient::Call { id, request, .. } => {
+                let Some(request) = request.upgrade() else { return Ok(()) };
                 let Request { head, body } = &*request;
+                if head.protocol == Protocol::Grpc {
+                    let advice =
+                        "gRPC through a proxy needs frontends of release 0.2; upgrade them";
+                    let error = Error::new(Reason::Refused(Refusal::Unavailable), advice);
+                    hear(whole(error_response(Protocol::Grpc, &error)).await?.answering(id));
+                    return Ok(());
+                }
                 let mut response = self.exchange(head.to_request(body.clone().into())?).await?;
                 // That is how it says that it drains.
                 if response.headers.remove(CONNECTION).is_some() {

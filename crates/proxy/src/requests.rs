@@ -31,8 +31,12 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub async fn handle(self: Arc<Self>, request: hyper::Request<Incoming>) -> Response {
-        let (arrived, (head, body)) = (tailcut_wire::now(), request.into_parts());
+    pub async fn handle(
+        self: Arc<Self>,
+        request: hyper::Request<Incoming>,
+        arrived: Time,
+    ) -> Response {
+        let (head, body) = request.into_parts();
         let kind = head.headers.get(CONTENT_TYPE).map_or(&[][..], HeaderValue::as_bytes);
         let protocol =
             if kind.starts_with(b"application/grpc") { Protocol::Grpc } else { Protocol::Http };

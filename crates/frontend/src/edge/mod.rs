@@ -18,7 +18,7 @@
 
 mod access;
 mod activity;
-mod arrival;
+pub mod arrival;
 mod batch;
 mod body;
 mod connection;

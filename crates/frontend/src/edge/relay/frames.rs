@@ -179,23 +179,23 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 }
 
-/// Writes the frame of each message until there are no senders. Those that wait share a write.
+/// Writes the frame of each message that has one, until there are no senders. Those that wait share a write.
 pub async fn write_all<M, H: Serialize>(
     mut socket: impl AsyncWrite + Unpin,
     mut messages: UnboundedReceiver<M>,
-    frame: impl Fn(M) -> (H, Bytes),
+    frame: impl Fn(M) -> Option<(H, Bytes)>,
 ) -> io::Result<()> {
     let mut out = Vec::new();
     while let Some(message) = messages.recv().await {
-        let (head, body) = frame(message);
-        let start = out.len();
-        out.extend([0; 4].into_iter().chain((body.len() as u32).to_le_bytes()));
-        postcard::to_io(&head, &mut out).map_err(malformed)?;
-        let length = (out.len() - start - 8) as u32;
-        out[start..][..4].copy_from_slice(&length.to_le_bytes());
-
-        let large = if body.len() > CHUNK_BYTES { &body[..] } else { &[] };
-        out.extend_from_slice(&body[large.len()..]);
+        let mut large = Bytes::new();
+        if let Some((head, body)) = frame(message) {
+            let start = out.len();
+            out.extend([0; 4].into_iter().chain((body.len() as u32).to_le_bytes()));
+            postcard::to_io(&head, &mut out).map_err(malformed)?;
+            let length = (out.len() - start - 8) as u32;
+            out[start..][..4].copy_from_slice(&length.to_le_bytes());
+            if body.len() > CHUNK_BYTES { large = body } else { out.extend_from_slice(&body) }
+        }
         if messages.is_empty() || out.len() + large.len() > CHUNK_BYTES {
             socket.write_all_buf(&mut Buf::chain(&out[..], large)).await?;
             socket.flush().await?;

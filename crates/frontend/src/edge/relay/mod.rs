@@ -64,8 +64,8 @@ pub(super) async fn serve(
     let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
     let session = Session { edge, outbox, places, calls: Arc::default(), pinged: Notify::new() };
     let frame = |message| match message {
-        Outgoing::Frame(head, body, _place) => (head, body),
-        Outgoing::Receipt(proxy_call) => (proxy_call.frame(), Bytes::new()),
+        Outgoing::Frame(head, body, _place) => Some((head, body)),
+        Outgoing::Receipt(proxy_call) => Some((proxy_call.frame(), Bytes::new())),
     };
     let drained = async {
         stop.await;
