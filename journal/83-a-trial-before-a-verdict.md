@@ -27,6 +27,15 @@ on a server that lived to say so, which takes one more value on the wire, as onl
 
 **The price:** on a busy fleet a poison that is retried after a victim is back harms that server a second time. It still reaches only two.
 
+## The first version did not hold
+[An attack on it](135-attacking-the-quarantine.md) broke `a8e1556` in three ways, on real processes:
+
+| | Cause | Now |
+|---|---|---|
+| One poison in an album got up to 5 good photos banned. A hostile tenant got 23 of another's | A trial ran beside other jobs. Trials were spread over 2 s from a server's return, so a later retry began them all at once | A server runs a trial alone, and one at a time |
+| Three poisons in one request crashed 36 backends in 12 sends | Three losses at once passed for an outage, in which each input was forgiven one loss, every time. That rule was older than the trial | The rule is gone. It was there to spare innocents, which the trial does |
+| A photo stayed in quarantine for good | Its two servers came back under other names | Any server will do after 10 minutes |
+
 ## Siblings
 - A proxy took `unavailable` to a second frontend, which had not been warned yet, and lost two more servers. It takes `quarantined` nowhere.
 - A client that retried at once, at the next frontend, outran the warning. A frontend now gives it at once, and holds the refusal for a quarter of a second or until the

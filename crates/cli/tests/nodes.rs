@@ -128,6 +128,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         sent_at: now(),
         start_by: now() + start_within,
         extra: false,
+        alone: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
         keep: None,

@@ -126,6 +126,8 @@ pub struct Job<I> {
     pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
+    /// Its input is suspected of harming servers, so no other job may run beside it.
+    pub alone: bool,
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
     pub keep: Option<Keep>,
@@ -133,8 +135,19 @@ pub struct Job<I> {
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep } =
-            self;
+        let Self {
+            id,
+            bundle,
+            role,
+            input,
+            sent_at,
+            start_by,
+            patience,
+            extra,
+            alone,
+            heartbeat,
+            keep,
+        } = self;
         Job {
             id,
             bundle,
@@ -144,6 +157,7 @@ impl<I> Job<I> {
             start_by,
             patience,
             extra,
+            alone,
             heartbeat,
             keep,
         }

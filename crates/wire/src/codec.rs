@@ -75,6 +75,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                     put_duration(out, heartbeat);
                 }
                 if version >= Version::V3 {
+                    out.put_u8(job.alone.into());
                     out.put_u8(job.keep.is_some().into());
                     if let Some(Keep { tag, until }) = job.keep {
                         out.put_slice(&tag.0);
@@ -116,6 +117,7 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
+                alone: version >= Version::V3 && get_flag(rest)?,
                 keep: if version >= Version::V3 && get_flag(rest)? {
                     let tag = get_tag(rest)?;
                     Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })

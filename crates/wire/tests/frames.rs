@@ -88,6 +88,7 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
+            alone: !extra,
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
             keep: keep.map(|(tag, until)| Keep { tag, until: Time::from_nanos(until) }),

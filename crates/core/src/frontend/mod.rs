@@ -437,10 +437,23 @@ impl<C: Code, T> Frontend<C, T> {
         let patience = if timing.measured || extra { patience } else { last_start - now };
 
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
-        let (sent_at, start_by) = (now, last_start);
-        let keep = task.keep();
-        let job =
-            Job { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep };
+        let (sent_at, keep, alone) = (now, task.keep(), self.quarantine.is_due_a_trial(id));
+        // A trial waits for its server to empty, and is worth running though its answer be too late.
+        let (start_by, patience) =
+            if alone { (expires, expires - now) } else { (last_start, patience) };
+        let job = Job {
+            id,
+            bundle,
+            role,
+            input,
+            sent_at,
+            start_by,
+            patience,
+            extra,
+            alone,
+            heartbeat,
+            keep,
+        };
         let flight = Flight::of(&job, expires, watch);
         self.quarantine.launched(Exposure::of(&flight, route.place));
         self.servers.launch(link, flight, timing.turn);
@@ -863,7 +876,6 @@ impl<C: Code, T> Frontend<C, T> {
             self.servers.was_alive(link, now) || ending == Ending::Vanished && !jobs.is_empty();
         let ending = if counts { ending } else { Ending::Other };
         if ending != Ending::Other {
-            self.quarantine.server_lost(link, now);
             self.quarantine.note_company(link, &jobs, self.servers.has_others_jobs(link));
         }
         self.crosscheck.link_down(link);
@@ -972,9 +984,20 @@ impl<C: Code, T> Frontend<C, T> {
         // A spot check takes no lane that a query could want. A dispute is worth a wait.
         let patience = if witnesses.len() > 1 { CHECK_TIME } else { Duration::ZERO };
         self.crosscheck.wait_for(id, case);
-        let (start_by, extra, heartbeat, keep) = (expires, true, None, None);
-        let job =
-            Job { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep };
+        let (start_by, extra, alone, heartbeat, keep) = (expires, true, false, None, None);
+        let job = Job {
+            id,
+            bundle,
+            role,
+            input,
+            sent_at,
+            start_by,
+            patience,
+            extra,
+            alone,
+            heartbeat,
+            keep,
+        };
         self.servers.launch(link, Flight::of(&job, expires, None), Duration::ZERO);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }

@@ -64,6 +64,7 @@ impl Lanes {
     /// How many jobs may start together now.
     pub fn room(&self) -> usize {
         match (self.batches, self.in_use()) {
+            (_, 1) if self.jobs().any(|job| job.alone) => 0,
             (true, 0) => self.count(),
             (true, _) => 0,
             (false, in_use) => usize::from(in_use < self.count()),

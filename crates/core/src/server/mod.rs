@@ -67,6 +67,7 @@ struct Held {
     id: JobId,
     received: Time,
     extra: bool,
+    alone: bool,
     heartbeat: Option<Duration>,
     /// On our own clock.
     keep: Option<Keep>,
@@ -218,6 +219,8 @@ impl<I, O: Clone> Server<I, O> {
         // Saying no at once leaves the frontend time to ask elsewhere.
         if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
             || queued_bytes >= room
+            // If one of two such jobs killed us, their frontends could not tell which had started.
+            || job.alone && self.lanes.jobs().chain(self.queue.iter().map(|it| &it.job)).any(|it| it.alone)
             || now
                 + self
                     .lanes
@@ -230,17 +233,27 @@ impl<I, O: Clone> Server<I, O> {
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let held =
-            Held { peer: from, id: job.id, received: now, extra: job.extra, heartbeat, keep };
+        let held = Held {
+            peer: from,
+            id: job.id,
+            received: now,
+            extra: job.extra,
+            alone: job.alone,
+            heartbeat,
+            keep,
+        };
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
     fn start_oldest(&mut self, now: Time) {
-        let Some(oldest) = self.queue.front().map(Queued::kind) else { return };
-        for place in 0..self.lanes.room() {
-            let next = self.queue.iter().position(|queued| is_same_model(queued.kind(), oldest));
+        let Some(first) = self.queue.front() else { return };
+        let (oldest, alone) = (first.kind(), first.job.alone);
+        let room = if alone { usize::from(self.lanes.in_use() == 0) } else { self.lanes.room() };
+        for place in 0..room {
+            let fits = |it: &Queued<I>| is_same_model(it.kind(), oldest) && it.job.alone == alone;
+            let next = self.queue.iter().position(fits);
             let Some(Queued { job, bundle, role, input, .. }) =
                 next.and_then(|at| self.queue.remove(at))
             else {

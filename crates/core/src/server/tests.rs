@@ -31,6 +31,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         start_by: at(SKEW_MS + start_by_ms),
         patience: Duration::MAX,
         extra: false,
+        alone: false,
         heartbeat: Some(Duration::from_millis(50)),
         keep: None,
     };
@@ -281,4 +282,26 @@ fn a_lost_job_is_alone_only_if_no_other_frontend_had_one_running() {
     assert_eq!(drain(&mut server, 1), ["start 3", "LostWithOthers 1", "LostWithOthers 2"]);
     server.handle(lose(0), at(2));
     assert_eq!(drain(&mut server, 2), ["Lost 3"]);
+}
+
+#[test]
+fn a_suspect_runs_alone_and_one_at_a_time() {
+    for mut server in [server(4), connected(Server::with_batches(4))] {
+        let suspect = |id| {
+            let Event::Message { peer, message: ToServer::Run(job) } = run(id, 0, 90) else {
+                unreachable!()
+            };
+            Event::Message { peer, message: ToServer::Run(Job { alone: true, ..job }) }
+        };
+        for event in [run(1, 0, 90), suspect(2), suspect(3)] {
+            server.handle(event, at(0));
+        }
+        assert_eq!(drain(&mut server, 0), ["start 1", "Busy 3"]);
+        server.handle(run(4, 0, 90), at(0));
+        assert!(drain(&mut server, 0).is_empty());
+        server.handle(finished(), at(1));
+        assert_eq!(drain(&mut server, 1), ["start 2", "done 1"]);
+        server.handle(finished(), at(2));
+        assert_eq!(drain(&mut server, 2), ["start 4", "done 2"]);
+    }
 }

@@ -384,7 +384,6 @@ fn crash_two_under_both(h: &mut Harness, bystander: i64) -> Vec<Sent> {
 #[test]
 fn a_trial_tells_a_poison_from_the_input_that_shared_both_of_its_servers() {
     let h = &mut Harness::new(Policy::Replicate, 2, 2);
-    // Its hash gives it a later turn than the poison's.
     let bystander = 200;
     let victims = crash_two_under_both(h, bystander);
     for input in [POISON, bystander] {
@@ -392,11 +391,15 @@ fn a_trial_tells_a_poison_from_the_input_that_shared_both_of_its_servers() {
     }
     h.run_until(500, &[]);
     victims.iter().for_each(|sent| come_back(h, sent));
-    assert_eq!(retry(h, -11, bystander), &Outcome::Refused(Refusal::Quarantined));
     assert_eq!(send_poison(h, 3, 1, crash), 1);
     assert_eq!(h.outcome(-3), Some(&Outcome::Refused(Refusal::Poison)));
-    h.run_until(3000, &[]);
-    assert_eq!(retry(h, -10, bystander), &Outcome::Exact(bystander));
+    h.query_with(-10, |it| it.input = bystander);
+    let [trial] = &h.jobs(bystander)[..] else { panic!("it has one job") };
+    assert!(trial.job.alone);
+    h.complete(trial);
+    assert_eq!(h.outcome(-10), Some(&Outcome::Exact(bystander)));
+    h.run_until(h.now_ms() + 100, &[]);
+    assert_eq!(h.shared.len(), 1);
 }
 
 #[test]
@@ -437,4 +440,37 @@ fn other_frontends_are_warned_before_the_client_can_retry_at_one() {
     assert_eq!((h.shared.len(), h.outcome(POISON)), (1, None));
     h.run_until(DEADLINE_MS, &[]);
     assert_eq!(h.outcomes[&POISON], (Outcome::Refused(Refusal::Poison), DEADLINE_MS - 2));
+}
+
+#[test]
+fn poisons_that_are_sent_together_do_not_excuse_each_other() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    let mut crashes = 0;
+    for round in 0..12 {
+        (0..3).for_each(|index| h.query_with(3 * round + index, |it| it.input = POISON + index));
+        let mut victims = Vec::new();
+        while let Some(sent) = h.sent.pop() {
+            crash(h, &sent);
+            victims.push(sent);
+        }
+        h.run_until(h.now_ms() + 3000, &[]);
+        victims.iter().for_each(|sent| come_back(h, sent));
+        crashes += victims.len();
+    }
+    assert!(crashes <= 3 * 3, "{crashes}");
+    assert!((33..36).all(|it| h.outcome(it) == Some(&Outcome::Refused(Refusal::Poison))));
+}
+
+#[test]
+fn a_trial_is_held_elsewhere_if_its_servers_never_come_back() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    h.query(1);
+    for Sent { link, job, .. } in std::mem::take(&mut h.sent) {
+        h.tell(link, Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
+        h.tell(link, Update::Dropped { job: job.id, why: DropReason::LostWithOthers });
+    }
+    h.pause(599_000);
+    assert_eq!(retry(h, 2, 1), &Outcome::Refused(Refusal::Quarantined));
+    h.pause(1000);
+    assert_eq!(retry(h, 3, 1), &Outcome::Exact(1));
 }

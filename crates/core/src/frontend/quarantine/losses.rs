@@ -1,7 +1,8 @@
 //! The servers that were lost while they had one input, and what that proves about it.
 //!
 //! Whatever shared both servers with a poison has the same record as the poison. So two losses prove
-//! nothing, unless the input was alone on one of the two. Otherwise it takes a trial.
+//! nothing, unless the input was alone on one of the two. Otherwise it takes a trial, for which
+//! a server runs it alone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +16,8 @@ use crate::frontend::servers::{Place, Servers};
 
 /// A server that we stopped waiting for may only have been slow. It has ended the job by this time.
 const ENDED_AFTER: Duration = Duration::from_secs(5);
-/// How long the death of a whole server counts against an input that is not proven to be poison.
-const SUSPECTED_FOR: Duration = Duration::from_secs(600);
+/// A server that was lost may never be back. After this long, another may take its place.
+const WAITED_FOR: Duration = Duration::from_secs(600);
 
 /// How a job ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,23 +89,17 @@ impl Losses {
         losses().count() >= MOST_SERVERS && losses().any(|loss| !loss.job.had_company)
     }
 
-    /// Where it may have its trial now: on those of its own victims that have been back for `wait`.
-    pub fn trial_servers(
-        &self,
-        wait: Duration,
-        servers: &Servers,
-        now: Time,
-    ) -> SmallVec<[LinkId; 2]> {
+    /// Where it may have its trial now.
+    pub fn trial_servers(&self, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
         if self.failed_its_trial() || self.is_singled_out(|ending| ending == Ending::Lost) {
             return SmallVec::new();
         }
-        let if_back = |loss: &Loss| {
-            let (link, since) = servers.healthy_since(&loss.server)?;
-            let running_for =
-                if loss.ending == Ending::Overdue { ENDED_AFTER } else { Duration::ZERO };
-            (now >= since.max(loss.at + running_for) + wait).then_some(link)
-        };
-        self.0.iter().filter_map(if_back).collect()
+        let has_ended =
+            |loss: &&Loss| loss.ending != Ending::Overdue || now >= loss.at + ENDED_AFTER;
+        let any_will_do = self.latest().is_some_and(|at| now >= at + WAITED_FOR);
+        let is_victim = |name: &str| self.0.iter().filter(has_ended).any(|it| *it.server == *name);
+        let suitable = servers.healthy().filter(|(_, it)| any_will_do || is_victim(&it.name));
+        suitable.map(|(link, _)| link).collect()
     }
 
     /// The model, or the parity model, has answered it.
@@ -112,16 +107,8 @@ impl Losses {
         self.0.retain(|loss| loss.job.is_parity != is_parity);
     }
 
-    pub fn forgive_the_first_since(&mut self, time: Time) {
-        if let Some(first) = self.0.iter().position(|loss| loss.at >= time) {
-            self.0.remove(first);
-        }
-    }
-
-    /// A machine that died may never be back for a trial.
+    /// For an input that the model has answered, and so has no trial that could win its seat back.
     pub fn forgive_old_deaths(&mut self, now: Time) {
-        if !self.is_poison() {
-            self.0.retain(|loss| loss.ending != Ending::Vanished || now < loss.at + SUSPECTED_FOR);
-        }
+        self.0.retain(|loss| loss.ending != Ending::Vanished || now < loss.at + WAITED_FOR);
     }
 }

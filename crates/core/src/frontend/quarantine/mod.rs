@@ -5,11 +5,10 @@
 //! with it. A server that is silent counts too: it may wake up, or only its heartbeat may be late.
 //!
 //! An input that has cost its two servers is in quarantine. It may be innocent, so unless its
-//! [`losses`] single it out it has one trial, on one of the same two. An answer frees it, and another
+//! [`losses`] single it out it has one trial, alone on one of the same two. An answer frees it, and another
 //! loss makes it poison. Other frontends get [`warnings`] of both.
 
 mod losses;
-mod outage;
 mod warnings;
 
 use std::collections::VecDeque;
@@ -18,7 +17,6 @@ use std::time::Duration;
 
 pub use losses::Ending;
 use losses::Losses;
-use outage::Outage;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 pub use warnings::Suspect;
@@ -33,10 +31,10 @@ use crate::{Code, Digest, Time};
 const MOST_SERVERS: usize = 2;
 /// A job that one server holds this long past its deadline is worth a warning to other frontends.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
+/// Most inputs that lose one server have been answered by another in this time.
+const REVIEW_AFTER: Duration = Duration::from_millis(100);
 /// A warning has reached the other frontends by this time.
 const WARNING_TAKES: Duration = Duration::from_millis(250);
-/// Trials are spread over this time, so that a poison's does not take a bystander's with it.
-const TRIALS_SPREAD_OVER: Duration = Duration::from_secs(2);
 /// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
 const MOST_REMEMBERED: usize = 4096;
 /// Inputs are taken to repeat for this many queries after one has.
@@ -55,8 +53,8 @@ pub struct Quarantine<C: Code> {
     suspected: VecDeque<RecordId>,
     repeated: VecDeque<RecordId>,
     since_a_repeat: u32,
-    outage: Outage,
     warnings: Warnings,
+    next_review: Option<Time>,
 }
 
 /// A task, and the inputs in it: its own, or its group's.
@@ -171,8 +169,8 @@ impl<C: Code> Quarantine<C> {
             suspected: VecDeque::new(),
             repeated: VecDeque::new(),
             since_a_repeat: u32::MAX,
-            outage: Outage::default(),
             warnings: Warnings::default(),
+            next_review: None,
         }
     }
 
@@ -244,16 +242,20 @@ impl<C: Code> Quarantine<C> {
         self.forget_the_oldest();
     }
 
+    /// Whether the task's next job would be its input's trial.
+    pub fn is_due_a_trial(&self, task: JobId) -> bool {
+        self.query(task).is_some_and(|it| self.is_quarantined(it) && it.running.is_empty())
+    }
+
     pub fn launched(&mut self, job: Exposure) {
+        let job = Exposure { is_trial: self.is_due_a_trial(job.job), ..job };
         let Some(carrier) = self.tasks.get_mut(&job.job) else { return };
         carrier.users += 1;
         for id in carrier.records.clone() {
-            let is_quarantined = self.is_quarantined(&self.records[&id]);
             let record = self.record(id);
             record.held.retain(|held| *held != job.job);
             if job.is_parity || !record.answered {
-                let is_trial = is_quarantined && !job.is_parity && record.running.is_empty();
-                record.running.push(Exposure { is_trial, ..job });
+                record.running.push(job);
             }
         }
     }
@@ -279,9 +281,6 @@ impl<C: Code> Quarantine<C> {
         ending: Ending,
         now: Time,
     ) -> Held {
-        if ending == Ending::Lost {
-            self.server_lost(link, now);
-        }
         let Some(carrier) = self.tasks.get_mut(&job) else { return Held::new() };
         carrier.failed |= ending == Ending::Failed;
         let (is_parity, mut held) = (carrier.is_parity, Held::new());
@@ -307,6 +306,9 @@ impl<C: Code> Quarantine<C> {
                     }
                 }
                 _ => {}
+            }
+            if self.records[&id].is_suspected {
+                self.next_review.get_or_insert(now + REVIEW_AFTER);
             }
         }
         self.leave(job);
@@ -416,8 +418,7 @@ impl<C: Code> Quarantine<C> {
             && record.running.is_empty()
             && !self.warnings.say_poison(record.sample, hash)
         {
-            let wait = TRIALS_SPREAD_OVER * u32::from(hash.0[0]) / 256;
-            record.lost.trial_servers(wait, servers, now)
+            record.lost.trial_servers(servers, now)
         } else {
             SmallVec::new()
         }
@@ -463,16 +464,11 @@ impl<C: Code> Quarantine<C> {
 
     /// What to tell the client of a query that is refused as `why`.
     pub fn explain(&self, task: JobId, why: Refusal, servers: &Servers) -> Refusal {
-        let is_held = |record| self.is_quarantined(record) && !self.is_excused(record);
+        let is_quarantined = self.query(task).is_some_and(|record| self.is_quarantined(record));
         self.blame(task, servers).unwrap_or(match why {
-            Refusal::Unavailable if self.query(task).is_some_and(is_held) => Refusal::Quarantined,
+            Refusal::Unavailable | Refusal::Overloaded if is_quarantined => Refusal::Quarantined,
             _ => why,
         })
-    }
-
-    /// Whether it is about to be forgiven a loss in the outage that is under way.
-    fn is_excused(&self, record: &Record<C>) -> bool {
-        self.outage.began().is_some_and(|began| record.lost.latest() >= Some(began))
     }
 
     /// Why the query has no answer and should get no reconstruction, if its input is to blame.
@@ -482,7 +478,7 @@ impl<C: Code> Quarantine<C> {
         if record.failed.iter().any(|&link| servers.is_in_service(link)) {
             return Some(Refusal::ModelFailed);
         }
-        let is_poison = record.lost.is_poison() && !self.is_excused(record)
+        let is_poison = record.lost.is_poison()
             || record.known_hash().is_some_and(|it| self.warnings.say_poison(record.sample, it));
         is_poison.then_some(Refusal::Poison)
     }
@@ -518,27 +514,14 @@ impl<C: Code> Quarantine<C> {
     }
 }
 
-/// Outages, and other frontends.
+/// Other frontends.
 impl<C: Code> Quarantine<C> {
-    /// Also for a server that held no job.
-    pub fn server_lost(&mut self, link: LinkId, now: Time) {
-        self.excuse_an_outage(now);
-        self.outage.add(link, now);
-    }
-
-    /// No input is blamed for the first server that it lost in an outage. It is for a second, or
-    /// two poisons at once would excuse each other for ever.
-    fn excuse_an_outage(&mut self, now: Time) {
-        let Some(began) = self.outage.take_if_over(now) else { return };
-        for id in self.suspected.clone() {
-            self.record(id).lost.forgive_the_first_since(began);
-        }
-    }
-
     fn drop_the_cleared(&mut self, now: Time) {
         for id in std::mem::take(&mut self.suspected) {
             let record = self.record(id);
-            record.lost.forgive_old_deaths(now);
+            if record.answered {
+                record.lost.forgive_old_deaths(now);
+            }
             record.is_suspected = !record.lost.is_empty();
             if record.is_suspected {
                 self.suspected.push_back(id);
@@ -550,10 +533,7 @@ impl<C: Code> Quarantine<C> {
 
     /// What the other frontends should know, if that has changed.
     pub fn review(&mut self, servers: &Servers, now: Time) -> Option<Vec<Suspect>> {
-        self.excuse_an_outage(now);
-        if self.outage.began().is_some() {
-            return None;
-        }
+        self.next_review = None;
         self.drop_the_cleared(now);
         let late = servers.late_jobs(now).filter_map(|job| self.tasks.get(&job));
         let late = late.flat_map(|carrier| &carrier.records).chain(&self.suspected);
@@ -571,14 +551,13 @@ impl<C: Code> Quarantine<C> {
 
     /// When the other frontends will have heard of the loss that put the query's input in quarantine.
     pub fn warned_by(&self, task: JobId) -> Option<Time> {
-        let record =
-            self.query(task).filter(|it| self.is_quarantined(it) && !self.is_excused(it))?;
+        let record = self.query(task).filter(|it| self.is_quarantined(it))?;
         Some(record.lost.latest()? + WARNING_TAKES)
     }
 
     /// When [`review`](Self::review) is next needed, if no job is in flight to prompt it.
     pub fn next_review(&self) -> Option<Time> {
-        self.outage.ends()
+        self.next_review
     }
 
     /// Replaces what the other frontends suspect.

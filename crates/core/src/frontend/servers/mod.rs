@@ -262,7 +262,6 @@ impl Servers {
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
         let Some(link) = self.link_mut(id) else { return false };
         (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles.into());
-        link.serving_since = link.last_heard();
         link.is_out()
     }
 
@@ -358,10 +357,9 @@ impl Servers {
         self.link(id).is_some_and(Link::has_others_jobs)
     }
 
-    /// The link to the server of this name, if it is well, and when it last came into service.
-    pub fn healthy_since(&self, name: &str) -> Option<(LinkId, Time)> {
-        let link = self.links.iter().find(|link| *link.server.name == *name)?;
-        (link.health() == Health::Healthy).then_some((link.id, link.serving_since))
+    pub fn healthy(&self) -> impl Iterator<Item = (LinkId, &ServerInfo)> {
+        let healthy = self.links.iter().filter(|link| link.health() == Health::Healthy);
+        healthy.map(|link| (link.id, &link.server))
     }
 
     pub fn all_but(&self, some: &[LinkId]) -> Vec<LinkId> {
