@@ -4,6 +4,7 @@ use std::iter::Sum;
 use std::sync::Mutex;
 
 use serde::{Deserialize, Serialize};
+use tailcut_core::frontend::Refusal;
 
 /// A canary may miss this many times the old version's share, and [`SLACK`] more. It has fewer
 /// queries to group and to learn its times from, so even the same weights do a little worse.
@@ -14,6 +15,8 @@ const SLACK: f64 = 0.001;
 const DEVIATIONS: f64 = 3.0;
 /// Misses come in bunches, since a canary gets its requests in runs that share their fate.
 const BUNCH: f64 = 4.0;
+/// So many inputs may cost two servers each before it is put down to the new version.
+const TOLERATED_HARM: f64 = 2.0;
 
 /// One frontend's counts, since the canary's share last changed.
 #[derive(Debug, Default)]
@@ -36,19 +39,21 @@ pub struct Tally {
     pub all: u64,
     /// Refused or failed, for whatever reason.
     pub missed: u64,
+    /// Of those, the ones with an input that had cost two servers.
+    #[serde(default)]
+    pub harmful: u64,
 }
 
 impl Trial {
-    pub fn count_request(&self, is_canary: bool, missed: bool) {
+    pub fn count_request(&self, is_canary: bool, refusal: Option<Refusal>) {
         let counts = &mut *self.0.lock().unwrap();
-        if is_canary { &mut counts.new } else { &mut counts.old }.count(missed);
+        if is_canary { &mut counts.new } else { &mut counts.old }.count(refusal);
     }
 
-    /// `agrees` is `None` if the new version gave no answer in time.
-    pub fn count_mirrored(&self, agrees: Option<bool>) {
+    pub fn count_mirrored(&self, agrees: Result<bool, Refusal>) {
         let mut counts = self.0.lock().unwrap();
-        counts.mirrored.count(agrees.is_none());
-        counts.agreed += u64::from(agrees == Some(true));
+        counts.mirrored.count(agrees.err());
+        counts.agreed += u64::from(agrees == Ok(true));
     }
 
     pub fn counts(&self) -> Counts {
@@ -57,8 +62,20 @@ impl Trial {
 }
 
 impl Counts {
-    /// Whether the canary misses more than the old version, beyond doubt.
+    /// Whether the new version does worse than the old one, beyond doubt.
     pub fn is_worse(&self) -> bool {
+        self.misses_more() || self.harms_servers()
+    }
+
+    /// The servers that it takes down are the old version's too, so both would miss alike.
+    fn harms_servers(&self) -> bool {
+        let old_share = self.old.harmful as f64 / self.old.all.max(1) as f64;
+        let tolerated = TOLERATED_RATIO * old_share * self.new.all as f64;
+        let harmful = (self.new.harmful + self.mirrored.harmful) as f64;
+        harmful > tolerated + DEVIATIONS * (BUNCH * tolerated).sqrt() + TOLERATED_HARM
+    }
+
+    fn misses_more(&self) -> bool {
         // A version with few requests or none is given the benefit of the doubt: up to a third.
         let old_share = (self.old.missed + 1) as f64 / (self.old.all + 3) as f64;
         let tolerated = (TOLERATED_RATIO * old_share + SLACK) * self.new.all as f64;
@@ -68,8 +85,12 @@ impl Counts {
     /// In words, once there is something to tell.
     pub fn summary(&self) -> Option<String> {
         let Self { old, new, mirrored, agreed } = *self;
+        if self.harms_servers() {
+            let harmful = new.harmful + mirrored.harmful;
+            return Some(format!("the new version crashed or hung servers on {harmful} requests"));
+        }
         if new.all > 0 {
-            let [new, old] = [new, old].map(|Tally { all, missed }| {
+            let [new, old] = [new, old].map(|Tally { all, missed, .. }| {
                 format!("{missed} of {all} requests ({})", percent(missed, all))
             });
             return Some(format!("the canary missed {new}, and the old version {old}"));
@@ -98,12 +119,14 @@ impl Sum for Counts {
 }
 
 impl Tally {
-    fn count(&mut self, missed: bool) {
-        *self = self.plus(Self { all: 1, missed: missed.into() });
+    fn count(&mut self, refusal: Option<Refusal>) {
+        let harmful = matches!(refusal, Some(Refusal::Quarantined | Refusal::Poison)).into();
+        *self = self.plus(Self { all: 1, missed: refusal.is_some().into(), harmful });
     }
 
     fn plus(self, other: Self) -> Self {
-        Self { all: self.all + other.all, missed: self.missed + other.missed }
+        let (missed, harmful) = (self.missed + other.missed, self.harmful + other.harmful);
+        Self { all: self.all + other.all, missed, harmful }
     }
 }
 

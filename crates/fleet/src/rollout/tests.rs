@@ -170,7 +170,7 @@ fn a_canary_is_rolled_back_only_if_it_clearly_misses_more_than_the_old_version()
     let mut canary = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
     // Each of the two frontends has these counts.
     let is_rolled_back = |canary: &Model, old: [u64; 2], new: [u64; 2]| {
-        let [old, new] = [old, new].map(|[missed, all]| Tally { all, missed });
+        let [old, new] = [old, new].map(|[missed, all]| Tally { all, missed, harmful: 0 });
         let mut fleet = fleet(canary);
         for frontend in &mut fleet[10..] {
             frontend.trials.insert("m".into(), Counts { old, new, ..Counts::default() });
@@ -185,4 +185,12 @@ fn a_canary_is_rolled_back_only_if_it_clearly_misses_more_than_the_old_version()
     assert!(!is_rolled_back(&canary, [0, 0], [50, 500]), "there is nothing to compare it with");
     canary.rollout.as_mut().unwrap().plan.keep_if_worse = true;
     assert!(!is_rolled_back(&canary, [0, 90], [10, 10]));
+}
+
+#[test]
+fn a_version_that_crashes_servers_is_worse_though_the_old_one_misses_as_much() {
+    let tally = |harmful| Tally { all: 1000, missed: 150, harmful };
+    let canary = |old, new| Counts { old: tally(old), new: tally(new), ..Counts::default() };
+    assert!(canary(0, 3).is_worse() && !canary(0, 2).is_worse() && !canary(20, 30).is_worse());
+    assert!(Counts { mirrored: tally(3), ..Counts::default() }.is_worse());
 }

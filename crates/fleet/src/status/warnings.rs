@@ -102,7 +102,7 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
     let name = &model.name;
     trial.is_worse().then(|| {
         format!(
-            "the canary of `{name}` misses more than the old version; run `tailcut rollout \
+            "the canary of `{name}` does worse than the old version; run `tailcut rollout \
              rollback --model {name}`"
         )
     })

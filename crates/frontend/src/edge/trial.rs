@@ -29,7 +29,8 @@ impl Edge {
             return;
         };
         if mirror_share == 0.0 {
-            trial.count_request(bundle.digest() == new.digest(), rows.iter().any(Result::is_err));
+            let refusal = rows.iter().find_map(|row| row.as_ref().err().copied());
+            trial.count_request(bundle.digest() == new.digest(), refusal);
         } else if self.has_room_to_mirror(rows) && rand::random_bool(mirror_share.min(1.0)) {
             self.mirror(batch, rows, &new, &trial, Instant::now() + allowed);
         }
@@ -68,7 +69,7 @@ impl Edge {
             let (old, served) = (batch.question.bundle.clone(), served.clone());
             let (new, trial) = (new.clone(), trial.clone());
             tokio::spawn(async move {
-                let copy = copy.await.ok();
+                let copy = copy.await;
                 trial.count_mirrored(copy.map(|copy| agree((&old, &served), (&new, &copy.scores))));
             });
         }
