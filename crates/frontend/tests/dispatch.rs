@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::frontend::{Config, Policy, Ring, ServerInfo};
-use tailcut_core::protocol::{Job, JobId, Load, ToFrontend, ToServer, Update, Version};
+use tailcut_core::frontend::{Claim, Config, Policy, Ring, ServerInfo};
+use tailcut_core::protocol::{Job, JobId, Load, Tag, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Digest, Role};
-use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request};
+use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request, Tracking};
 use tailcut_wire::{Link, LinkError};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -151,8 +152,12 @@ impl Frontend {
         pixel: u8,
         timeout: Duration,
     ) -> impl Future<Output = Result<Prediction, Refusal>> + use<> {
+        self.dispatcher.submit(self.request(pixel, timeout))
+    }
+
+    fn request(&self, pixel: u8, timeout: Duration) -> Request {
         let data = vec![pixel; self.bundle.input_bytes(Role::Model)].into();
-        self.dispatcher.submit(Request {
+        Request {
             bundle: Arc::clone(&self.bundle),
             input: Input::new(&self.bundle, data, Some("album".into()), pixel.into()),
             deadline: Instant::now() + timeout,
@@ -161,7 +166,7 @@ impl Frontend {
             min_confidence: 0.0,
             trace_parent: None,
             tracking: None,
-        })
+        }
     }
 }
 
@@ -296,6 +301,37 @@ async fn abandoned_attempts_to_connect_do_not_hold_up_the_next() {
         // Seldom, since each query wakes the dispatcher, and a frontend that is not ready gets none.
         tokio::time::sleep(Duration::from_millis(100)).await;
         is_exact(&frontend.ask(1, PATIENCE).await, 1) && new[0].seen.jobs.load(SeqCst) > 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_busy_frontend_takes_a_second_thread_and_gives_it_back() {
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Honest)], None).await;
+    let is_apart = async || {
+        let (sender, thread) = std::sync::mpsc::channel();
+        let on_sent = Box::new(move |_| _ = sender.send(std::thread::current().id()));
+        let claim = Claim { tag: Tag([1; 16]), servers: Default::default() };
+        let tracking = Some(Tracking { claim, on_sent });
+        let request = Request { tracking, ..frontend.request(1, PATIENCE) };
+        assert!(is_exact(&frontend.dispatcher.submit(request).await, 1));
+        thread.try_recv().unwrap() != std::thread::current().id()
+    };
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (began, used_before) = (Instant::now(), cpu_time());
+    let mut has_moved = false;
+    for _ in 0..10 {
+        let spinning = Instant::now();
+        while spinning.elapsed() < Duration::from_millis(100) {}
+        has_moved |= is_apart().await;
+    }
+    // A crowded machine may never let this thread be busy enough.
+    let was_busy = cpu_time() - used_before > began.elapsed().mul_f32(0.9);
+    assert!(has_moved || !was_busy || std::thread::available_parallelism().unwrap().get() == 1);
+
+    until(async || {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        !is_apart().await
     })
     .await;
 }
