@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
+use rustls::{NamedGroup, RootCertStore};
 
 use crate::reload::{Reloading, read};
 
@@ -26,6 +26,8 @@ pub struct Pems {
 
 impl Pems {
     pub fn follow(dir: &Path) -> Result<Reloading<Self>> {
+        // Such a library takes the process's provider. It is an error only that there is one already.
+        _ = Arc::unwrap_or_clone(provider()).install_default();
         follow(dir, Self::read)
     }
 
@@ -38,7 +40,10 @@ impl Pems {
 }
 
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    let mut provider = aws_lc_rs::default_provider();
+    // etcd 3.5 takes the first group that it knows, and P-384 costs it 20 ms for each node.
+    provider.kx_groups.sort_by_key(|group| group.name() == NamedGroup::secp384r1);
+    Arc::new(provider)
 }
 
 /// What `load` makes of the folder, now and after each change.
@@ -104,4 +109,17 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
     parsed.ok().filter(|all| !all.is_empty()).with_context(|| {
         format!("`{}` holds no certificate\nhint: give it in PEM form", file.display())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn etcd_is_offered_the_costly_curve_last() {
+        _ = Pems::follow(Path::new("nowhere"));
+        let groups = &CryptoProvider::get_default().unwrap().kx_groups;
+        assert_eq!(groups[0].name(), NamedGroup::X25519MLKEM768);
+        assert_eq!(groups.last().unwrap().name(), NamedGroup::secp384r1);
+    }
 }
