@@ -41,8 +41,8 @@ on a server that lived to say so, which takes one more value on the wire, as onl
 - A client that retried at once, at the next frontend, outran the warning. A frontend now gives it at once, and holds the refusal for a quarter of a second or until the
   deadline. Through four frontends in turn, on real processes with a folder as the store and a long deadline, a poison crashed 8 of 10 backends in each of five trials before, and 2 in each after.
 - Warnings were aged by the frontend that gave them, which does not wake while it is idle. Those who hear them now do it.
-- A backend that gave NaN at times could get a good input `model_failed`. Once it has contradicted itself it is no longer believed. We kept one slow backend's
-  first word, since with 32 ms in 60 the choice is between that and telling a real NaN's client to retry.
+- A backend that gave NaN at times could get a good input `model_failed`. We first kept a slow backend's word until it had contradicted itself (`a8e1556`), since 32 ms in 60
+  leaves no time for a second. That still failed the audit's rule. Now failures are remembered, so the retry can ask the second server.
 
 ## What we guessed wrong
 That [counting losses](81-poison.md) could be the verdict as well as the limit. The limit must act on any doubt, and the verdict on none.

@@ -205,23 +205,26 @@ def test_a_backend_that_fails_now_and_then_gets_no_input_blamed(nodes, deploy, s
     assert ask(nodes.frontend(), row)[0] in (200, 503)
 
 
-def test_a_slow_backend_that_has_contradicted_itself_is_not_believed(nodes, deploy):
-    class Unsteady(StandIn):
-        victim, asked = None, 0
+@pytest.mark.parametrize(("sick", "outcome"), [(1, (200, None)), (2, (422, "model_failed"))])
+def test_a_slow_backends_nan_needs_a_second(nodes, deploy, sick, outcome):
+    row, spoilt = random_pixels(1), []
 
+    class Slow(StandIn):
         def scores(self, name, inputs):
             time.sleep(0.01)
             scores = super().scores(name, inputs)
-            if name == "model" and np.array_equal(inputs["image"], self.victim):
-                self.asked += 1
-                return scores if self.asked == 2 else scores * np.nan
+            if name == "model" and np.array_equal(inputs["image"], row) and len(spoilt) < sick:
+                spoilt.append(self)
+                return scores * np.nan
             return scores
 
-    start_behind(nodes, [backend := Unsteady(deploy(Odd()))])
-    fleet, backend.victim = nodes.frontend(), random_pixels(1)
-    ask(fleet, backend.victim)
-    wait_until(lambda: backend.asked == 2, "the server to ask again")
-    wait_until(lambda: ask(fleet, backend.victim)[0] == 503, "a refusal that blames no input")
+    bundle = deploy(Odd())
+    start_behind(nodes, [Slow(bundle) for _ in range(3)])
+    fleet = nodes.frontend(policy="plain")
+    # The second time it would succeed, had it reached a third server.
+    for _ in range(2):
+        code, body = ask(fleet, row)
+        assert (code, body.get("reason")) == outcome
 
 
 @pytest.mark.parametrize("at_once", [1, 16])

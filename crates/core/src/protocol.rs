@@ -247,6 +247,8 @@ pub enum DropReason {
     NotServing,
     /// The model raised an error or gave NaN for this input.
     Failed,
+    /// The same, from a backend that there was no time to ask again, so it may be what is at fault.
+    FailedOnce,
     /// The model hung, or its backend died, while it had this input.
     Lost,
     /// The same, while it ran other frontends' jobs too, any of which may be to blame.

@@ -172,7 +172,11 @@ impl Encode for ToFrontend<Output> {
                     DropReason::NotServing => 2,
                     DropReason::Lost if version >= Version::V3 => 4,
                     DropReason::LostWithOthers if version >= Version::V3 => 5,
-                    DropReason::Failed | DropReason::Lost | DropReason::LostWithOthers => 3,
+                    DropReason::FailedOnce if version >= Version::V3 => 6,
+                    DropReason::Failed
+                    | DropReason::FailedOnce
+                    | DropReason::Lost
+                    | DropReason::LostWithOthers => 3,
                 });
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
@@ -217,6 +221,7 @@ impl Decode for ToFrontend<Output> {
                     3 => DropReason::Failed,
                     4 if version >= Version::V3 => DropReason::Lost,
                     5 if version >= Version::V3 => DropReason::LostWithOthers,
+                    6 if version >= Version::V3 => DropReason::FailedOnce,
                     _ => return Err(LinkError::Malformed),
                 },
             },

@@ -135,7 +135,7 @@ pub enum Refusal {
     #[error("the model fails on this input, or gives NaN or infinity for it; do not retry it")]
     ModelFailed,
     #[error(
-        "two model servers were lost while they ran this input; retry when one of them is back"
+        "model servers failed while they ran this input, which may be innocent; retry in a few seconds"
     )]
     Quarantined,
     #[error("model servers crashed or hung while they ran this input; do not retry it")]

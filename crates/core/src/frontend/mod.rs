@@ -757,7 +757,8 @@ impl<C: Code, T> Frontend<C, T> {
 impl<C: Code, T> Frontend<C, T> {
     fn job_dropped(&mut self, link: LinkId, id: JobId, why: DropReason, now: Time) {
         let ending = match why {
-            DropReason::Failed => Ending::Failed,
+            DropReason::Failed => Ending::Failed { is_sure: true },
+            DropReason::FailedOnce => Ending::Failed { is_sure: false },
             DropReason::Lost | DropReason::LostWithOthers => Ending::Lost,
             _ => Ending::Other,
         };
@@ -774,6 +775,10 @@ impl<C: Code, T> Frontend<C, T> {
             _ if flight.written_off && self.counted_on(id) > 0 => {}
             DropReason::Busy => self.job_turned_away(id, Refusal::Overloaded, now),
             DropReason::NotServing => self.job_turned_away(id, Refusal::Unavailable, now),
+            // Only another server can say whether the input is to blame, so every policy asks one.
+            DropReason::FailedOnce if !self.config.policy.resends() && !flight.role.is_parity() => {
+                self.job_turned_away(id, Refusal::Unavailable, now)
+            }
             _ => self.job_in_trouble(id, now),
         }
         self.resume(held, Refusal::Unavailable, now);

@@ -474,3 +474,33 @@ fn a_trial_is_held_elsewhere_if_its_servers_never_come_back() {
     h.pause(1000);
     assert_eq!(retry(h, 3, 1), &Outcome::Exact(1));
 }
+
+#[test]
+fn an_input_that_fails_reaches_two_servers_however_often_it_is_sent() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::new(policy, 10, 5);
+        let mut reached = BTreeSet::new();
+        for client in 0..10 {
+            h.query_with(client, |it| (it.input, it.exact_only) = (POISON, true));
+            while let Some(sent) = h.sent.pop() {
+                reached.insert(sent.server);
+                fail(h, &sent);
+            }
+            h.run_until(h.now_ms() + 500, &[]);
+            assert_eq!(h.outcome(client), Some(&Outcome::Refused(Refusal::ModelFailed)));
+        }
+        assert!(reached.len() <= 2, "{policy}: {reached:?}");
+    }
+}
+
+#[test]
+fn one_backend_that_is_not_sure_gets_no_input_blamed() {
+    let h = &mut Harness::new(Policy::Plain, 10, 5);
+    let start = h.warm_up(SERVICE_MS);
+    h.query(1);
+    h.run_until(start + 45, &[]);
+    let Sent { link, job, .. } = h.sent.remove(0);
+    h.tell(link, Update::Dropped { job: job.id, why: DropReason::FailedOnce });
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
+    assert_eq!(retry(h, 2, 1), &Outcome::Exact(1));
+}

@@ -49,8 +49,8 @@ impl Unreachable {
 pub struct Status(StatusCode, String);
 
 impl Status {
-    pub fn is_busy(&self) -> bool {
-        [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&self.0)
+    pub fn code(&self) -> StatusCode {
+        self.0
     }
 }
 

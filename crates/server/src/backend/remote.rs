@@ -11,6 +11,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tailcut_bundle::{Bundle, MODEL_FILE, PARITY_FILE};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
+use ureq::http::StatusCode;
 
 use super::Backend;
 use super::answer::{Malformed, Wanted};
@@ -25,16 +26,11 @@ const PROBATION: Duration = Duration::from_secs(3600);
 const QUICK_PROBE: Duration = Duration::from_millis(5);
 /// How often a quicker one is asked again before an input is blamed.
 const RERUNS: usize = 3;
-/// How long a backend's failures are put down to itself, once it has failed on an input and then run it.
-const DISTRUSTED_FOR: Duration = Duration::from_secs(60);
-
-/// A job that the model failed on.
-type Failure = (Role, Vec<u8>);
 
 /// Dropping it ends the checks, and unloads the models if we uploaded them.
 pub struct Remote {
     models: Arc<Models>,
-    check_now: SyncSender<Option<Failure>>,
+    check_now: SyncSender<()>,
 }
 
 impl Remote {
@@ -55,15 +51,19 @@ impl Remote {
 
     pub fn run(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
         // A backend may fail at times on anything, and then the input is not to blame.
-        let reruns = if self.models.is_quick() { RERUNS } else { 0 };
+        let may_be_sure = self.models.is_quick() && !self.models.is_unsteady.load(SeqCst);
         let mut result = self.attempt(role, input);
-        for _ in 0..reruns {
+        for _ in 0..if may_be_sure { RERUNS } else { 0 } {
             if result != Err(DropReason::Failed) {
-                break;
+                return result;
             }
-            result = self.attempt(role, input).inspect(|_| self.models.distrust());
+            result = self.attempt(role, input);
+            self.models.is_unsteady.fetch_or(result.is_ok(), SeqCst);
         }
-        result
+        match result {
+            Err(DropReason::Failed) if !may_be_sure => Err(DropReason::FailedOnce),
+            result => result,
+        }
     }
 
     fn attempt(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
@@ -76,10 +76,8 @@ impl Remote {
         };
         let why = models.blame(role, &error);
         tracing::warn!(bundle = %models.bundle.digest(), ?role, "the backend failed: {error:#}");
-        let _ =
-            self.check_now.try_send((why == DropReason::Failed).then(|| (role, input.to_vec())));
-        let is_believed = why != DropReason::Failed || !models.is_distrusted();
-        Err(if is_believed { why } else { DropReason::NotServing })
+        let _ = self.check_now.try_send(());
+        Err(why)
     }
 }
 
@@ -102,7 +100,8 @@ pub(super) struct Models {
     /// Why it is out of service.
     trouble: Mutex<Option<String>>,
     last_wrong: Mutex<Option<Instant>>,
-    last_unsteady: Mutex<Option<Instant>>,
+    /// It has failed on an input and then run it.
+    is_unsteady: AtomicBool,
 }
 
 struct Model {
@@ -133,7 +132,7 @@ impl Models {
             fastest_probe_us: u64::MAX.into(),
             trouble: Mutex::new(Some("it has not been checked yet".into())),
             last_wrong: Mutex::new(None),
-            last_unsteady: Mutex::new(None),
+            is_unsteady: false.into(),
             backend,
             bundle,
         })
@@ -176,15 +175,11 @@ impl Models {
         Ok(())
     }
 
-    fn keep_checking(&self, asked: &Receiver<Option<Failure>>, changed: impl Fn()) {
+    fn keep_checking(&self, asked: &Receiver<()>, changed: impl Fn()) {
         let mut reported = None;
         for round in self.rounds.iter().cycle() {
-            match asked.recv_timeout(CHECK_EVERY) {
-                Err(RecvTimeoutError::Disconnected) => return,
-                Ok(Some((role, input))) if self.run(role, &input, || Ok(())).is_ok() => {
-                    self.distrust()
-                }
-                _ => {}
+            if asked.recv_timeout(CHECK_EVERY) == Err(RecvTimeoutError::Disconnected) {
+                return;
             }
             if self.trouble().is_none() {
                 let _ = self.check_in_service(round);
@@ -224,14 +219,6 @@ impl Models {
         }
     }
 
-    fn distrust(&self) {
-        *self.last_unsteady.lock().unwrap() = Some(Instant::now());
-    }
-
-    fn is_distrusted(&self) -> bool {
-        self.last_unsteady.lock().unwrap().is_some_and(|at| at.elapsed() < DISTRUSTED_FOR)
-    }
-
     fn is_quick(&self) -> bool {
         u128::from(self.fastest_probe_us.load(SeqCst)) <= QUICK_PROBE.as_micros()
     }
@@ -245,17 +232,21 @@ impl Models {
         }
         let mut probes = self.rounds.iter().flatten();
         let probe = probes.find(|probe| probe.role.is_parity() == role.is_parity());
+        let status = error.downcast_ref().map(Status::code);
         if error.is::<Crossed>() || error.is::<Malformed>() {
             self.withdraw(error);
             DropReason::NotServing
-        } else if error.downcast_ref().is_some_and(Status::is_busy) {
+        } else if status == Some(StatusCode::TOO_MANY_REQUESTS) {
             DropReason::Busy
-        } else if !self.is_quick() && error.is::<Implausible>()
-            || probe.is_none_or(|probe| self.check_in_service(std::slice::from_ref(probe)).is_ok())
-        {
+        } else if !self.is_quick() && error.is::<Implausible>() {
             DropReason::Failed
-        } else {
+        } else if probe.is_some_and(|it| self.check_in_service(std::slice::from_ref(it)).is_err()) {
+            // A gateway says 503 too, when the input has killed the worker behind it.
             DropReason::Lost
+        } else if status == Some(StatusCode::SERVICE_UNAVAILABLE) {
+            DropReason::Busy
+        } else {
+            DropReason::Failed
         }
     }
 

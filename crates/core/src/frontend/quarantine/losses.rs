@@ -17,14 +17,16 @@ use crate::frontend::servers::{Place, Servers};
 /// A server that we stopped waiting for may only have been slow. It has ended the job by this time.
 const ENDED_AFTER: Duration = Duration::from_secs(5);
 /// A server that was lost may never be back. After this long, another may take its place.
-const WAITED_FOR: Duration = Duration::from_secs(600);
+pub const WAITED_FOR: Duration = Duration::from_secs(600);
 
 /// How a job ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Ending {
     Answered,
     /// The model raised an error or gave NaN, and its server goes on.
-    Failed,
+    Failed {
+        is_sure: bool,
+    },
     /// The model crashed or hung, and its server lived to show it.
     Lost,
     /// We stopped waiting for it, long after its deadline.

@@ -8,6 +8,7 @@
 //! [`losses`] single it out it has one trial, alone on one of the same two. An answer frees it, and another
 //! loss makes it poison. Other frontends get [`warnings`] of both.
 
+mod failures;
 mod losses;
 mod warnings;
 
@@ -15,6 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use failures::Failures;
 pub use losses::Ending;
 use losses::Losses;
 use rustc_hash::FxHashMap;
@@ -77,7 +79,7 @@ struct Record<C: Code> {
     is_repeated: bool,
     running: SmallVec<[Exposure; 2]>,
     lost: Losses,
-    failed: Vec<LinkId>,
+    failed: Failures,
     /// Tasks that the rule has kept from a server.
     held: Held,
 }
@@ -135,7 +137,11 @@ impl<C: Code> Record<C> {
     /// How many servers it has reached, for all we know.
     fn reach(&self) -> usize {
         let links = distinct_links(self.running.iter().filter(|_| !self.answered));
-        self.lost.count() + self.failed.len() + links.len()
+        self.harmed() + links.len()
+    }
+
+    fn harmed(&self) -> usize {
+        self.lost.count() + self.failed.count()
     }
 
     /// One that has not been hashed has harmed no server, here or elsewhere.
@@ -209,7 +215,7 @@ impl<C: Code> Quarantine<C> {
             is_repeated: false,
             running: SmallVec::new(),
             lost: Losses::default(),
-            failed: Vec::new(),
+            failed: Failures::default(),
             held: Held::new(),
         };
         if self.warnings.may_be_about(sample) {
@@ -282,7 +288,7 @@ impl<C: Code> Quarantine<C> {
         now: Time,
     ) -> Held {
         let Some(carrier) = self.tasks.get_mut(&job) else { return Held::new() };
-        carrier.failed |= ending == Ending::Failed;
+        carrier.failed |= matches!(ending, Ending::Failed { .. });
         let (is_parity, mut held) = (carrier.is_parity, Held::new());
         for id in carrier.records.clone() {
             let record = self.record(id);
@@ -294,18 +300,16 @@ impl<C: Code> Quarantine<C> {
                     record.answered |= !is_parity;
                     record.lost.clear(is_parity);
                 }
-                Ending::Failed if !is_parity && !record.failed.contains(&link) => {
-                    record.failed.push(link)
-                }
+                Ending::Failed { is_sure } if !is_parity => record.failed.add(link, is_sure, now),
                 _ if ending.is_loss() && (is_parity || !record.answered) => {
                     record.lost.add(exposure, server.name.clone(), ending, now);
-                    record.hash();
-                    if !std::mem::replace(&mut record.is_suspected, true) {
-                        record.users += 1;
-                        self.suspected.push_back(id);
-                    }
                 }
                 _ => {}
+            }
+            if record.harmed() > 0 && !std::mem::replace(&mut record.is_suspected, true) {
+                record.hash();
+                record.users += 1;
+                self.suspected.push_back(id);
             }
             if self.records[&id].is_suspected {
                 self.next_review.get_or_insert(now + REVIEW_AFTER);
@@ -353,9 +357,7 @@ impl<C: Code> Quarantine<C> {
     fn release(&mut self, id: RecordId) {
         let record = self.record(id);
         record.users -= 1;
-        // A failure costs no server, so it is held against an input only while somebody waits.
         if record.users == usize::from(record.is_suspected) + usize::from(record.is_repeated) {
-            record.failed.clear();
             record.held.clear();
         }
         if record.users == 0 {
@@ -416,6 +418,7 @@ impl<C: Code> Quarantine<C> {
         } else if let Some(hash) = record.known_hash()
             && self.is_quarantined(record)
             && record.running.is_empty()
+            && !record.failed.are_proof(servers)
             && !self.warnings.say_poison(record.sample, hash)
         {
             record.lost.trial_servers(servers, now)
@@ -449,9 +452,7 @@ impl<C: Code> Quarantine<C> {
     /// How many servers the input may reach, given its losses here and elsewhere.
     fn allowance(&self, record: &Record<C>) -> usize {
         let hash = record.known_hash().filter(|_| !record.answered);
-        hash.map_or(MOST_SERVERS, |it| {
-            self.warnings.allowance(record.sample, it, record.lost.count())
-        })
+        hash.map_or(MOST_SERVERS, |it| self.warnings.allowance(record.sample, it, record.harmed()))
     }
 
     fn has_room(&self, record: &Record<C>) -> bool {
@@ -471,16 +472,18 @@ impl<C: Code> Quarantine<C> {
         })
     }
 
-    /// Why the query has no answer and should get no reconstruction, if its input is to blame.
+    /// Why the query has no answer and should get no reconstruction, if its input may be to blame.
     pub fn blame(&self, task: JobId, servers: &Servers) -> Option<Refusal> {
         let record = self.query(task).filter(|record| !record.answered)?;
-        // A server whose model fails on everything finds that out, and withdraws.
-        if record.failed.iter().any(|&link| servers.is_in_service(link)) {
-            return Some(Refusal::ModelFailed);
+        if record.failed.are_proof(servers) {
+            Some(Refusal::ModelFailed)
+        } else if record.lost.is_poison()
+            || record.known_hash().is_some_and(|it| self.warnings.say_poison(record.sample, it))
+        {
+            Some(Refusal::Poison)
+        } else {
+            record.failed.cast_doubt(servers).then_some(Refusal::Quarantined)
         }
-        let is_poison = record.lost.is_poison()
-            || record.known_hash().is_some_and(|it| self.warnings.say_poison(record.sample, it));
-        is_poison.then_some(Refusal::Poison)
     }
 
     /// Whether the task is held back for a job that has not ended.
@@ -493,7 +496,7 @@ impl<C: Code> Quarantine<C> {
     pub fn take_failures(&mut self, job: JobId) -> Vec<LinkId> {
         let query = self.tasks.get(&job).filter(|carrier| !carrier.is_parity);
         let record = query.and_then(|carrier| self.records.get_mut(&carrier.records[0]));
-        record.map(|record| std::mem::take(&mut record.failed)).unwrap_or_default()
+        record.map(|record| record.failed.take_links()).unwrap_or_default()
     }
 
     /// Where the next job of a task should not go, once it has lost a server. The rest of that rack
@@ -522,7 +525,8 @@ impl<C: Code> Quarantine<C> {
             if record.answered {
                 record.lost.forgive_old_deaths(now);
             }
-            record.is_suspected = !record.lost.is_empty();
+            record.failed.forget_the_old(now);
+            record.is_suspected = record.harmed() > 0;
             if record.is_suspected {
                 self.suspected.push_back(id);
             } else {
