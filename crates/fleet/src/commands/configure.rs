@@ -145,8 +145,14 @@ impl Args {
             node.follows(&model.name, moving.epoch) && (ended || !is_new_home(node))
         };
         let patience = Duration::from_secs(self.load_timeout_s);
-        let mut nodes = wait_for_nodes(store, patience, has_tried).await?;
+        let mut nodes = tokio::select! {
+            nodes = wait_for_nodes(store, patience, has_tried) => nodes?,
+            () = undeployed(store, &model.name) => bail!("`{}` was undeployed meanwhile", model.name),
+        };
         nodes.retain(is_new_home);
+        if let Some(warning) = warnings::unreached(&nodes) {
+            return Ok(Err(format!("some of the new servers are {warning}")));
+        }
         let loaded = nodes.iter().filter(|node| node.loaded.contains(digest)).count();
         if loaded < nodes.len() || nodes.is_empty() && !moving.placement.is_everywhere() {
             let late = || format!("only {loaded} of the {} new servers loaded it", nodes.len());
@@ -154,6 +160,12 @@ impl Args {
         }
         tokio::time::sleep(CONNECTING).await;
         Ok(Ok(()))
+    }
+}
+
+async fn undeployed(store: &dyn Store, name: &str) {
+    while Model::exists(store, name).await.unwrap_or(true) {
+        tokio::time::sleep(CONNECTING).await;
     }
 }
 
