@@ -181,7 +181,11 @@ impl Driver {
             self.reporter.shed();
             Err(Refusal::Overloaded)
         } else {
-            self.shares.admit(query.tenant, || self.core.room(bundle, now))
+            self.shares.admit(
+                query.tenant,
+                || (self.core.room(bundle, now), now + service_time()),
+                now,
+            )
         };
         match admitted {
             Ok(counted) => query.client.counted = counted,
