@@ -64,7 +64,7 @@ impl Trial {
 impl Counts {
     /// Whether the new version does worse than the old one, beyond doubt.
     pub fn is_worse(&self) -> bool {
-        self.misses_more() || self.harms_servers()
+        self.misses_more() || self.answers_fewer() || self.harms_servers()
     }
 
     /// The servers that it takes down are the old version's too, so both would miss alike.
@@ -73,6 +73,14 @@ impl Counts {
         let tolerated = TOLERATED_RATIO * old_share * self.new.all as f64;
         let harmful = (self.new.harmful + self.mirrored.harmful) as f64;
         harmful > tolerated + DEVIATIONS * (BUNCH * tolerated).sqrt() + TOLERATED_HARM
+    }
+
+    /// Where one client's hopeless requests make both versions miss most, no ratio of misses tells.
+    fn answers_fewer(&self) -> bool {
+        let old_share = (self.old.all - self.old.missed) as f64 / (self.old.all + 3) as f64;
+        let least = old_share * self.new.all as f64 / TOLERATED_RATIO;
+        let answered = (self.new.all - self.new.missed) as f64;
+        answered < least - DEVIATIONS * (BUNCH * least).sqrt() - 2.0 * BUNCH
     }
 
     fn misses_more(&self) -> bool {

@@ -194,3 +194,10 @@ fn a_version_that_crashes_servers_is_worse_though_the_old_one_misses_as_much() {
     assert!(canary(0, 3).is_worse() && !canary(0, 2).is_worse() && !canary(20, 30).is_worse());
     assert!(Counts { mirrored: tally(3), ..Counts::default() }.is_worse());
 }
+
+#[test]
+fn hopeless_requests_do_not_hide_a_canary_that_always_fails() {
+    let tally = |missed| Tally { all: 400, missed, harmful: 0 };
+    let canary = |missed| Counts { old: tally(300), new: tally(missed), ..Counts::default() };
+    assert!(canary(400).is_worse() && !canary(330).is_worse());
+}
