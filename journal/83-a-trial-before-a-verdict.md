@@ -28,12 +28,15 @@ on a server that lived to say so, which takes one more value on the wire, as onl
 **The price:** on a busy fleet a poison that is retried after a victim is back harms that server a second time. It still reaches only two.
 
 ## The first version did not hold
-[An attack on it](135-attacking-the-quarantine.md) broke `a8e1556` in three ways, on real processes:
+[An attack on it](135-attacking-the-quarantine.md) broke `a8e1556` in these ways, on real processes:
 
 | | Cause | Now |
 |---|---|---|
 | One poison in an album got up to 5 good photos banned. A hostile tenant got 23 of another's | A trial ran beside other jobs. Trials were spread over 2 s from a server's return, so a later retry began them all at once | A server runs a trial alone, and one at a time |
 | Three poisons in one request crashed 36 backends in 12 sends | Three losses at once passed for an outage, in which each input was forgiven one loss, every time. That rule was older than the trial | The rule is gone. It was there to spare innocents, which the trial does |
+| Backends that took 2.6 s made an input `poison` for good | The frontend stopped waiting at 2 s, before the server's own timeout, and did so again in the trial | It waits a minute for a server that says it is at work |
+| One send crashed 8 of 10 backends behind a gateway | Their 503 was taken to mean that they had not run it | A probe follows a 503 |
+| A backend that gave an error and then died was crashed at every send | Failures were forgotten with their query | They are remembered |
 | A photo stayed in quarantine for good | Its two servers came back under other names | Any server will do after 10 minutes |
 
 ## Siblings

@@ -187,6 +187,8 @@ pub struct ToFrontend<O> {
 pub struct Load {
     /// Jobs running or queued for other frontends. Each frontend knows its own better.
     pub others: u16,
+    /// Whether it holds any of this frontend's. Release 0.1 does not say.
+    pub holds_yours: bool,
     /// The recent share of lane time spent on any job, in percent.
     pub busy_percent: u8,
     /// The recent share of lane time spent on redundant jobs, in percent.

@@ -254,6 +254,7 @@ fn put_load(out: &mut Vec<u8>, load: &Load, version: Version) {
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
     if version >= Version::V3 {
+        out.put_u8(load.holds_yours.into());
         out.put_i8(load.crowding_percent);
         out.put_u8(load.opening.is_some().into());
         if let Some(Opening { wait, room, is_batch }) = load.opening {
@@ -272,6 +273,7 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
         ..Load::default()
     };
     if version >= Version::V3 {
+        load.holds_yours = get_flag(rest)?;
         load.crowding_percent = rest.try_get_i8()?;
         if get_flag(rest)? {
             let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);

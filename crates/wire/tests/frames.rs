@@ -128,6 +128,7 @@ fn reply() -> impl Strategy<Value = Reply> {
     let load = (any::<(u16, u8, u8, i8)>(), prop::option::of(opening)).prop_map(
         |((others, busy_percent, extra_percent, crowding_percent), opening)| Load {
             others,
+            holds_yours: others % 2 == 0,
             busy_percent,
             extra_percent,
             crowding_percent,

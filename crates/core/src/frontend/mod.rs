@@ -72,6 +72,8 @@ const PATIENCE_GROWTH: f32 = 1.4;
 const PATIENT_TRY: usize = 6;
 /// If we are this late for a timer, we were not running.
 const PAUSE: Duration = Duration::from_millis(5);
+/// Even a job that is not watched for stalls has this, so that a hang is not taken for a dead link.
+const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
 /// No client waits for a check, so it has this long.
 const CHECK_TIME: Duration = Duration::from_secs(1);
 
@@ -437,6 +439,7 @@ impl<C: Code, T> Frontend<C, T> {
         let patience = if timing.measured || extra { patience } else { last_start - now };
 
         let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
+        let heartbeat = Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT));
         let (sent_at, keep, alone) = (now, task.keep(), self.quarantine.is_due_a_trial(id));
         // A trial waits for its server to empty, and is worth running though its answer be too late.
         let (start_by, patience) =

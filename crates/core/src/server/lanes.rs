@@ -181,6 +181,7 @@ impl Lanes {
         let percent = |usage: &Usage| (100.0 * usage.average / self.count() as f32).round() as u8;
         Load {
             others: others.try_into().unwrap_or(u16::MAX),
+            holds_yours: self.in_use() + queue.len() > others,
             busy_percent: percent(&self.busy),
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding()).round() as i8,

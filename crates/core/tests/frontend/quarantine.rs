@@ -426,8 +426,23 @@ fn after_a_minute_another_frontend_holds_the_trial_on_one_server() {
     h.handle(Event::Suspects(first.shared.clone()));
     h.pause(30_000);
     assert_eq!(retry(h, -21, 100), &Outcome::Exact(100));
+    h.query_with(-22, |it| it.input = 100);
+    assert_eq!(std::mem::take(&mut h.sent).iter().map(|sent| h.complete(sent)).count(), 2);
     assert_eq!(send_poison(h, 10, 1, crash), 1);
     assert_eq!(h.outcome(-10), Some(&Outcome::Refused(Refusal::Poison)));
+}
+
+#[test]
+fn servers_that_are_only_slow_make_no_input_poison() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    h.load.holds_yours = true;
+    for client in 0..8 {
+        h.query_with(client, |it| it.input = 1);
+        h.run_until(h.now_ms() + 4000, &[]);
+        assert_eq!(h.outcome(client), Some(&Outcome::Refused(Refusal::Deadline)));
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    }
+    assert_eq!(retry(h, 8, 1), &Outcome::Exact(1));
 }
 
 #[test]

@@ -233,11 +233,15 @@ impl<C: Code> Quarantine<C> {
         // repeat, as in a load test, each is remembered.
         self.since_a_repeat =
             if known.is_some() { 0 } else { self.since_a_repeat.saturating_add(1) };
-        let (id, repeats_are_common) = (known.unwrap_or(id), self.since_a_repeat < REPEATS_WITHIN);
-        if repeats_are_common && !std::mem::replace(&mut self.record(id).is_repeated, true) {
-            self.record(id).hash();
-            self.record(id).users += 1;
-            self.repeated.push_back(id);
+        let id = known.unwrap_or(id);
+        // One that is answered in its trial must be remembered too, as the warning of it stays.
+        if self.since_a_repeat < REPEATS_WITHIN || self.warnings.may_be_about(sample) {
+            let record = self.record(id);
+            if !std::mem::replace(&mut record.is_repeated, true) {
+                record.hash();
+                record.users += 1;
+                self.repeated.push_back(id);
+            }
         }
         id
     }

@@ -197,6 +197,10 @@ impl Link {
         self.resumed_at
     }
 
+    pub fn says_it_holds_ours(&self) -> bool {
+        self.load.holds_yours
+    }
+
     pub fn has_others_jobs(&self) -> bool {
         self.load.others > 0
     }

@@ -38,8 +38,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A link is reopened when a job is this far past its deadline. After a partition heals, that is
 /// quicker than waiting for TCP's backed-off retransmission.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// The same, if its server still speaks and has newer jobs, which would be lost with the link. Such
-/// a server may only be slow, and reports a hang after a timeout of its own.
+/// The same, if its server still speaks, and is at work on it or has newer jobs. Such a server may only
+/// be slow, and reports a hang after a timeout of its own.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
 const LEAST_STALL_RISK: f32 = 0.003;
@@ -134,7 +134,8 @@ impl Servers {
             }
             State::Up => {
                 let is_quiet = now - link.last_heard() > STUCK_AFTER / 2;
-                let is_in_use = link.flights().iter().any(|job| now < job.expires + STUCK_AFTER);
+                let is_in_use = link.says_it_holds_ours()
+                    || link.flights().iter().any(|job| now < job.expires + STUCK_AFTER);
                 let limit = if is_in_use && !is_quiet { FORGOTTEN_AFTER } else { STUCK_AFTER };
                 let is_stuck = link.flights().iter().any(|job| now >= job.expires + limit);
                 is_stuck.then_some(Chore::Close(link.id, Disconnect::Stuck))
