@@ -11,7 +11,7 @@ from contextlib import contextmanager
 
 from .fleet import Fleet, Frontend, Proxy
 from .plan import DRAIN_MS, PATIENCE_S, Plan
-from .record import Allowance, Span
+from .record import Span
 
 LONGER_THAN_A_LEASE_S = 14
 CUTS = ("cut", "deafen", "mute", "lag")
@@ -289,14 +289,10 @@ class Faults:
 
     def misbehave(self, nodes, seconds, vice):
         """A server that has caught its backend out may keep it out, so it is started again."""
-        start = time.monotonic()
         for each, for_s in ((vice, seconds), ("none", 0)):
             urllib.request.urlopen(f"{nodes[0].backend.url}/misbehave/{each}", b"").close()
             time.sleep(for_s)
         self.kill(nodes, 0)
-        # By docs/trust.md, one server's NaN is believed if there is no time to ask another.
-        if vice == "nan":
-            self.history.allowances.append(Allowance(("model_failed",), start, time.monotonic()))
 
     def renew(self, nodes, seconds):
         """The two files change one after the other, so for a moment they do not match."""

@@ -110,12 +110,12 @@ class Absence:
 
 @dataclass
 class Allowance:
-    """A time during which the documents let good input be refused for these reasons too."""
+    """A time during which a model's good input is rightly refused for these reasons too."""
 
     reasons: tuple[str, ...]
     start: float
-    end: float = float("inf")
-    model: str | None = None
+    end: float
+    model: str
 
 
 @dataclass

@@ -159,7 +159,7 @@ class Checker:
         return tuple(
             reason
             for each in self.history.allowances
-            if each.model in (None, exchange.model)
+            if each.model == exchange.model
             and each.start <= exchange.ended
             and exchange.sent <= each.end
             for reason in each.reasons
