@@ -122,7 +122,7 @@ pub struct Job<I> {
     pub sent_at: Time,
     /// The job is dropped unless it can start by then.
     pub start_by: Time,
-    /// If it would queue for longer than this, the frontend would sooner try another server.
+    /// If it is expected to queue for longer than this, the frontend would sooner try another server.
     pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,

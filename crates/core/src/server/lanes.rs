@@ -107,6 +107,10 @@ impl Lanes {
         Some(running)
     }
 
+    pub fn usual(&self, kind: Kind) -> Duration {
+        self.times.usual(kind)
+    }
+
     pub fn demand(&self) -> Duration {
         self.demand / self.count() as u32
     }

@@ -205,7 +205,8 @@ impl<I, O: Clone> Server<I, O> {
         let arrival = peer.clock.prompt_arrival(job.sent_at, now);
         let on_our_clock = |time: Time| arrival + (time - job.sent_at);
         let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
-        let start_by = on_our_clock(job.start_by).min(now + job.patience.max(LEAST_PATIENCE));
+        let last_start = on_our_clock(job.start_by);
+        let start_by = last_start.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
                 from,
@@ -242,6 +243,10 @@ impl<I, O: Clone> Server<I, O> {
             heartbeat,
             keep,
         };
+        // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
+        let overrun =
+            if job.extra { Duration::ZERO } else { self.lanes.usual((job.bundle, job.role)) / 2 };
+        let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
         self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
     }

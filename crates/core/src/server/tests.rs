@@ -87,6 +87,27 @@ fn a_job_that_cannot_start_in_time_is_turned_away_at_once() {
 }
 
 #[test]
+fn a_queued_job_outwaits_an_inference_that_runs_a_little_long_but_not_one_that_stalls() {
+    for (ends_ms, expected) in [(70, ["start 3", "done 2"]), (90, ["Busy 3", "done 2"])] {
+        let mut server = server(1);
+        server.handle(run(1, 0, 5), at(0));
+        drain(&mut server, 0);
+        server.handle(finished(), at(30));
+        server.handle(run(2, 30, 35), at(30));
+        drain(&mut server, 30);
+
+        let mut event = run(3, 55, 200);
+        if let Event::Message { message: ToServer::Run(job), .. } = &mut event {
+            job.patience = Duration::from_millis(8);
+        }
+        server.handle(event, at(55));
+        server.handle(Event::Tick, at(ends_ms));
+        server.handle(finished(), at(ends_ms));
+        assert_eq!(drain(&mut server, ends_ms), expected);
+    }
+}
+
+#[test]
 fn a_batch_is_of_one_model_and_nothing_starts_until_it_has_ended() {
     let mut server = connected(Server::with_batches(2));
     server.handle(run(1, 0, 100), at(0));

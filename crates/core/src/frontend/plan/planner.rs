@@ -15,6 +15,9 @@ const PRICE_OF_WORK: f32 = 1e-4;
 const PRICE_OF_HEARTBEAT: f32 = 1e-5;
 /// Queries that find no room are taken to grow as this power of the load.
 const OVERFLOW_POWER: f32 = 6.0;
+/// More work slows the slowest jobs by more than the median, and a plan that overshoots must flee its
+/// own effects. So the slowing that a plan adds counts this many times.
+const CAUTION: f32 = 2.5;
 /// The moments tried for sending a job: those at which this share of such jobs would be late.
 const LATE_SHARES: [f32; 7] = [0.0003, 0.002, 0.01, 0.03, 0.1, 0.25, 0.5];
 /// The waits tried for a group, as multiples of the mean time that it takes to fill.
@@ -216,7 +219,8 @@ impl<'a> Planner<'a> {
         let Room { allowance, spent, crowding, scarcity, .. } = self.room;
         let cost = self.cost(draft.cover);
         let spend = cost.min(allowance);
-        let pace = (1.0 + crowding * (spend - spent) / (1.0 + spent)).max(0.5);
+        let growth = (spend - spent) / (1.0 + spent);
+        let pace = (1.0 + crowding * growth.max(growth * CAUTION)).max(0.5);
         let mut misses = self.misses(draft, pace);
         if spend < cost {
             let bare = self.misses(Draft { cover: Cover::Bare, ..draft }, pace);
