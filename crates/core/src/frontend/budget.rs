@@ -148,9 +148,9 @@ impl Budget {
         self.resends = (self.resends + RESENDS_PER_QUERY).min(MOST_RESENDS_SAVED);
     }
 
-    pub fn refused(&mut self, refusal: Refusal) {
+    pub fn crowded_out(&mut self) {
         // In lasting overload there is no redundancy to blame, and it says nothing of ordinary times.
-        if refusal == Refusal::Overloaded && self.needed() < FULL {
+        if self.needed() < FULL {
             self.overflow.count(true);
         }
     }

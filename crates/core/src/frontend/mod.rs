@@ -125,6 +125,7 @@ pub struct Frontend<C: Code, T> {
     actions: VecDeque<Action<C, T>>,
     /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
     woke_at: Time,
+    last_event: Time,
     rng: Pcg32,
 }
 
@@ -144,6 +145,7 @@ impl<C: Code, T> Frontend<C, T> {
             stats: Stats::default(),
             actions: VecDeque::new(),
             woke_at: Time::ZERO,
+            last_event: Time::ZERO,
             rng: Pcg32::seed_from_u64(config.seed),
             config,
         }
@@ -151,9 +153,7 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Applies one event. `now` must never go backwards.
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
-        if self.timers.first().is_some_and(|(due, _)| now > due + PAUSE) {
-            self.woke_at = now;
-        }
+        self.look_for_a_pause(now);
         match event {
             Event::Query(query) => {
                 let expires = self.config.expiry(query.deadline, now);
@@ -273,7 +273,9 @@ impl<C: Code, T> Frontend<C, T> {
         let route = match self.place(bundle, filling.filter(|_| joins_now), &schedule, now) {
             Ok(route) => route,
             Err(refusal) => {
-                self.budget.refused(refusal);
+                if refusal == Refusal::Overloaded {
+                    self.budget.crowded_out();
+                }
                 return self.actions.push_back(Action::Respond { client, outcome: Err(refusal) });
             }
         };
@@ -419,6 +421,7 @@ impl<C: Code, T> Frontend<C, T> {
         let heartbeat = task.plan.heartbeat;
         let task = self.tasks.get_mut(id).expect("it was just there");
         task.tried.push(link);
+        task.had_to_queue |= !route.is_batch && !route.wait.is_zero();
 
         let Schedule { timing, last_start, expires, .. } = task.schedule;
         let patience = if policy.is_blind() {
@@ -739,8 +742,8 @@ impl<C: Code, T> Frontend<C, T> {
         let outcome = outcome.map_err(|why| self.quarantine.explain(id, why, &self.servers));
         self.quarantine.task_ended(id);
         match (task.role, &outcome) {
-            (Role::Model, Ok(_)) => {}
-            (Role::Model, Err(refusal)) => self.budget.refused(*refusal),
+            (Role::Model, &Err(why)) if task.was_crowded_out(why) => self.budget.crowded_out(),
+            (Role::Model, _) => {}
             (Role::Parity(_), outcome) => self.budget.parity_ended(outcome.as_ref().err().copied()),
         }
         for link in unwanted {
@@ -801,7 +804,7 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// The job's server stalled, died or talked nonsense.
     fn job_in_trouble(&mut self, id: JobId, now: Time) {
-        self.tasks.get_mut(id).into_iter().for_each(|task| task.may_have_run = true);
+        self.tasks.get_mut(id).into_iter().for_each(|task| task.had_trouble = true);
         if self.config.policy.resends() && self.counted_on(id) == 0 && self.is_still_needed(id) {
             self.rescue_with_parity(id, now);
             if let Some(route) = self.route_again(id, now)
@@ -843,7 +846,7 @@ impl<C: Code, T> Frontend<C, T> {
         match (&task.waiting, group) {
             (Some(_), Some(group)) if group.may_rebuild() && !is_blamed => return,
             _ if in_flight => return,
-            (None, Some(_)) if task.role.is_parity() && !task.may_have_run => {
+            (None, Some(_)) if task.role.is_parity() && !task.had_trouble => {
                 let group = task.group.take().expect("it has one");
                 self.dissolve(group);
                 return self.finish(id, Err(refusal), now);
@@ -1022,6 +1025,16 @@ impl<C: Code, T> Frontend<C, T> {
 
 /// The passing of time.
 impl<C: Code, T> Frontend<C, T> {
+    /// With a long deadline the first timer is far off, and only an alarm shows a short pause.
+    fn look_for_a_pause(&mut self, now: Time) {
+        let is_after_a_gap = now - std::mem::replace(&mut self.last_event, now) > PAUSE;
+        let timer = self.timers.first().map(|(due, _)| due);
+        let due = if is_after_a_gap { self.next_tick() } else { timer };
+        if due.is_some_and(|due| now > due + PAUSE) {
+            self.woke_at = now;
+        }
+    }
+
     fn tick(&mut self, now: Time) {
         // All at once, so that no job is moved to a server that is about to be written off too.
         for job in self.servers.check_alarms(now) {

@@ -25,7 +25,9 @@ pub struct Task<C: Code, T> {
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
     /// Whether one of them came to more than being turned away.
-    pub may_have_run: bool,
+    pub had_trouble: bool,
+    /// Whether one of them was expected to wait for a lane.
+    pub had_to_queue: bool,
     /// `None` for a parity query, and once its client has gone.
     pub waiting: Option<Waiting<T>>,
 }
@@ -42,9 +44,16 @@ impl<C: Code, T> Task<C, T> {
             tenant: None,
             group: None,
             tried,
-            may_have_run: false,
+            had_trouble: false,
+            had_to_queue: false,
             waiting: None,
         }
+    }
+
+    /// Whether its client would have had an answer from emptier servers, for all we know.
+    pub fn was_crowded_out(&self, refusal: Refusal) -> bool {
+        let waited_too_long = self.had_to_queue && !self.had_trouble && self.waiting.is_some();
+        refusal == Refusal::Overloaded || refusal == Refusal::Deadline && waited_too_long
     }
 
     /// What its servers should keep, in case we fall silent.

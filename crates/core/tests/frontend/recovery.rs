@@ -94,3 +94,15 @@ fn after_any_mischief_nothing_is_left_behind_and_every_server_is_trusted_again()
         }
     }
 }
+
+#[test]
+fn a_pause_of_its_own_that_is_shorter_than_the_deadline_does_not_pass_for_a_slow_model() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    h.warm_up(10);
+    for input in 1..=64 {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(1));
+    }
+    h.pause(200);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.frontend.status().versions[0].service_time, Some(Duration::from_millis(10)));
+}

@@ -14,7 +14,7 @@ const PRICE_OF_WORK: f32 = 1e-4;
 /// The same for one more heartbeat.
 const PRICE_OF_HEARTBEAT: f32 = 1e-5;
 /// Queries that find no room are taken to grow as this power of the load.
-const OVERFLOW_POWER: f32 = 6.0;
+const OVERFLOW_POWER: f32 = 10.0;
 /// More work slows the slowest jobs by more than the median, and a plan that overshoots must flee its
 /// own effects. So the slowing that a plan adds counts this many times.
 const CAUTION: f32 = 2.5;
