@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::driver::Driver;
 use crate::listener::{Address, Listener};
-use crate::names::{Name, Names};
+use crate::names::{Name, Names, resolve};
 use crate::requests::Proxy;
 
 /// How long the ready line waits for frontends that neither answer nor refuse.
@@ -92,9 +92,9 @@ async fn serve(args: Args) -> Result<()> {
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
     let client = Driver::start(config, tls)?;
-    let mut names = Names::new(args.frontends.clone());
-    client.set_frontends(names.look_up().await);
-    tokio::spawn(names.follow(client.clone()));
+    let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
+    client.set_frontends(names.found());
+    tokio::spawn(names.follow(move |found| follower.set_frontends(found)));
     let connected = async {
         while client.status().await.is_connecting {
             sleep(Duration::from_millis(1)).await;

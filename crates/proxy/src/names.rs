@@ -1,19 +1,21 @@
 //! Finds the frontends behind the names that were given, and follows them as they come and go.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use hyper::Uri;
 use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 
-use crate::driver::Handle;
-
 const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
+/// Between two look-ups. With many hosts, each is looked up less often.
+const LEAST_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Name {
@@ -40,40 +42,102 @@ impl FromStr for Name {
 /// Each frontend's address, and the name by which it was found.
 pub type Found = BTreeMap<Arc<str>, Name>;
 
-/// Each name, and its addresses once it has been looked up.
-pub struct Names(Vec<(Name, Option<Vec<SocketAddr>>)>);
+pub struct Names<R> {
+    names: Vec<Name>,
+    /// The addresses of each name's host, once it has been looked up. Many names may share one.
+    hosts: BTreeMap<String, Option<BTreeSet<IpAddr>>>,
+    resolve: R,
+}
 
-impl Names {
-    pub fn new(names: Vec<Name>) -> Self {
-        Self(names.into_iter().map(|name| (name, None)).collect())
+/// Asks the system's resolver, on another thread.
+pub async fn resolve(host: String) -> io::Result<BTreeSet<IpAddr>> {
+    Ok(lookup_host((host, 0)).await?.map(|address| address.ip()).collect())
+}
+
+impl<R, F> Names<R>
+where
+    R: Fn(String) -> F,
+    F: Future<Output = io::Result<BTreeSet<IpAddr>>>,
+{
+    pub async fn look_up(names: Vec<Name>, resolve: R) -> Self {
+        let mut hosts = BTreeMap::from_iter(names.iter().map(|name| (name.host.clone(), None)));
+        join_all(hosts.iter_mut().map(|(host, known)| refresh(host, known, &resolve))).await;
+        Self { names, hosts, resolve }
     }
 
-    pub async fn follow(mut self, client: Handle) {
-        loop {
-            sleep(LOOK_UP_EVERY).await;
-            client.set_frontends(self.look_up().await);
+    /// Hosts take turns. Hundreds of look-ups at once, from every proxy on a machine, would keep
+    /// its cores from the requests for longer than their deadline.
+    pub async fn follow(mut self, changed: impl Fn(Found)) {
+        let hosts = self.hosts.keys().filter(|host| host.parse::<IpAddr>().is_err());
+        let hosts = Vec::from_iter(hosts.cloned());
+        for host in hosts.iter().cycle() {
+            sleep((LOOK_UP_EVERY / hosts.len() as u32).max(LEAST_GAP)).await;
+            let known = self.hosts.get_mut(host).expect("it came from there");
+            if refresh(host, known, &self.resolve).await {
+                changed(self.found());
+            }
         }
     }
 
-    /// A name that fails keeps its addresses, since frontends may well outlive their name server.
-    pub async fn look_up(&mut self) -> Found {
-        let look_ups = self.0.iter_mut().map(async |(name, addresses)| {
-            let found = timeout(LOOK_UP_EVERY, lookup_host((name.host.clone(), name.port))).await;
-            match found.unwrap_or_else(|late| Err(late.into())) {
-                Ok(found) => *addresses = Some(found.collect()),
-                Err(error) if addresses.is_none() => {
-                    tracing::warn!("`{}` has no address yet: {error}", name.host);
-                    *addresses = Some(Vec::new());
-                }
-                Err(error) => tracing::debug!("cannot look up `{}`: {error}", name.host),
-            }
-        });
-        futures::future::join_all(Vec::from_iter(look_ups)).await;
+    pub fn found(&self) -> Found {
         let mut found = Found::new();
-        for (name, addresses) in &self.0 {
-            found
-                .extend(addresses.iter().flatten().map(|it| (it.to_string().into(), name.clone())));
+        for name in &self.names {
+            for &ip in self.hosts[&name.host].iter().flatten() {
+                found.insert(SocketAddr::new(ip, name.port).to_string().into(), name.clone());
+            }
         }
         found
+    }
+}
+
+/// Returns whether the addresses have changed. A host that fails keeps them, since frontends may
+/// well outlive their name server.
+async fn refresh<F: Future<Output = io::Result<BTreeSet<IpAddr>>>>(
+    host: &str,
+    known: &mut Option<BTreeSet<IpAddr>>,
+    resolve: &impl Fn(String) -> F,
+) -> bool {
+    let found = timeout(LOOK_UP_EVERY, resolve(host.into())).await;
+    match found.unwrap_or_else(|late| Err(late.into())) {
+        Ok(found) => return known.replace(found) != *known,
+        Err(error) if known.is_none() => {
+            tracing::warn!("`{host}` has no address yet: {error}");
+            *known = Some(BTreeSet::new());
+        }
+        Err(error) => tracing::debug!("cannot look up `{host}`: {error}"),
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::time::Instant;
+
+    use tokio::sync::Notify;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn names_share_their_hosts_look_up_and_hosts_take_turns() {
+        let name = |index| format!("host-{:02}:{}", index % 50, 7000 + index).parse().unwrap();
+        let asked = RefCell::new(Vec::new());
+        let resolve = |host: String| {
+            asked.borrow_mut().push(Instant::now());
+            let has_moved = host == "host-04" && asked.borrow().len() > 50;
+            std::future::ready(Ok([IpAddr::from([10, 0, 0, has_moved.into()])].into()))
+        };
+        let names = Names::look_up((0..200).map(name).collect(), resolve).await;
+        assert_eq!((names.found().len(), asked.borrow().len()), (200, 50));
+
+        let changed = Notify::new();
+        tokio::select! {
+            biased;
+            () = names.follow(|_| changed.notify_one()) => {}
+            () = changed.notified() => {}
+        }
+        let asked = asked.take();
+        assert_eq!(asked.len(), 55);
+        assert!(asked[49..].windows(2).all(|pair| pair[1] - pair[0] >= LEAST_GAP));
     }
 }
