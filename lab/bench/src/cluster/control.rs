@@ -108,13 +108,18 @@ impl ControlPlane {
     pub fn wait_for_frontends(&self, count: usize) -> Result<Vec<String>> {
         let (store, started) = (self.address.open()?, Instant::now());
         loop {
-            let members =
-                self.runtime.block_on(Report::list(&*store))?.into_iter().map(|it| it.member);
+            let is_overdue = started.elapsed() > 2 * READY_LIMIT;
+            // The store is at its busiest just now, with the whole fleet joining.
+            let reports = match self.runtime.block_on(Report::list(&*store)) {
+                Err(_) if !is_overdue => Vec::new(),
+                reports => reports?,
+            };
+            let members = reports.into_iter().map(|it| it.member);
             let found =
                 Vec::from_iter(members.filter(|it| it.kind == Kind::Frontend).map(|it| it.address));
             if found.len() >= count {
                 return Ok(found);
-            } else if started.elapsed() > 2 * READY_LIMIT {
+            } else if is_overdue {
                 bail!(
                     "only {} of {count} frontends have joined\nhint: start every part",
                     found.len()
