@@ -11,8 +11,9 @@ use crate::{Kind, Model, Placement, Report, Settings};
 const EVERYWHERE: &str = "all";
 /// As for a request's own `timeout`.
 const LONGEST_DEADLINE_MS: f64 = 60_000.0;
-/// Frontends report a new placement as they begin to connect to its servers.
-const CONNECTING: Duration = Duration::from_secs(1);
+/// Frontends report a new placement as they begin to connect to its servers. A server that has
+/// only just started takes this long to say that none has.
+const CONNECTING: Duration = Duration::from_secs(6);
 
 // The flags are not simply `--deadline-ms` and so on, or a config file that was written for the
 // frontends would set them too.
@@ -150,22 +151,22 @@ impl Args {
             () = undeployed(store, &model.name) => bail!("`{}` was undeployed meanwhile", model.name),
         };
         nodes.retain(is_new_home);
-        if let Some(warning) = warnings::unreached(&nodes) {
-            return Ok(Err(format!("some of the new servers are {warning}")));
-        }
         let loaded = nodes.iter().filter(|node| node.loaded.contains(digest)).count();
         if loaded < nodes.len() || nodes.is_empty() && !moving.placement.is_everywhere() {
             let late = || format!("only {loaded} of the {} new servers loaded it", nodes.len());
             return Ok(Err(warnings::failed_loads(model, &nodes).next().unwrap_or_else(late)));
         }
         tokio::time::sleep(CONNECTING).await;
-        Ok(Ok(()))
+        let mut nodes = Report::list(store).await?;
+        nodes.retain(is_new_home);
+        let unreached = warnings::unreached(&nodes);
+        Ok(unreached.map_or(Ok(()), |why| Err(format!("some of the new servers are {why}"))))
     }
 }
 
 async fn undeployed(store: &dyn Store, name: &str) {
     while Model::exists(store, name).await.unwrap_or(true) {
-        tokio::time::sleep(CONNECTING).await;
+        tokio::time::sleep(super::LOOK_EVERY).await;
     }
 }
 
