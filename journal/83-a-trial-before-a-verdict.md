@@ -22,10 +22,9 @@ Both were on the same two servers when those died, so their records are the same
 | Have the frontend run each suspect again by itself | It would crash a backend on purpose, for a client that may have given up. |
 | **Quarantine, and one trial when the client comes back** | |
 
-Two losses now earn `quarantined`, which says to retry. The retry runs on one of the same two servers, and settles it. No trial is needed where the input was alone
-on a server that lived to say so, which takes one more value on the wire, as only the server knows of other frontends' jobs.
+Two losses now earn `quarantined`, which says to retry. The retry runs on one of the same two servers, and settles it.
 
-**The price:** on a busy fleet a poison that is retried after a victim is back harms that server a second time. It still reaches only two.
+**The price:** a poison that is retried after a victim is back harms that server a second time. It still reaches only two.
 
 ## The first version did not hold
 [An attack on it](135-attacking-the-quarantine.md) broke `a8e1556` in these ways, on real processes:
@@ -37,6 +36,7 @@ on a server that lived to say so, which takes one more value on the wire, as onl
 | Backends that took 2.6 s made an input `poison` for good | The frontend stopped waiting at 2 s, before the server's own timeout, and did so again in the trial | It waits a minute for a server that says it is at work |
 | One send crashed 8 of 10 backends behind a gateway | Their 503 was taken to mean that they had not run it | A probe follows a 503 |
 | A backend that gave an error and then died was crashed at every send | Failures were forgotten with their query | They are remembered |
+| With no poison at all, 26 of 26 refused photos were banned after six backends hung together | A short cut: no trial was needed for an input that had been alone on a server that it lost. At light load that is the usual case | Every verdict takes a trial. `d2f6e3f` has the short cut |
 | A photo stayed in quarantine for good | Its two servers came back under other names | Any server will do after 10 minutes |
 
 ## Siblings

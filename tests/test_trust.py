@@ -241,12 +241,13 @@ def test_an_input_that_crashes_backends_costs_two(nodes, deploy, at_once):
     for _ in range(4):
         code, body = ask(first, odd_pixels(at_once))
     assert sum(backend.crashed for backend in backends) == 2
-    assert (code, body["reason"]) == (422, "poison") and "do not retry" in body["error"]
+    # Its victims stay down, so it has no trial.
+    assert (code, body["reason"]) == (503, "quarantined")
 
     wait_until(lambda: status(nodes)[0] == 4, "two servers to withdraw")
     wait_until(lambda: any((nodes.folder / "store/suspects").glob("frontend*")), "a warning")
     time.sleep(2)
-    assert ask(second, odd_pixels())[1]["reason"] == "poison"
+    assert ask(second, odd_pixels())[1]["reason"] == "quarantined"
     assert sum(backend.crashed for backend in backends) == 2
     assert ask(second, random_pixels(8))[0] == 200
 
@@ -268,9 +269,17 @@ def test_an_input_that_hangs_the_model_costs_two_servers_a_moment(nodes, deploy)
     servers = [nodes.server(f"--rack=r{i}", "--inference-timeout-ms=400") for i in range(5)]
     assert all(server.ready() for server in servers)
     fleet = nodes.frontend(policy="auto", deadline_ms=6000)
-    reasons = [ask(fleet, odd_pixels())[1]["reason"] for _ in range(4)]
-    assert reasons[-1] == "poison"
-    assert sum(server.log.read_text().count("was stopped at") for server in servers) == 2
+
+    def verdict():
+        code, body = ask(fleet, odd_pixels())
+        return code == 422 and body
+
+    body = wait_until(verdict, "its trial")
+    assert body["reason"] == "poison" and "do not retry" in body["error"]
+    assert all(verdict() for _ in range(4))
+    # The trial is on one of the same two.
+    hangs = [server.log.read_text().count("was stopped at") for server in servers]
+    assert sorted(hangs) == [0, 0, 0, 1, 2]
 
     assert all(server.process.poll() is None for server in servers) and status(nodes)[0] == 5
     code, body = ask(fleet, rows := random_pixels(64), exact_only=True)

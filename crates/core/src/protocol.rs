@@ -253,6 +253,4 @@ pub enum DropReason {
     FailedOnce,
     /// The model hung, or its backend died, while it had this input.
     Lost,
-    /// The same, while it ran other frontends' jobs too, any of which may be to blame.
-    LostWithOthers,
 }

@@ -38,9 +38,7 @@ impl Meter {
                 Update::Dropped { why: DropReason::Failed | DropReason::FailedOnce, .. } => {
                     jobs.failed += 1
                 }
-                Update::Dropped { why: DropReason::Lost | DropReason::LostWithOthers, .. } => {
-                    jobs.lost += 1
-                }
+                Update::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
                 Update::Serving { .. } | Update::Collected { .. } | Update::Heartbeat => {}
             },
         }

@@ -171,12 +171,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
                     DropReason::Lost if version >= Version::V3 => 4,
-                    DropReason::LostWithOthers if version >= Version::V3 => 5,
-                    DropReason::FailedOnce if version >= Version::V3 => 6,
-                    DropReason::Failed
-                    | DropReason::FailedOnce
-                    | DropReason::Lost
-                    | DropReason::LostWithOthers => 3,
+                    DropReason::FailedOnce if version >= Version::V3 => 5,
+                    DropReason::Failed | DropReason::FailedOnce | DropReason::Lost => 3,
                 });
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
@@ -220,8 +216,7 @@ impl Decode for ToFrontend<Output> {
                     2 => DropReason::NotServing,
                     3 => DropReason::Failed,
                     4 if version >= Version::V3 => DropReason::Lost,
-                    5 if version >= Version::V3 => DropReason::LostWithOthers,
-                    6 if version >= Version::V3 => DropReason::FailedOnce,
+                    5 if version >= Version::V3 => DropReason::FailedOnce,
                     _ => return Err(LinkError::Malformed),
                 },
             },

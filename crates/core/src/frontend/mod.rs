@@ -765,13 +765,9 @@ impl<C: Code, T> Frontend<C, T> {
         let ending = match why {
             DropReason::Failed => Ending::Failed { is_sure: true },
             DropReason::FailedOnce => Ending::Failed { is_sure: false },
-            DropReason::Lost | DropReason::LostWithOthers => Ending::Lost,
+            DropReason::Lost => Ending::Lost,
             _ => Ending::Other,
         };
-        if ending == Ending::Lost {
-            let has_others = why == DropReason::LostWithOthers;
-            self.quarantine.note_company(link, &self.servers.jobs_on(link), has_others);
-        }
         let Some(flight) = self.servers.land(link, id, now) else {
             return self.cut_off(link, Disconnect::Garbage, now);
         };
@@ -886,9 +882,6 @@ impl<C: Code, T> Frontend<C, T> {
         let counts =
             self.servers.was_alive(link, now) || ending == Ending::Vanished && !jobs.is_empty();
         let ending = if counts { ending } else { Ending::Other };
-        if ending != Ending::Other {
-            self.quarantine.note_company(link, &jobs, self.servers.has_others_jobs(link));
-        }
         self.crosscheck.link_down(link);
         // All at once, so that each is known to be a suspect before the first is sent again.
         let end = |job| self.job_gave_nothing(link, job, ending, now);

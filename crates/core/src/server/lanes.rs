@@ -25,8 +25,6 @@ pub struct Lanes {
 pub struct Running {
     pub job: Held,
     pub started: Time,
-    /// Whether it ran beside another frontend's job when a job was lost.
-    pub had_company: bool,
     expected_end: Time,
     kind: Kind,
     /// The lanes in use as it started, its own included.
@@ -80,20 +78,11 @@ impl Lanes {
         self.extra.change(job.extra.into(), now);
         let crowd = self.in_use();
         let expected_end = now + self.times.expected(kind, crowd);
-        self.slots[lane] =
-            Some(Running { job, started: now, had_company: false, expected_end, kind, crowd });
+        self.slots[lane] = Some(Running { job, started: now, expected_end, kind, crowd });
         if self.batches {
             for row in self.slots.iter_mut().flatten() {
                 (row.expected_end, row.crowd) = (expected_end, crowd);
             }
-        }
-    }
-
-    /// A backend that dies fails its jobs one by one, and the last of them must not seem alone.
-    pub fn note_company(&mut self) {
-        let first = self.jobs().next().map(|job| job.peer);
-        if self.jobs().any(|job| Some(job.peer) != first) {
-            self.slots.iter_mut().flatten().for_each(|running| running.had_company = true);
         }
     }
 

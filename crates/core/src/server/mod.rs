@@ -271,9 +271,6 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn finish(&mut self, lane: usize, result: Result<(Digest, O), DropReason>, now: Time) {
-        if matches!(result, Err(DropReason::Lost)) {
-            self.lanes.note_company();
-        }
         let Some(running) = self.lanes.finish(lane, now) else { return };
         if result.is_ok() {
             self.lanes.learn(&running, now);
@@ -285,9 +282,6 @@ impl<I, O: Clone> Server<I, O> {
             Ok((bundle, output)) => {
                 let queued = running.started - running.job.received;
                 Update::Done { job, bundle, output, queued, ran: now - running.started }
-            }
-            Err(DropReason::Lost) if running.had_company => {
-                Update::Dropped { job, why: DropReason::LostWithOthers }
             }
             Err(why) => Update::Dropped { job, why },
         };

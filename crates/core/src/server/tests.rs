@@ -290,22 +290,6 @@ fn the_wait_behind_a_slow_model_is_known_beside_a_quick_one() {
 }
 
 #[test]
-fn a_lost_job_is_alone_only_if_no_other_frontend_had_one_running() {
-    let mut server = server(4);
-    let lose = |lane| Event::Finished { lane, result: Err(DropReason::Lost) };
-    server.handle(Event::Connected(PeerId(1)), at(0));
-    server.handle(run(1, 0, 20), at(0));
-    let Event::Message { message, .. } = run(2, 0, 20) else { unreachable!() };
-    server.handle(Event::Message { peer: PeerId(1), message }, at(0));
-    drain(&mut server, 0);
-    [0, 1].into_iter().for_each(|lane| server.handle(lose(lane), at(1)));
-    server.handle(run(3, 1, 20), at(1));
-    assert_eq!(drain(&mut server, 1), ["start 3", "LostWithOthers 1", "LostWithOthers 2"]);
-    server.handle(lose(0), at(2));
-    assert_eq!(drain(&mut server, 2), ["Lost 3"]);
-}
-
-#[test]
 fn a_suspect_runs_alone_and_one_at_a_time() {
     for mut server in [server(4), connected(Server::with_batches(4))] {
         let suspect = |id| {

@@ -47,6 +47,11 @@ fn crash(h: &mut Harness, sent: &Sent) {
     }
 }
 
+fn crash_and_come_back(h: &mut Harness, sent: &Sent) {
+    crash(h, sent);
+    come_back(h, sent);
+}
+
 /// Its whole process dies, and is soon back.
 fn kill(h: &mut Harness, sent: &Sent) {
     h.handle(Event::LinkDown(sent.link));
@@ -59,15 +64,15 @@ fn fail(h: &mut Harness, sent: &Sent) {
 #[test]
 fn however_often_an_input_is_sent_it_crashes_two_servers() {
     for (policy, count) in Policy::ALL.into_iter().flat_map(|it| [(it, 1), (it, 8)]) {
-        for harm in [crash, kill] {
+        for (harm, reason) in [
+            (crash as fn(&mut Harness, &Sent), Refusal::Quarantined),
+            (crash_and_come_back, Refusal::Poison),
+            (kill, Refusal::Poison),
+        ] {
             let h = &mut Harness::new(policy, 10, 5);
             h.warm_up(SERVICE_MS);
             assert_eq!(send_poison(h, 10, count, harm), 2, "{policy}, {count} at once");
-            assert_eq!(
-                h.outcome(-10 * count),
-                Some(&Outcome::Refused(Refusal::Poison)),
-                "{policy}"
-            );
+            assert_eq!(h.outcome(-10 * count), Some(&Outcome::Refused(reason)), "{policy}");
             assert_eq!(h.outcome(30), Some(&Outcome::Exact(30)), "{policy}");
         }
     }
@@ -76,10 +81,12 @@ fn however_often_an_input_is_sent_it_crashes_two_servers() {
 #[test]
 fn however_often_an_input_is_sent_it_hangs_two_servers() {
     for policy in [Policy::Auto, Policy::Coded, Policy::Resend, Policy::Hedge, Policy::Replicate] {
-        let h = &mut Harness::new(policy, 10, 5);
-        h.warm_up(SERVICE_MS);
-        assert_eq!(send_poison(h, 60, 1, |_, _| {}), 2, "{policy}");
-        assert_eq!(h.outcome(-60), Some(&Outcome::Refused(Refusal::Poison)), "{policy}");
+        for (rounds, reason) in [(60, Refusal::Quarantined), (200, Refusal::Poison)] {
+            let h = &mut Harness::new(policy, 10, 5);
+            h.warm_up(SERVICE_MS);
+            assert_eq!(send_poison(h, rounds, 1, |_, _| {}), 2, "{policy}");
+            assert_eq!(h.outcome(-rounds), Some(&Outcome::Refused(reason)), "{policy}");
+        }
     }
 }
 
@@ -104,13 +111,18 @@ fn an_input_that_crashes_only_the_parity_model_loses_its_seat() {
 
 #[test]
 fn another_frontend_is_warned() {
-    let (first, second) =
-        (&mut Harness::new(Policy::Auto, 10, 5), &mut Harness::new(Policy::Auto, 10, 5));
-    send_poison(first, 4, 1, crash);
-    second.handle(Event::Suspects(first.shared.clone()));
-    assert_eq!(send_poison(second, 1, 1, crash), 0);
-    assert_eq!(second.outcome(-1), Some(&Outcome::Refused(Refusal::Poison)));
-    assert_eq!(second.outcome(1), Some(&Outcome::Exact(1)));
+    for (harm, reason) in [
+        (crash as fn(&mut Harness, &Sent), Refusal::Quarantined),
+        (crash_and_come_back, Refusal::Poison),
+    ] {
+        let (first, second) =
+            (&mut Harness::new(Policy::Auto, 10, 5), &mut Harness::new(Policy::Auto, 10, 5));
+        send_poison(first, 4, 1, harm);
+        second.handle(Event::Suspects(first.shared.clone()));
+        assert_eq!(send_poison(second, 1, 1, crash), 0);
+        assert_eq!(second.outcome(-1), Some(&Outcome::Refused(reason)));
+        assert_eq!(second.outcome(1), Some(&Outcome::Exact(1)));
+    }
 }
 
 #[test]
@@ -403,11 +415,11 @@ fn a_trial_tells_a_poison_from_the_input_that_shared_both_of_its_servers() {
 }
 
 #[test]
-fn an_input_that_ran_beside_other_frontends_jobs_is_not_singled_out() {
+fn an_input_that_was_on_two_backends_that_failed_together_is_not_poison() {
     let h = &mut Harness::new(Policy::Replicate, 10, 5);
     h.query(1);
     for Sent { link, job, .. } in std::mem::take(&mut h.sent) {
-        h.tell(link, Update::Dropped { job: job.id, why: DropReason::LostWithOthers });
+        h.tell(link, Update::Dropped { job: job.id, why: DropReason::Lost });
     }
     assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
     h.run_until(3000, &[]);
@@ -454,7 +466,7 @@ fn other_frontends_are_warned_before_the_client_can_retry_at_one() {
     }
     assert_eq!((h.shared.len(), h.outcome(POISON)), (1, None));
     h.run_until(DEADLINE_MS, &[]);
-    assert_eq!(h.outcomes[&POISON], (Outcome::Refused(Refusal::Poison), DEADLINE_MS - 2));
+    assert_eq!(h.outcomes[&POISON], (Outcome::Refused(Refusal::Quarantined), DEADLINE_MS - 2));
 }
 
 #[test]
@@ -482,7 +494,7 @@ fn a_trial_is_held_elsewhere_if_its_servers_never_come_back() {
     h.query(1);
     for Sent { link, job, .. } in std::mem::take(&mut h.sent) {
         h.tell(link, Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: vec![] });
-        h.tell(link, Update::Dropped { job: job.id, why: DropReason::LostWithOthers });
+        h.tell(link, Update::Dropped { job: job.id, why: DropReason::Lost });
     }
     h.pause(599_000);
     assert_eq!(retry(h, 2, 1), &Outcome::Refused(Refusal::Quarantined));

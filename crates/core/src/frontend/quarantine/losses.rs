@@ -1,15 +1,14 @@
 //! The servers that were lost while they had one input, and what that proves about it.
 //!
-//! Whatever shared both servers with a poison has the same record as the poison. So two losses prove
-//! nothing, unless the input was alone on one of the two. Otherwise it takes a trial, for which
-//! a server runs it alone.
+//! Whatever shared both servers with a poison has the same record as the poison, and so has whatever
+//! was on two servers that failed together. So two losses prove nothing, and only a trial does.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::{Exposure, MOST_SERVERS};
+use super::Exposure;
 use crate::Time;
 use crate::frontend::LinkId;
 use crate::frontend::servers::{Place, Servers};
@@ -79,21 +78,12 @@ impl Losses {
     }
 
     pub fn is_poison(&self) -> bool {
-        self.failed_its_trial() || self.is_singled_out(|ending| ending != Ending::Vanished)
-    }
-
-    fn failed_its_trial(&self) -> bool {
         self.0.iter().any(|loss| loss.job.is_trial)
-    }
-
-    fn is_singled_out(&self, counts: fn(Ending) -> bool) -> bool {
-        let losses = || self.0.iter().filter(|loss| counts(loss.ending));
-        losses().count() >= MOST_SERVERS && losses().any(|loss| !loss.job.had_company)
     }
 
     /// Where it may have its trial now.
     pub fn trial_servers(&self, servers: &Servers, now: Time) -> SmallVec<[LinkId; 2]> {
-        if self.failed_its_trial() || self.is_singled_out(|ending| ending == Ending::Lost) {
+        if self.is_poison() {
             return SmallVec::new();
         }
         let has_ended =

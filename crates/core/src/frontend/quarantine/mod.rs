@@ -4,9 +4,9 @@
 //! counts those that run it now, alone or in a parity query, and those that died, hung or failed
 //! with it. A server that is silent counts too: it may wake up, or only its heartbeat may be late.
 //!
-//! An input that has cost its two servers is in quarantine. It may be innocent, so unless its
-//! [`losses`] single it out it has one trial, alone on one of the same two. An answer frees it, and another
-//! loss makes it poison. Other frontends get [`warnings`] of both.
+//! An input that has cost its two servers is in quarantine. It may be innocent, so it has one trial,
+//! alone on one of the same two. An answer frees it, and one more of its [`losses`] makes it poison.
+//! Other frontends get [`warnings`] of both.
 
 mod failures;
 mod losses;
@@ -99,14 +99,12 @@ pub struct Exposure {
     expires: Time,
     /// Its input was in quarantine when it left.
     is_trial: bool,
-    /// Its server had other inputs too, when it was lost.
-    had_company: bool,
 }
 
 impl Exposure {
     pub fn of(&Flight { job, role, sent_at, expires, .. }: &Flight, place: Place) -> Self {
         let is_parity = role.is_parity();
-        Self { job, place, is_parity, sent_at, expires, is_trial: false, had_company: false }
+        Self { job, place, is_parity, sent_at, expires, is_trial: false }
     }
 }
 
@@ -266,19 +264,6 @@ impl<C: Code> Quarantine<C> {
             record.held.retain(|held| *held != job.job);
             if job.is_parity || !record.answered {
                 record.running.push(job);
-            }
-        }
-    }
-
-    /// Notes what else a server has as it loses a job: these `jobs` of ours, and perhaps some of
-    /// other frontends. Call it before they have [`landed`](Self::landed).
-    pub fn note_company(&mut self, link: LinkId, jobs: &[JobId], has_others: bool) {
-        let carriers = jobs.iter().filter_map(|job| self.tasks.get(job));
-        let ids: Vec<RecordId> = carriers.flat_map(|it| &it.records).copied().collect();
-        if has_others || ids.iter().any(|&id| id != ids[0]) {
-            for id in ids {
-                let there = self.record(id).running.iter_mut().filter(|it| it.place.link == link);
-                there.for_each(|job| job.had_company = true);
             }
         }
     }

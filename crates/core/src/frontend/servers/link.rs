@@ -201,10 +201,6 @@ impl Link {
         self.load.holds_yours
     }
 
-    pub fn has_others_jobs(&self) -> bool {
-        self.load.others > 0
-    }
-
     pub fn recent_load(&self, now: Time) -> Option<Load> {
         (now - self.last_heard < REPORT_LIFE).then_some(self.load)
     }

@@ -354,10 +354,6 @@ impl Servers {
         self.link(id).into_iter().flat_map(Link::flights).map(|flight| flight.job).collect()
     }
 
-    pub fn has_others_jobs(&self, id: LinkId) -> bool {
-        self.link(id).is_some_and(Link::has_others_jobs)
-    }
-
     pub fn healthy(&self) -> impl Iterator<Item = (LinkId, &ServerInfo)> {
         let healthy = self.links.iter().filter(|link| link.health() == Health::Healthy);
         healthy.map(|link| (link.id, &link.server))
