@@ -13,6 +13,7 @@ struct Failure {
     at: Time,
     /// Whether the server has made sure that it was not its own doing.
     is_sure: bool,
+    is_repeated: bool,
 }
 
 #[derive(Default)]
@@ -20,8 +21,8 @@ pub struct Failures(Vec<Failure>);
 
 impl Failures {
     pub fn add(&mut self, link: LinkId, is_sure: bool, at: Time) {
-        self.0.retain(|failure| failure.link != link);
-        self.0.push(Failure { link, at, is_sure });
+        let is_repeated = self.0.extract_if(.., |failure| failure.link == link).count() > 0;
+        self.0.push(Failure { link, at, is_sure, is_repeated });
     }
 
     pub fn count(&self) -> usize {
@@ -37,12 +38,12 @@ impl Failures {
         self.believed(servers).next().is_some()
     }
 
-    /// Whether it is. That takes a second server, where one is not sure and there is another to ask.
+    /// Whether it is. Where one server is not sure that takes a second, or if there is none, a second try.
     pub fn are_proof(&self, servers: &Servers) -> bool {
         self.believed(servers).any(|first| {
             first.is_sure
                 || self.believed(servers).any(|second| second.link != first.link)
-                || servers.healthy().all(|(link, _)| link == first.link)
+                || first.is_repeated && servers.healthy().all(|(link, _)| link == first.link)
         })
     }
 
