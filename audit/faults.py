@@ -84,13 +84,15 @@ class Faults:
         fleet = self.fleet
         fleet.note_crashes(fleet.nodes)
         self.note("kill: everything")
-        with self._spans(fleet.frontends, "down"):
+        with self._spans(fleet.frontends, "down") as spans:
             for node in fleet.nodes:
                 node.signal(signal.SIGKILL)
             for node in fleet.nodes:
                 node.kill()
                 if node not in fleet.etcd:
                     shutil.rmtree(node.disk, ignore_errors=True)
+            for span in spans:
+                span.exited = time.monotonic()
             # etcd comes last, so that the others must wait for it.
             self._start(fleet.nodes[::-1])
 
@@ -184,7 +186,7 @@ class Faults:
         self.history.spans += spans
         for frontend in frontends:
             frontend.door.open.value = False
-        yield
+        yield spans
         for frontend, span in zip(frontends, spans, strict=True):
             frontend.door.open.value = True
             span.end = time.monotonic()
@@ -257,9 +259,11 @@ class Faults:
         self._start([node])
 
     def kill(self, nodes, seconds, change_disk=lambda node: None):
-        with self._spans(nodes, "down"):
+        with self._spans(nodes, "down") as spans:
             for node in nodes:
                 node.kill()
+            for span in spans:
+                span.exited = time.monotonic()
             for node in nodes:
                 change_disk(node)
             time.sleep(seconds)

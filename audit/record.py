@@ -73,6 +73,8 @@ class Span:
     state: str
     start: float
     end: float = float("inf")
+    # When a killed process had exited. Its sockets stay open until its last thread has.
+    exited: float = float("inf")
 
 
 @dataclass

@@ -102,10 +102,10 @@ class Deadlines:
 
 
 def _by_the_client(exchange: Exchange, spans: list[Span]) -> Stretch:
-    """Whenever the client heard of it, nothing came once the process that had it was killed."""
+    """Whenever the client heard of it, nothing came once the process that had it had exited."""
     left = exchange.left or float("inf")
-    kills = [span.start for span in spans if span.state == "down" and left < span.start]
-    return exchange.sent, min([exchange.ended, *kills])
+    exits = [span.exited for span in spans if left < span.start]
+    return exchange.sent, min([exchange.ended, *exits])
 
 
 def _awake(start: float, end: float, spans: list[Span]) -> list[Stretch]:

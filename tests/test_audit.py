@@ -132,6 +132,16 @@ def a_response_that_was_overdue_before_its_frontend_froze(record):
 
 
 @breaks("in time")
+def a_killed_frontend_that_keeps_its_client_waiting(record):
+    lost = record.answer("exact", timeout_us=300_000)
+    lost.sent = lost.left = lost.ended + 1000
+    lost.marks, lost.stamps, lost.tapped, lost.ended = None, None, None, lost.sent + 5
+    killed = Span(lost.door, "down", lost.sent + 0.1, lost.sent + 6, exited=lost.ended)
+    record.history.spans.append(killed)
+    record.plan, record.exchanges = FULL, [lost]
+
+
+@breaks("in time")
 def six_milliseconds_past_the_default_deadline_at_a_proxy(record):
     answer = record.answer("exact", timeout_us=None)
     answer.door, answer.sent = "proxy-0", answer.sent + 1000
