@@ -46,3 +46,35 @@ Of Kestrel's 200 subsets, 59 span 16 racks and 12 span only 8. One rack holds up
 other than 4 or 5 frontends. Over 50 departures, 16% of the subsets changed by more than 2 servers, and none by more than 4.
 
 One gap is no loosening: the core's harness answers spot checks by itself, so `recovery.rs` never gives one an odd ending.
+
+## After `d761870`
+
+The later changes were read in the same way, again apart from the work that made them, and so were the audit's ([118](118-the-audit-again.md)):
+
+```sh
+git diff -M d761870 -- tests harness audit '*/tests/*' '*tests.rs'
+```
+
+Tests inside the crates were compared by name. Renames and new tests are left out.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The audit stops a client's clock when its door is killed | Yes: it blamed a frontend for the client's own stall. | **No.** It stopped at the signal, and so would have missed [the first audit's first finding](60-the-audit.md#findings), a killed frontend that kept its clients waiting for 5 s. It now stops once the process has exited. A planted breach shows that, and passed unseen before. |
+| The audit's tap | Yes, for the same reason. | Stricter in time: 5 ms where it was a second, and still the second from the first byte. tritonclient's own TLS is no longer under load, but `tests/` has it. |
+| The poison's scene takes `quarantined` first, and allows a third crash | No. **The promise changed,** since the old one could be kept only by calling good inputs `poison`. | For the new promise, yes. Until the restart it allows two backends as before, and all that follows is new. But a poison now costs three crashes on two servers, where it cost two. |
+| The audit takes `quarantined` for any input | The reason is new. | Yes: it took `unavailable`, which this replaces, for any input too. |
+| `an_input_that_was_on_two_servers_that_were_killed…` expects `Quarantined` | It pinned a reason that made a proxy spread the input. | Yes. Both may be retried, and the retry must still be answered at 300 ms. |
+| `a_trial_tells_a_poison…` | It pinned a wait by turns, which did not keep suspects apart. | Yes. One crash and the same verdicts, and the trial must run alone. |
+| `test_a_slow_backends_nan_needs_a_second` replaces `…has_contradicted_itself_is_not_believed` | It believed a slow backend's first word. | Stricter: no slow backend's word is enough, and no third is asked. `one_backend_that_is_not_sure…` has the case with no second. |
+| `a_call_that_took_long_to_decode…` is told the 15 ms | The receipt now carries it. | Yes, with the same times. |
+| `a_late_response` clears the tap's times too | It would have planted nothing on a tapped request. | Yes. |
+| `bench`, and so `tests/test_bench.py`, sends a new input with each query | No, but it was kinder than real traffic. | The limits are the same, and the traffic harder. `random_faults.rs` keeps its old schedules as they were, and adds 100. |
+| `the_injected_delay_is_paid_and_can_be_slowed` | The delay left the server. | Yes, in two halves: `time_at_the_gate_counts_as_running`, and `lab/delay`'s own. |
+| `buckets_are_within_a_thousandth` is gone, the demo's plot is counted by its long lines, and Compose gets its 32 ms from an override | They followed code that was replaced or moved. | No fault, limit or timing changed. |
+
+The rest only tighten: no leeway for shrunken windows, no excused `poison` or `model_failed`, NaN under `parm`, a freeze that excuses only itself, and the two restored tests of the client.
+
+**The ring, a second time.** Its two tests run no query and no fault, and pinned a design that was replaced on purpose. So their old limits need not come back.
+But the new ones are **not as strict, and are no requirement**: 3 in a rack and 4 changes are just the worst that today's ring gives. Nor does `subsets.rs` make up for all of it.
+It has 32 queries on 160 lanes, and the server that leaves is idle, so it cannot show what it costs a *busy* frontend to lose 3 of its 16 servers in place of one.
+That takes `kestrel-bad-day`, which is a benchmark.
