@@ -60,8 +60,9 @@ Tests inside the crates were compared by name. Renames and new tests are left ou
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
 | The audit stops a client's clock when its door is killed | Yes: it blamed a frontend for the client's own stall. | **No.** It stopped at the signal, and so would have missed [the first audit's first finding](60-the-audit.md#findings), a killed frontend that kept its clients waiting for 5 s. It now stops once the process has exited. A planted breach shows that, and passed unseen before. |
-| The audit's tap | Yes, for the same reason. | Stricter in time: 5 ms where it was a second, and still the second from the first byte. tritonclient's own TLS is no longer under load, but `tests/` has it. |
+| The audit's tap | Yes, for the same reason. | Stricter in time: 5 ms where it was a second, and still the second from the first byte. But tritonclient's own TLS is no longer under load. |
 | The poison's scene takes `quarantined` first, and allows a third crash | No. **The promise changed,** since the old one could be kept only by calling good inputs `poison`. | For the new promise, yes. Until the restart it allows two backends as before, and all that follows is new. But a poison now costs three crashes on two servers, where it cost two. |
+| Five tests that expected `poison` with no trial, in `quarantine.rs` and `test_trust.py`, and `other_frontends_are_warned…` | Yes: backends that only hung or were busy together gave the same evidence, and got good photos banned. `a_lost_job_is_alone_only_if…` went with that rule. | While the victims stay down, yes: the same two servers, and `quarantined`. New cases still end in `poison`. **One limit rose:** a hang costs three inferences, where it cost two. That test pins one and two on exactly two servers. |
 | The audit takes `quarantined` for any input | The reason is new. | Yes: it took `unavailable`, which this replaces, for any input too. |
 | `an_input_that_was_on_two_servers_that_were_killed…` expects `Quarantined` | It pinned a reason that made a proxy spread the input. | Yes. Both may be retried, and the retry must still be answered at 300 ms. |
 | `a_trial_tells_a_poison…` | It pinned a wait by turns, which did not keep suspects apart. | Yes. One crash and the same verdicts, and the trial must run alone. |
