@@ -77,7 +77,7 @@ pub fn svg(curves: &[Curve], deadline: Duration) -> anyhow::Result<String> {
     let deadline_ms = deadline.as_secs_f64() * 1e3;
     let mut chart = ChartBuilder::on(&area)
         .caption(TITLE, ("sans-serif", 24))
-        .margin(20)
+        .margin(28)
         .x_label_area_size(48)
         .y_label_area_size(56)
         .build_cartesian_2d(0.0..deadline_ms, -DECADES..0.0)?;
@@ -89,8 +89,8 @@ pub fn svg(curves: &[Curve], deadline: Duration) -> anyhow::Result<String> {
         .y_label_formatter(&|depth| LEVELS[depth.abs().round() as usize].into())
         .draw()?;
     for (curve, colour) in curves.iter().zip(COLOURS) {
-        let point = |(depth, step): (f64, f64)| (deadline_ms * step / f64::from(STEPS), -depth);
-        let points = curve.depths(deadline, STEPS).zip((0..).map(f64::from)).map(point);
+        let times = (0..).map(|step| deadline_ms * f64::from(step) / f64::from(STEPS));
+        let points = times.zip(curve.depths(deadline, STEPS).map(|depth| -depth * DECADES));
         let style = colour.stroke_width(3);
         (chart.draw_series(LineSeries::new(points, style))?.label(curve.legend(deadline)))
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
@@ -100,4 +100,21 @@ pub fn svg(curves: &[Curve], deadline: Duration) -> anyhow::Result<String> {
     area.present()?;
     drop((chart, area));
     Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_curve_that_misses_nothing_falls_to_the_axis() {
+        let mut answers = Histogram::default();
+        answers.record(Duration::from_millis(30));
+        let curve = Curve { title: "all", answers: &answers, offered: 1 };
+        let svg = svg(&[curve], Duration::from_millis(60)).unwrap();
+        let lines = svg.split("points=\"").skip(1).filter_map(|rest| rest.split(" \"").next());
+        let line = lines.max_by_key(|points| points.len()).unwrap();
+        let (_, last_y) = line.rsplit_once(',').unwrap();
+        assert!(last_y.parse::<u32>().unwrap() > 330, "{last_y} of 420");
+    }
 }
