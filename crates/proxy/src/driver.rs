@@ -3,15 +3,14 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tailcut_core::Time;
 use tailcut_core::client::{
-    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Payload, Reply, Status,
+    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Status,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_frontend::edge::relay::intake::{Error, Reason};
@@ -21,22 +20,12 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use crate::link::{self, Request, Response, Target};
+use crate::link;
 use crate::names::Found;
+use crate::payload::{Outcome, Relayed, Request};
+use crate::target::Target;
 
 const COMMANDS_PER_TURN: usize = 128;
-
-pub struct Relayed;
-
-impl Payload for Relayed {
-    type Caller = oneshot::Sender<Outcome>;
-    /// Its caller owns it, so one that has ended is neither kept for a frozen frontend nor sent.
-    type Request = Weak<Request>;
-    type Receipt = Bytes;
-    type Response = Response;
-}
-
-pub type Outcome = Result<Reply<Relayed>, Error>;
 
 enum Command {
     Event(Event<Relayed>),

@@ -1,7 +1,7 @@
 //! `tailcut proxy`: runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
 //!
 //! A request comes in by a [`listener`], and becomes a call in [`requests`] (or one for each of its
-//! messages, in [`streams`]). The [`driver`] hands it to the core's client, which picks among the
+//! messages, if it is a stream). The [`driver`] hands it to the core's client, which picks among the
 //! frontends that [`names`] has found, and sends it on a [`link`]. No body is changed on the way.
 //!
 //! All of it shares one thread.
@@ -11,8 +11,9 @@ mod driver;
 mod link;
 mod listener;
 mod names;
+mod payload;
 mod plain;
 mod requests;
-mod streams;
+mod target;
 
 pub use command::{Args, run};

@@ -1,67 +1,21 @@
 //! One connection to a frontend: the core's messages as frames, both ways.
 
 use std::io;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use hyper::{HeaderMap, StatusCode};
 use tailcut_core::Point;
 use tailcut_core::client::{CallId, FromClient, FromFrontend};
 use tailcut_frontend::edge::relay::frames::{
     self, FromProxy, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
 };
-use tailcut_frontend::edge::relay::intake::refusal_in;
-use tailcut_secure::CallerTls;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::driver::Relayed;
+use crate::payload::{Relayed, Response};
 use crate::plain;
+use crate::target::{Socket, Target};
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
-
-pub struct Request {
-    pub head: frames::RequestHead,
-    pub body: Bytes,
-}
-
-pub struct Response {
-    pub status: StatusCode,
-    pub headers: HeaderMap,
-    pub body: Bytes,
-    pub trailers: Option<HeaderMap>,
-}
-
-impl Response {
-    pub fn answering(self, id: CallId) -> FromFrontend<Relayed> {
-        FromFrontend::Response {
-            id,
-            refusal: refusal_in(self.status, &self.headers),
-            response: self,
-        }
-    }
-}
-
-pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<S: AsyncRead + AsyncWrite + Unpin + Send> Socket for S {}
-
-pub struct Target {
-    pub address: Arc<str>,
-    /// With the name that its certificate must have.
-    pub tls: Option<(CallerTls, String)>,
-}
-
-impl Target {
-    pub async fn dial(&self) -> io::Result<Box<dyn Socket>> {
-        let socket = TcpStream::connect(&*self.address).await?;
-        socket.set_nodelay(true)?;
-        Ok(match &self.tls {
-            None => Box::new(socket),
-            Some((tls, host)) => Box::new(tls.connect(host, socket).await?),
-        })
-    }
-}
 
 /// Runs until the connection fails.
 pub async fn run(

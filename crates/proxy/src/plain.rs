@@ -25,8 +25,8 @@ use tailcut_frontend::edge::relay::frames::{PROTOCOL, malformed};
 use tailcut_frontend::edge::relay::intake::{Error, Reason, error_response};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::driver::Relayed;
-use crate::link::{Request, Response, Target};
+use crate::payload::{Relayed, Request, Response};
+use crate::target::Target;
 
 type Body = Full<Bytes>;
 

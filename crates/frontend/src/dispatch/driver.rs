@@ -57,6 +57,12 @@ pub struct Client {
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
 
+impl AsRef<Ticket> for Client {
+    fn as_ref(&self) -> &Ticket {
+        &self.ticket
+    }
+}
+
 /// A link that the core has asked for, connected or not.
 struct Peer {
     address: Arc<str>,
@@ -326,7 +332,7 @@ impl Driver {
                     let written = made.and_then(|made| self.audit.record(&client.bundle, made));
                     let response = outcome.map(|answer| self.prediction(answer));
                     if let Some(tracer) = &mut self.tracer {
-                        tracer.answered(&client, &response, &self.audit, now);
+                        tracer.answered(client.ticket, &client.bundle, &response, &self.audit, now);
                     }
                     // The client may have hung up.
                     let _ = client.reply.send((response, written));

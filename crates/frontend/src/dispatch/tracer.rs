@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
 use serde_json::json;
+use tailcut_bundle::Bundle;
 use tailcut_core::Time;
 use tailcut_core::frontend::{JobStatus, LinkId, Refusal, ServerInfo};
 use tailcut_core::protocol::{DropReason, JobId, Update};
@@ -14,7 +15,6 @@ use tailcut_observe::trace::{Exporter, Parent, Span, Trace};
 
 use super::Prediction;
 use super::audit::Audit;
-use super::driver::Client;
 
 /// Seconds of jobs at a usual rate. Only a trace of a very slow query can lack its first ones.
 const JOBS_KEPT: usize = 8192;
@@ -72,12 +72,18 @@ impl Tracer {
         (ticket.number, ticket.admitted) = (self.tickets, now);
     }
 
-    pub fn sent(&mut self, link: LinkId, id: JobId, status: JobStatus<Client>, now: Time) {
+    pub fn sent(
+        &mut self,
+        link: LinkId,
+        id: JobId,
+        status: JobStatus<impl AsRef<Ticket>>,
+        now: Time,
+    ) {
         let JobStatus { server, client, group, slot } = status;
         if self.jobs.len() == JOBS_KEPT {
             self.jobs.pop_front();
         }
-        let (server, query) = (server.clone(), client.map(|client| client.ticket.number));
+        let (server, query) = (server.clone(), client.map(|client| client.as_ref().number));
         self.jobs.push_back(Job { link, id, server, query, group, slot, sent: now, ended: None });
     }
 
@@ -94,12 +100,13 @@ impl Tracer {
 
     pub fn answered(
         &mut self,
-        client: &Client,
+        ticket: Ticket,
+        bundle: &Bundle,
         response: &Result<Prediction, Refusal>,
         audit: &Audit,
         now: Time,
     ) {
-        let Ticket { parent, number, admitted } = client.ticket;
+        let Ticket { parent, number, admitted } = ticket;
         let rebuilt = response.as_ref().ok().and_then(|answer| answer.reconstructed.as_ref());
         let kind = match response {
             Ok(_) if rebuilt.is_some() => "reconstructed",
@@ -129,7 +136,7 @@ impl Tracer {
         });
 
         let (manifest, reason) =
-            (client.bundle.manifest(), response.as_ref().err().map(|why| why.reason()));
+            (bundle.manifest(), response.as_ref().err().map(|why| why.reason()));
         let attributes = vec![
             ("tailcut.model", json!(manifest.model)),
             ("tailcut.version", json!(manifest.version)),

@@ -8,7 +8,7 @@ use hyper::header::AUTHORIZATION;
 use tailcut_core::frontend::{Refusal, Tenant};
 use tailcut_secure::{EdgeTls, Tokens};
 
-use super::connection::Protocol;
+use super::Protocol;
 use super::error::{Error, Reason};
 
 #[derive(Clone, Debug, clap::Args)]

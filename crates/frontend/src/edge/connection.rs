@@ -24,6 +24,7 @@ use super::activity::{Activity, Observer, State, Watched};
 use super::arrival::{Arrival, Stamped, stamp_packets};
 use super::error::{Error, Reason};
 use super::hangup::SharedSocket;
+use super::protocol::Protocol;
 use super::{Edge, grpc, http, relay};
 use crate::runtime;
 
@@ -48,12 +49,6 @@ const TLS_HANDSHAKE: u8 = 22;
 /// A client's connection, with or without TLS.
 trait Socket: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
-
-#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Protocol {
-    Http,
-    Grpc,
-}
 
 /// Binds a listener that can take a burst of new connections.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -31,6 +31,7 @@ mod memory;
 mod metadata;
 mod options;
 mod photo;
+mod protocol;
 mod question;
 pub mod relay;
 mod reply;
@@ -51,7 +52,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
-pub use connection::{Protocol, listen};
+pub use connection::listen;
+pub use protocol::Protocol;
 pub use settings::Settings;
 use tailcut_core::frontend::Tenant;
 use tokio::net::TcpListener;

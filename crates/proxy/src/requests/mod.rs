@@ -1,5 +1,7 @@
 //! From a caller's request to its response.
 
+mod streams;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -17,8 +19,8 @@ use tailcut_frontend::edge::relay::intake::{Intake, error_response};
 use tailcut_observe::metrics;
 use tailcut_observe::web;
 
-use crate::driver::{Handle, Outcome, Relayed};
-use crate::{link, streams};
+use crate::driver::Handle;
+use crate::payload::{self, Outcome, Relayed};
 
 pub type Response = hyper::Response<UnsyncBoxBody<Bytes, Infallible>>;
 
@@ -70,7 +72,7 @@ impl Proxy {
     pub async fn call(&self, protocol: Protocol, head: &Parts, body: Bytes, at: Time) -> Outcome {
         let timeout = self.intake.timeout(protocol, head, &body).await;
         let head = RequestHead::new(protocol, head);
-        self.client.call(link::Request { head, body }, at, timeout).await
+        self.client.call(payload::Request { head, body }, at, timeout).await
     }
 
     async fn metrics(&self) -> String {
@@ -92,7 +94,7 @@ impl Proxy {
 }
 
 fn pass_on(Reply { frontend, response }: Reply<Relayed>) -> Response {
-    let link::Response { status, mut headers, body, trailers } = response;
+    let payload::Response { status, mut headers, body, trailers } = response;
     headers.insert(&FRONTEND, HeaderValue::from_str(&frontend).expect("an address is plain text"));
     let body = Full::new(body);
     let mut response = Response::new(match trailers {

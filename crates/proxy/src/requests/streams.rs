@@ -17,7 +17,7 @@ use prost::Message;
 use tailcut_frontend::edge::Protocol;
 use tailcut_frontend::edge::relay::intake::{Error, Reason, error_response};
 
-use crate::requests::{Proxy, Response, boxed};
+use super::{Proxy, Response, boxed};
 
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;

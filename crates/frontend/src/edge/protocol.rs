@@ -1,0 +1,5 @@
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Protocol {
+    Http,
+    Grpc,
+}
