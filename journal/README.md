@@ -109,3 +109,4 @@ If you read only three, take 01, 72 and 81.
 - [61](61-as-a-new-user.md) Following the README as a new user
 - [62](62-reading-it-all.md) Reading it all: four states that never recovered
 - [120](120-trying-to-break-it.md) Trying to break it again: the twelve findings varied, and their siblings
+- [135](135-attacking-the-quarantine.md) Breaking the quarantine from outside, and what else gave way
