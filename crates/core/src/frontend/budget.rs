@@ -2,7 +2,6 @@
 
 use super::Refusal;
 use super::overflow::Overflow;
-use super::plan::Plan;
 use super::servers::Usage;
 
 /// Redundancy may take this share of the lanes, or more where the operator has more to spare.
@@ -139,8 +138,9 @@ impl Budget {
         self.cover
     }
 
-    pub fn admitted(&mut self, plan: &Plan) {
-        self.cover += (plan.cover - self.cover) / 16.0;
+    /// `cover` is that of the query's plan.
+    pub fn admitted(&mut self, cover: f32) {
+        self.cover += (cover - self.cover) / 16.0;
         self.overflow.count(false);
         let spent = (self.usage.extra / self.needed()).min(ALLOWANCE.1);
         self.spent += (spent - self.spent) / SPENT_WINDOW;

@@ -6,15 +6,18 @@
 //! processor, so it is convicted only if its outputs are nothing like the others'.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::LinkId;
-use crate::protocol::JobId;
-use crate::{Code, Role};
+use crate::protocol::{Job, JobId};
+use crate::{Code, Role, Time};
 
+/// No client waits for a check, so it has this long.
+const CHECK_TIME: Duration = Duration::from_secs(1);
 /// We spend one job on checks for this many others.
 const JOBS_PER_CHECK: i64 = 1000;
 /// A dispute is rare and urgent, so it may borrow this many jobs from later spot checks.
@@ -55,6 +58,24 @@ impl<C: Code> Case<C> {
     ) -> Self {
         let outputs = [(link, output.clone())].into_iter().collect();
         Self { code: code.clone(), role, input: input.clone(), outputs }
+    }
+
+    /// Asks one more server for its output.
+    pub fn job(&self, id: JobId, now: Time) -> Job<C::Input> {
+        Job {
+            id,
+            bundle: self.code.digest(),
+            role: self.role,
+            input: self.input.clone(),
+            sent_at: now,
+            start_by: now + CHECK_TIME,
+            // A spot check takes no lane that a query could want. A dispute is worth a wait.
+            patience: if self.outputs.len() > 1 { CHECK_TIME } else { Duration::ZERO },
+            extra: true,
+            alone: false,
+            heartbeat: None,
+            keep: None,
+        }
     }
 
     fn can_be_judged(&self) -> bool {

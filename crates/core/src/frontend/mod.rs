@@ -13,8 +13,10 @@
 
 mod agreement;
 mod api;
+mod attempt;
 mod budget;
 mod collection;
+mod config;
 mod crosscheck;
 mod groups;
 mod latency;
@@ -34,9 +36,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
+use attempt::Attempt;
 use budget::Budget;
 use collection::Collection;
 pub use collection::{Claim, ServerId};
+pub use config::Config;
 pub use crosscheck::Checks;
 use crosscheck::{Case, Crosscheck, Step};
 use groups::{Group, GroupId, Groups};
@@ -47,7 +51,7 @@ pub use quarantine::Suspect;
 use quarantine::{Ending, Exposure, Held, Quarantine};
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
-use servers::{Chore, Flight, Needs, Place, Route, Servers, Watch};
+use servers::{Chore, Flight, Needs, Place, Route, Servers};
 pub use servers::{Ring, ServerInfo};
 use smallvec::SmallVec;
 pub use status::{Health, JobStatus, Room, Stats, Status, VersionStatus};
@@ -56,7 +60,7 @@ pub use tenants::Tenant;
 use timers::{Timer, Timers};
 use versions::{Occasion, Versions};
 
-use crate::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
+use crate::protocol::{DropReason, JobId, ToFrontend, ToServer, Update};
 use crate::{Code, Digest, Role, SizeId, Time};
 
 /// A task goes to no more servers than this, however many turn it away or fail.
@@ -65,46 +69,8 @@ const MOST_TRIES: usize = 10;
 const TRIES_OF_A_PRECAUTION: usize = 7;
 /// In lasting overload the next server is as full as the last, and a client is better told soon.
 const TRIES_IN_OVERLOAD: usize = 4;
-/// Each server that turns a job away makes it this much more patient at the next.
-const PATIENCE_GROWTH: f32 = 1.4;
-/// From this try on, or at the last server that there is, a job waits as long as it can instead of
-/// hoping for a free lane elsewhere.
-const PATIENT_TRY: usize = 6;
 /// If we are this late for a timer, we were not running.
 const PAUSE: Duration = Duration::from_millis(5);
-/// Even a job that is not watched for stalls has this, so that a hang is not taken for a dead link.
-const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
-/// No client waits for a check, so it has this long.
-const CHECK_TIME: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Decides this frontend's place on the ring.
-    pub name: Arc<str>,
-    pub policy: Policy,
-    /// Spare servers, as a share of those the traffic was sized for. Idle lanes are used for up to
-    /// a quarter more work whatever this is; a larger share allows more.
-    pub spare: f64,
-    /// How long before its deadline a response must leave, to reach the client in time. Each query
-    /// gets no less than a 32nd of its time, and no more than a quarter.
-    pub margin: Duration,
-    /// While its agreement, held out or live, is below this, a version gets no parity. The default
-    /// is [`Self::DEFAULT_AGREEMENT_FLOOR`], or four fifths of what training measured if that is more.
-    pub agreement_floor: Option<f32>,
-    pub seed: u64,
-}
-
-impl Config {
-    pub const DEFAULT_MARGIN: Duration = Duration::from_micros(2500);
-    /// Below this a reconstruction is more of a guess than an answer.
-    pub const DEFAULT_AGREEMENT_FLOOR: f32 = 0.6;
-
-    /// A client with a long deadline can spare more of it against hiccups on the way back.
-    fn expiry(&self, deadline: Time, now: Time) -> Time {
-        let allowed = deadline - now;
-        deadline - self.margin.clamp(allowed / 32, allowed / 4)
-    }
-}
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
@@ -279,7 +245,7 @@ impl<C: Code, T> Frontend<C, T> {
                 return self.actions.push_back(Action::Respond { client, outcome: Err(refusal) });
             }
         };
-        self.budget.admitted(&plan);
+        self.budget.admitted(plan.cover);
 
         let hold_until = if policy.rebuilds_at_once() { now } else { expires };
         let waiting = Waiting::new(client, deadline, min_confidence, hold_until, claim);
@@ -414,55 +380,19 @@ impl<C: Code, T> Frontend<C, T> {
     /// Sends one job for the task.
     fn send(&mut self, id: JobId, route: Route, now: Time) {
         let Some(task) = self.tasks.get(id) else { return };
-        let (link, policy) = (route.place.link, self.config.policy);
-        // A job that we have written off still takes up a lane, so its replacement is extra work.
-        let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
-        let longest_wait = self.longest_wait_at(id, &route, now);
-        let heartbeat = task.plan.heartbeat;
-        let task = self.tasks.get_mut(id).expect("it was just there");
-        task.tried.push(link);
-        task.had_to_queue |= !route.is_batch && !route.wait.is_zero();
-
-        let Schedule { timing, last_start, expires, .. } = task.schedule;
-        let patience = if policy.is_blind() {
-            last_start - now
-        } else if task.tried.len() < PATIENT_TRY.min(self.servers.holding(task.code.digest())) {
-            let growth = PATIENCE_GROWTH.powi(task.tried.len() as i32 - 1);
-            (route.wait + task.schedule.patience().mul_f32(growth))
-                .min(longest_wait.max(route.wait))
-        } else {
-            longest_wait
+        let attempt = Attempt {
+            route,
+            longest_wait: self.longest_wait_at(id, &route, now),
+            servers: self.servers.holding(task.code.digest()),
+            is_blind: self.config.policy.is_blind(),
+            // A job that we have written off still takes up a lane, so its replacement is extra work.
+            extra: task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra),
+            alone: self.quarantine.is_due_a_trial(id),
         };
-        let watch = heartbeat.map(|heartbeat| Watch {
-            // Where heartbeats are far apart, there is no hurry to call a late one missed.
-            longest_silence: heartbeat + timing.grace.max(heartbeat / 8),
-            overdue_at: now + task.schedule.overdue_after(patience),
-        });
-        // With no idea of the queues, a query is as well off in this one as in any other.
-        let patience = if timing.measured || extra { patience } else { last_start - now };
-
-        let (bundle, role, input) = (task.code.digest(), task.role, task.input.clone());
-        let heartbeat = Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT));
-        let (sent_at, keep, alone) = (now, task.keep(), self.quarantine.is_due_a_trial(id));
-        // A trial waits for its server to empty, and is worth running though its answer be too late.
-        let (start_by, patience) =
-            if alone { (expires, expires - now) } else { (last_start, patience) };
-        let job = Job {
-            id,
-            bundle,
-            role,
-            input,
-            sent_at,
-            start_by,
-            patience,
-            extra,
-            alone,
-            heartbeat,
-            keep,
-        };
-        let flight = Flight::of(&job, expires, watch);
+        let (link, task) = (route.place.link, self.tasks.get_mut(id).expect("it was just there"));
+        let (job, flight) = attempt.make_job(id, task, now);
         self.quarantine.launched(Exposure::of(&flight, route.place));
-        self.servers.launch(link, flight, timing.turn);
+        self.servers.launch(link, flight, task.schedule.timing.turn);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
 
@@ -978,31 +908,14 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Runs an input once more, on `server` or on one that has not had it.
     fn check(&mut self, case: Case<C>, server: Option<LinkId>, now: Time) {
-        let (bundle, role, expires) = (case.code.digest(), case.role, now + CHECK_TIME);
-        let witnesses = case.witnesses();
+        let (bundle, witnesses) = (case.code.digest(), case.witnesses());
         let link = server.filter(|&link| self.servers.is_in_service(link)).or_else(|| {
             self.servers.any_healthy(bundle, &witnesses, &mut self.rng).filter(|_| server.is_none())
         });
         let Some(link) = link else { return self.crosscheck.give_up(&case) };
-        let (id, input, sent_at) = (self.tasks.fresh_id(), case.input.clone(), now);
-        // A spot check takes no lane that a query could want. A dispute is worth a wait.
-        let patience = if witnesses.len() > 1 { CHECK_TIME } else { Duration::ZERO };
-        self.crosscheck.wait_for(id, case);
-        let (start_by, extra, alone, heartbeat, keep) = (expires, true, false, None, None);
-        let job = Job {
-            id,
-            bundle,
-            role,
-            input,
-            sent_at,
-            start_by,
-            patience,
-            extra,
-            alone,
-            heartbeat,
-            keep,
-        };
-        self.servers.launch(link, Flight::of(&job, expires, None), Duration::ZERO);
+        let job = case.job(self.tasks.fresh_id(), now);
+        self.crosscheck.wait_for(job.id, case);
+        self.servers.launch(link, Flight::of(&job, job.start_by, None), Duration::ZERO);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
 
