@@ -99,7 +99,7 @@ groups:
           summary: "The model keeps failing on {{ $labels.instance }}"
 
       - alert: TailcutFrontendNearlyFull
-        # A frontend serves on one thread. Only frontends export the second metric.
+        # A frontend may have only one core. Only frontends export the second metric.
         expr: rate(process_cpu_seconds_total[5m]) > 0.7 and on (instance) tailcut_cover_ratio
         for: 10m
         labels: { severity: warning }
