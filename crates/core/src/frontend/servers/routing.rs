@@ -17,7 +17,7 @@ const UNHEARD: f32 = 0.25;
 
 /// A hot frontend has hundreds of links. It compares only this many, if one of them has nothing
 /// against it.
-const ENOUGH_CHOICE: usize = 32;
+const ENOUGH_CHOICE: usize = 64;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
