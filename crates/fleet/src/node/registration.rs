@@ -99,11 +99,7 @@ async fn write(
             held.renew_at = next_renewal();
             // The process that had our name before may have said its goodbye after our hello.
             if !std::mem::replace(&mut held.renewed, true) {
-                // Every frontend hears of a write to this key, so it is worth a read to spare one.
-                let key = report.member.key();
-                let members = store.list_some(Section::Members, &key, 1).await.unwrap_or_default();
-                held.member.take_if(|ours| members.get(&key) != Some(ours));
-                held.report = None;
+                held.forget_writes();
             }
         } else {
             tracing::warn!("this node's lease expired; registering again");
