@@ -52,6 +52,9 @@ If you read only three, take 01, 72 and 81.
 - [43](43-memory-that-was-not-given-back.md) Memory that was freed, and not given back
 - [44](44-a-core-for-each-photo-worker.md) A cheaper encoder, and a core for each photo worker
 - [48](48-fewer-wake-ups.md) Fewer wake-ups, and why they did not decide `kestrel-quarter`
+- [130](130-a-hot-frontend.md) A hot frontend: refuse in time, and take a second core
+- [131](131-where-the-extra-cpu-went.md) Where the CPU went since release 0.1
+- [132](132-starting-a-fleet.md) What starting a fleet costs etcd
 - [49](49-the-creep-that-was-not-a-leak.md) A frontend's memory: steps, not a leak
 
 ## Versions and the fleet
