@@ -809,8 +809,9 @@ impl<C: Code, T> Frontend<C, T> {
     fn link_down(&mut self, link: LinkId, ending: Ending, now: Time) {
         let jobs = self.servers.jobs_on(link);
         // A process that is on its way out falls silent first.
-        let counts =
-            self.servers.was_alive(link, now) || ending == Ending::Vanished && !jobs.is_empty();
+        let has_died =
+            ending == Ending::Vanished && !jobs.is_empty() && !self.servers.was_cut_off(link, now);
+        let counts = self.servers.was_alive(link, now) || has_died;
         let ending = if counts { ending } else { Ending::Other };
         self.crosscheck.link_down(link);
         // All at once, so that each is known to be a suspect before the first is sent again.

@@ -168,6 +168,21 @@ fn an_input_that_was_on_two_servers_that_were_killed_runs_again_when_one_is_back
 }
 
 #[test]
+fn a_frontend_that_is_cut_off_from_its_servers_blames_no_input() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    let start = h.warm_up(2);
+    h.query_with(POISON, |it| it.deadline = it.deadline + Duration::from_secs(10));
+    let links = Vec::from_iter(h.servers.keys().copied());
+    // TCP gives up two seconds after each job has left.
+    h.run_until(start + 4000, &links);
+    assert_eq!(h.jobs(POISON).len(), 2);
+    h.jobs(POISON).iter().for_each(|sent| h.handle(Event::LinkDown(sent.link)));
+    h.run_until(start + 4010, &[]);
+    assert_ne!(h.outcome(POISON), Some(&Outcome::Refused(Refusal::Quarantined)));
+    assert!(h.shared.is_empty());
+}
+
+#[test]
 fn a_burst_of_one_input_keeps_to_two_servers_until_it_is_first_answered() {
     let h = &mut Harness::new(Policy::Plain, 10, 5);
     h.warm_up(10);

@@ -324,6 +324,14 @@ impl Servers {
         self.link(id).is_some_and(|link| link.state == State::Up && !link.is_out())
     }
 
+    /// Whether it has owed us heartbeats for so long that TCP may have given up on it.
+    pub fn was_cut_off(&self, id: LinkId, now: Time) -> bool {
+        self.link(id).is_some_and(|link| {
+            let mut watched = link.flights().iter().filter(|job| job.watch.is_some());
+            watched.any(|job| now - job.sent_at.max(link.last_heard()) > STUCK_AFTER * 3 / 4)
+        })
+    }
+
     /// Whether it showed signs of life until lately, and so was not frozen or cut off.
     pub fn was_alive(&self, id: LinkId, now: Time) -> bool {
         self.link(id).is_some_and(|link| {
