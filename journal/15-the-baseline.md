@@ -29,3 +29,11 @@ The bar was 0.1% and a third of `plain`.
 | `storm` | 0.72% missed | It kept feeding frozen and slow servers, so groups lost two members. |
 | `fast-model` | 12% reconstructed | It held a reconstruction until the query was unusual, not until time was short. |
 | `overload` | 6,200 answers a second of 9,300 | Parity took a fifth of the lanes, and accepted queries aged in queues. |
+
+## What was kept
+
+*Added later.* The rows of seeds 11 to 13 were not kept, nor the seeds and rows of the first simulation, whose code was `d464444` or near it.
+The baseline ran again on real processes with seeds 7101 to 7103: [`baseline.jsonl`](../benchmarks/results/baseline.jsonl).
+
+[Simulated again](123-replaying-the-first-choices.md) with seeds 12201 to 12203, whose means follow: on `slice`, `auto` missed 0.006%, `parm` 0.060%
+and `plain` 0.31%, and `fast-model` had 12.5% reconstructed. `storm` missed 0.25%, with the routing fix that the 0.72% above lacks.

@@ -62,3 +62,25 @@ has mixed sizes; a test found it, when run on fewer cores than usual. They are n
 A group's jobs go to different servers, on different racks. The rack rule gives way in three cases:
 there are too few racks, the other racks' servers are under suspicion, or they are so full that the
 job would be late. A shared rack is a small risk, and those are certainties.
+
+## What was kept
+
+*Added later.* Neither the seeds nor the rows of these tables were kept. Of the losers only the fading reports have a commit
+(`f2b72a7`, with a simulator from `d464444`; `79a457c` replaced it). The others were never committed.
+
+[Simulated again](123-replaying-the-first-choices.md) with seeds 12201 to 12203, whose means follow:
+
+| a server's cost | `plain`, `slice` | `auto`, `slice`: reconstructed | `auto`, `uneven`: missed |
+|---|--:|--:|--:|
+| Reports that fade (`d464444`) | 0.68% | 1.03% | 0.022% |
+| They do not fade while it owes us an answer | 0.38% | 0.76% | 0.009% |
+| **Own jobs count four times** (`79a457c`) | 0.31% | 0.36% | 0.006% |
+| Eleven times | 0.30% | 0.34% | 0.007% |
+
+| least size, at `ec8f750` | 8 | 12 | **16** | 30 |
+|---|--:|--:|--:|--:|
+| `storm` missed | 0.020% | 0.016% | 0.019% | 0.049% |
+| `uneven` missed | 0.0010% | 0.0008% | 0.0010% | 0.0015% |
+
+The costs come out as they did. **The sizes do not:** on the code that was committed, 8 is as good as 16 and 30 is worse. The first
+table was probably made on earlier code, with a heartbeat for each slack, where this code shares a fixed rate among its servers.

@@ -49,3 +49,18 @@ are learned as the new normal.
 
 Each query earns a tenth of a re-send, and at most 100 are saved up. A task is sent five times at
 most, and never twice to one server.
+
+## What was kept
+
+*Added later; pulses are now called heartbeats.* The seeds and rows were not kept, and only the winner was committed (`ec8f750`).
+[Simulated again](123-replaying-the-first-choices.md) with seeds 12201 to 12203, whose means follow:
+
+| a heartbeat every | `slice` missed | `storm` | `night` |
+|---|--:|--:|--:|
+| never | 0.0057% | 0.24% | 0.036% |
+| 2 slacks | 0.0016% | 0.054% | 0.053% |
+| 1 slack | 0.0006% | 0.021% | 0.014% |
+| 1/4 | 0.0008% | 0.009% | 0.002% |
+| **1,000 a second** | 0.0006% | 0.019% | 0.005% |
+
+The choice holds. "Never" is four times worse on `storm` than above, so it is probably not the edit that was first tried.

@@ -60,3 +60,18 @@ A query on a healthy server waits for its exact answer until the last moment. On
 gone quiet gets its reconstruction at 46 ms, unless the re-send is back first. Waiting for every
 re-send would make a few more answers exact, but would put the 99.9th percentile at 53 ms or more,
 which is where `resend` has it.
+
+## What was kept
+
+*Added later.* The seeds and rows were not kept, nor the workloads with a long tail and with 40 and 45 ms models. The losers that
+have a commit are the baseline (`f8a2ef6`) and parity alone (`ec8f750`, replaced in `b307fe7`). Copies alone, and the other shares, have none.
+
+[Simulated again](123-replaying-the-first-choices.md) with seeds 12201 to 12203, whose means follow:
+
+| reconstructed | `fast-model` | `calm` | `slice` |
+|---|--:|--:|--:|
+| `parm` | | 17.3% | 17.3% |
+| The baseline | 12.5% | 0.05% | 0.36% |
+| **Held until its server is in trouble** (`ec8f750`) | 0 | 0 | 0.21% |
+
+The baseline's 0.24% on `calm` did not come back. The rest did.

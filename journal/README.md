@@ -75,6 +75,8 @@ If you read only three, take 01, 72 and 81.
 - [54](54-hostile-neighbours.md) How far a hostile neighbour can push a reconstruction
 - [98](98-a-tenants-share.md) A tenant's share
 - [58](58-containers.md) The image, the chart, and a bug that only containers found
+- [121](121-the-lab-and-the-product.md) An image without the laboratory
+- [122](122-libraries.md) Libraries in place of our own code, and two that lost
 - [112](112-upgrading-tailcut.md) Upgrading tailcut itself, from a release that cannot negotiate
 - [113](113-counting-servers.md) What to scale on, and how a chart deploys a bundle
 - [80](80-rows-that-affect-each-other.md) Batching only what the graph shows to be safe
@@ -95,6 +97,7 @@ If you read only three, take 01, 72 and 81.
 - [59](59-loadgen.md) A verdict that is not ours: MLPerf LoadGen
 - [63](63-a-lock-in-the-benchmark.md) What gave out first was a lock in the benchmark
 - [79](79-the-first-rounds-figures.md) The first round's figures, as release 0.1 gave them
+- [123](123-replaying-the-first-choices.md) Replaying the first choices, whose rows were not kept
 - [64](64-an-honest-benchmark.md) An honest benchmark: parity pays its real time
 - [65](65-random-workloads.md) Random workloads, as a command
 - [66](66-the-survey.md) Finding out before adopting: the survey
