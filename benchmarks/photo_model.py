@@ -12,8 +12,10 @@ from PIL import Image
 import handmade
 
 SIDE, GRID, CLASSES, K = 224, 4, 10, 4
+# The crop that `tailcut train` chooses for EfficientNet-Lite0's full groups.
+START, TILE = 32, 176
 IMAGE = (3, SIDE, SIDE)
-# The model is linear in the mean colours of a grid, which a filter that averages preserves.
+# The model is linear in the mean colours of a grid on that crop, so reconstructions are right too.
 WEIGHTS = np.random.default_rng(0).normal(0, 0.003, (3, GRID, GRID, CLASSES)).astype(np.float32)
 WEIGHTS -= WEIGHTS.mean(axis=(0, 1, 2))
 MEAN, STD = 128, 64
@@ -37,19 +39,17 @@ def photo(width: int, height: int, seed: int) -> bytes:
 def probabilities(jpeg: bytes) -> np.ndarray:
     """The right answer, by Pillow and NumPy."""
     pixels = np.array(Image.open(io.BytesIO(jpeg)).resize((SIDE, SIDE), Image.Resampling.BILINEAR))
-    means = pixels.reshape(GRID, SIDE // GRID, GRID, SIDE // GRID, 3).mean(axis=(1, 3))
+    crop = pixels[START : START + TILE, START : START + TILE]
+    means = crop.reshape(GRID, TILE // GRID, GRID, TILE // GRID, 3).mean(axis=(1, 3))
     odds = np.exp(np.einsum("yxc,cyxk->k", means, WEIGHTS))
     return odds / odds.sum()
 
 
 def write_bundle(folder: Path, floats: bool) -> Path:
-    """Under `parity`, as `tailcut train` makes it. Any filter costs the same as this average."""
-    average = np.eye(3, dtype=int)[..., None, None] * np.pad(np.full((2, 2), 1024 // 4), 1)
-    code = {
-        "name": "parity",
-        "k": K,
-        "filter": {"weights": average.ravel().tolist(), "bias": [0] * 3},
-    }
+    """Under `parity`, as `tailcut train` makes it for a photo classifier."""
+    size = {"time": 1, "work": 1, "agreement": 1, "confidence": []}
+    size |= {"tile": [TILE, TILE], "window": [START, START, TILE, TILE]}
+    code = {"name": "parity", "k": K, "sizes": [size | {"members": K - n} for n in range(K)]}
     datatype, mean, std = ("FP32", MEAN, STD) if floats else ("UINT8", 0, 1)
     tensor = {"datatype": datatype, "shape": IMAGE, "layout": "CHW", "mean": [mean], "std": [std]}
     handmade.write_bundle(folder, model(floats), parity_model(), tensor, code)
@@ -61,43 +61,47 @@ def model(floats: bool) -> GraphProto:
     weights = WEIGHTS.reshape(-1, CLASSES) * (STD if floats else 1)
     image = port("image", TensorProto.FLOAT if floats else TensorProto.UINT8, ["N", *IMAGE])
     scores = port("scores", TensorProto.FLOAT, ["N", CLASSES])
-    constants = [numpy_helper.from_array(weights, "weights")]
-    return helper.make_graph(linear("image", GRID), "colour", [image], [scores], constants)
+    constants = {
+        "weights": weights,
+        "starts": np.int64([START, START]),
+        "ends": np.int64([START + TILE] * 2),
+        "axes": np.int64([2, 3]),
+    }
+    nodes = [node("Slice", ["image", "starts", "ends", "axes"], ["crop"]), *linear("crop")]
+    return helper.make_graph(nodes, "colour", [image], [scores], tensors(constants))
 
 
 def parity_model() -> GraphProto:
     """Runs the model on each tile, and adds the probabilities in pairs as the decoder expects."""
-    weights = np.einsum("cyxk,ia,jb->ciyjxabk", WEIGHTS, np.eye(2), np.eye(2))
     half, slot, label = CLASSES // 2, np.arange(K)[:, None], np.arange(CLASSES)
     owner = np.where(label < half, slot, (slot + 1 + label % half % (K - 1)) % K)
     constants = {
-        "weights": np.float32(weights.reshape(-1, K * CLASSES)),
-        "by_slot": np.int64([-1, K, CLASSES]),
-        "last": np.int64([2]),
+        "weights": WEIGHTS.reshape(-1, CLASSES),
+        "by_member": np.int64([-1, 3, TILE, TILE]),
+        "in_a_row": np.int64([1, -1]),
+        "first": np.int64([0]),
         "places": np.eye(K * half, dtype=np.float32)[(owner * half + label % half).ravel()],
     }
     nodes = [
-        *linear("parity", 2 * GRID),
-        node("Reshape", ["scores", "by_slot"], ["logits"]),
-        node("Softmax", ["logits"], ["shares"]),
-        node("Cast", ["present"], ["filled"], to=TensorProto.FLOAT),
-        node("Unsqueeze", ["filled", "last"], ["mask"]),
-        node("Mul", ["shares", "mask"], ["kept"]),
-        node("Flatten", ["kept"], ["terms"]),
-        node("MatMul", ["terms", "places"], ["pairs"]),
+        node("Reshape", ["parity", "by_member"], ["tiles"]),
+        *linear("tiles"),
+        node("Softmax", ["scores"], ["shares"]),
+        node("Reshape", ["shares", "in_a_row"], ["terms"]),
+        node("Shape", ["terms"], ["count"], start=1),
+        node("Slice", ["places", "first", "count"], ["filled"]),
+        node("MatMul", ["terms", "filled"], ["pairs"]),
     ]
-    shapes = {"parity": IMAGE, "present": (K,)}
-    return helper.make_graph(
-        nodes,
-        "colour",
-        [port(name, TensorProto.UINT8, ["N", *shape]) for name, shape in shapes.items()],
-        [port("pairs", TensorProto.FLOAT, ["N", K * half])],
-        [numpy_helper.from_array(value, name) for name, value in constants.items()],
-    )
+    parity = port("parity", TensorProto.UINT8, [1, "members", 3, TILE, TILE])
+    pairs = port("pairs", TensorProto.FLOAT, [1, K * half])
+    return helper.make_graph(nodes, "colour", [parity], [pairs], tensors(constants))
 
 
-def linear(image: str, grid: int) -> list[NodeProto]:
-    window = [SIDE // grid] * 2
+def tensors(constants: dict[str, np.ndarray]) -> list[TensorProto]:
+    return [numpy_helper.from_array(value, name) for name, value in constants.items()]
+
+
+def linear(image: str) -> list[NodeProto]:
+    window = [TILE // GRID] * 2
     return [
         node("Cast", [image], ["pixels"], to=TensorProto.FLOAT),
         node("AveragePool", ["pixels"], ["means"], kernel_shape=window, strides=window),

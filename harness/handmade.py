@@ -14,7 +14,7 @@ def write_bundle(folder: Path, model: GraphProto, parity: GraphProto, tensor: di
     [scores] = model.output
     classes = scores.type.tensor_type.shape.dim[-1].dim_value
     manifest = {
-        "format": 1,
+        "format": 2 if "sizes" in code else 1,
         "model": model.name,
         "version": "1",
         "input": {"name": model.input[0].name} | tensor,
