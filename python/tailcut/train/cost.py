@@ -41,10 +41,16 @@ def multiply_adds(model: onnx.ModelProto, feed: Feed) -> int:
 
 
 class Stopwatch:
-    """Times other models against the user's. Each run is compared with the one just before it,
-    which a busy machine slowed alike, and a median leaves out those that were disturbed."""
+    """Times other models against the user's, so that a busy machine gives a quiet one's figures.
 
-    FEWEST_ROUNDS, MOST_ROUNDS = 8, 300
+    Each run is compared with the model's just before it, which was slowed alike. The clock is the
+    thread's own, so waiting for a core does not count. What other programs do to the caches slows
+    small tiles most, so the figure is the one that a quarter of the runs beat.
+    """
+
+    FEWEST_ROUNDS, MOST_ROUNDS = 2, 80
+    TURNS, SETTLING = 5, 1
+    """Runs of each in a round, and how many of those only bring its buffers back into the cache."""
 
     def __init__(self, model: Model):
         self._model = open_session(model.bytes), model.sample_feed()
@@ -55,23 +61,25 @@ class Stopwatch:
 
     def ratios(self, runs: Sequence[Run], seconds: float) -> list[float]:
         """Each one's time over the model's, measured for about `seconds`."""
-        # As on a server, each finds the caches as a query left them.
-        turns = [x for run in (self._nothing, *runs) for x in (self._model, run)]
-        rounds, end = [], time.perf_counter() + seconds
-        while len(rounds) < (self.MOST_ROUNDS if time.perf_counter() < end else self.FEWEST_ROUNDS):
-            rounds.append([_time(*run) for run in turns])
-        model, others = np.array(rounds)[:, ::2], np.array(rounds)[:, 1::2]
+        rounds, end = [], time.monotonic() + seconds
+        while len(rounds) < (self.MOST_ROUNDS if time.monotonic() < end else self.FEWEST_ROUNDS):
+            rounds.append([self._take_turns(run) for run in (self._nothing, *runs)])
+        model, others = np.concatenate(rounds, axis=1).T
         # A server does not pay for Python, which is a fifth of a tiny model's time.
         overhead = np.median(others[:, 0])
         model, others = (np.maximum(times - overhead, 1e-6) for times in (model, others))
         self.model_seconds = float(np.median(model))
-        return np.median(others / model, axis=0)[1:].tolist()
+        return np.percentile(others / model, 25, axis=0)[1:].tolist()
+
+    def _take_turns(self, run: Run) -> list[tuple[float, float]]:
+        """As on a server, each run finds the caches as a query left them."""
+        return [(_time(*self._model), _time(*run)) for _ in range(self.TURNS)][self.SETTLING :]
 
 
 def _time(session: ort.InferenceSession, feed: Feed) -> float:
-    start = time.perf_counter()
+    start = time.thread_time()
     session.run(None, feed)
-    return time.perf_counter() - start
+    return time.thread_time() - start
 
 
 def _nothing() -> Run:

@@ -42,6 +42,11 @@ class Rebuilt:
     def curve(self) -> Curve:
         return calibrate(self.gap, self.agrees)
 
+    def is_worth_offering_after(self, better: "Rebuilt") -> bool:
+        """By work and not by time, so that every run comes to the same choice."""
+        is_cheaper = self.size.multiply_adds < 0.95 * better.size.multiply_adds
+        return is_cheaper and self.agreement >= AGREEMENT_FLOOR
+
 
 @dataclass(frozen=True)
 class Measured:
@@ -89,7 +94,7 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
     session, held_out = open_session(candidate.onnx), job.held_out
     feeds = (size.encode(held_out.pixels[None, : size.members]) for size in candidate.sizes)
     times = stopwatch.ratios(
-        [(session, feed) for feed in feeds], seconds=0.25 * len(candidate.sizes)
+        [(session, feed) for feed in feeds], seconds=0.5 * len(candidate.sizes)
     )
     sizes = [
         _rebuild(job, session, size, time, held_out.random_groups(size.members), job.code.discounts)
@@ -97,10 +102,11 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
     ]
 
     offered = []
-    for rebuilt in sorted(sizes, key=lambda x: (-x.size.members, -x.agreement, x.time)):
+    sizes.sort(key=lambda x: (-x.size.members, -x.agreement, x.size.multiply_adds))
+    for rebuilt in sizes:
         last = offered[-1] if offered else None
         is_best = last is None or last.size.members != rebuilt.size.members
-        if is_best or (rebuilt.time < 0.9 * last.time and rebuilt.agreement >= AGREEMENT_FLOOR):
+        if is_best or rebuilt.is_worth_offering_after(last):
             offered.append(rebuilt)
 
     full, albums = offered[0], held_out.one_class_groups(job.code.k)

@@ -140,7 +140,11 @@ class Derived:
             hurries = HURRIES_ALONE if members == 1 else HURRIES
             limits = [most, *(limit for limit in hurries if limit < most)]
             trials = [trial for limit in limits if (trial := self.search.best(members, limit))]
-            plan += [(members, x) for x in dict.fromkeys(trials) or [self.search.quickest()]]
+            trials = trials or [self.search.quickest()]
+            # A full group's view is the one that is fine-tuned, so it is worth offering alone too.
+            if members == 1:
+                trials.append(plan[0][1])
+            plan += [(members, trial) for trial in dict.fromkeys(trials)]
         return plan
 
     @property

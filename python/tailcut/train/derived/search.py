@@ -17,13 +17,15 @@ from .views import Sides, View, Views
 MARGIN = 0.98
 """Of a time limit, leaving the rest for noise in measuring it."""
 
+CLOSE = 1.12
+"""A full group whose first time is within this factor of the limit is timed again, at length."""
+
 MOST_BYTES = 2.75
 """A parity query's pixels, over one query's. With k = 4 parity then adds 69% to the traffic."""
 
 TILES_TRIED = 3
 """The largest tile that fits is not always the best, since it may suit the strides less."""
 
-CHANCES = 4
 FINALISTS = 3
 CLEARLY = 0.93
 TEMPERATURES = 2 ** np.linspace(-0.5, 1.5, 17, dtype=np.float32)
@@ -69,18 +71,15 @@ class Search:
         alone = stopwatch.ratios([query(1, tile) for tile in tiles], seconds=1.5)
         self.times = {tile: (time, time) for tile, time in zip(tiles, alone, strict=True)}
 
-        def time_groups(low: float, high: float) -> dict[Sides, float]:
-            near = [tile for tile in tiles if low < self.time(k, tile) < high]
-            times = stopwatch.ratios([query(k, tile) for tile in near], seconds=1.5 * bool(near))
-            return {tile: time / k for tile, time in zip(near, times, strict=True)}
+        def time_groups(low: float, high: float, seconds: float) -> None:
+            near = [tile for tile in tiles if low < self.time(k, tile) / job.most_time < high]
+            times = stopwatch.ratios([query(k, tile) for tile in near], seconds * bool(near))
+            for tile, time in zip(near, times, strict=True):
+                self.times[tile] = self.times[tile][0], time / k
 
-        for tile, each in time_groups(0, 1.6 * job.most_time).items():
-            self.times[tile] = self.times[tile][0], each
-        # A busy machine slows small tiles most, and one step down can cost ten points of
-        # agreement. So a tile that just fails gets more chances, and its best time counts.
-        for _ in range(CHANCES):
-            for tile, each in time_groups(MARGIN * job.most_time, 1.2 * job.most_time).items():
-                self.times[tile] = self.times[tile][0], min(each, self.times[tile][1])
+        time_groups(0, 1.6, seconds=1.5)
+        # One step down can cost ten points of agreement, and one step up breaks the limit.
+        time_groups(1 / CLOSE, CLOSE, seconds=8)
 
     def time(self, members: int, tile: Sides) -> float:
         alone, together = self.times[tile]
