@@ -3,7 +3,9 @@
 import json
 import signal
 import subprocess
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import onnx
@@ -15,6 +17,8 @@ from torch import nn
 from fleets import DEMO_BUNDLE, TAILCUT
 from tailcut.train import Unusable, images, train
 from tailcut.train.confidence import calibrate, confidence
+from tailcut.train.cost import Stopwatch
+from tailcut.train.model import Model
 from tailcut.train.scratch.networks import to_onnx
 
 COLOURS = {"blue": (40, 40, 160), "green": (40, 160, 40), "red": (160, 40, 40)}
@@ -189,6 +193,13 @@ def test_unusable_files_are_refused(tmp_path):
     refused("no training set")
     (tmp_path / "train-images-idx3-ubyte").write_bytes(b"\0\0\x08\x03")
     refused("not a whole IDX file")
+
+
+def test_the_stopwatch_does_not_count_waiting_for_a_core():
+    stopwatch = Stopwatch(Model(DEMO_BUNDLE / "model.onnx"))
+    waiting = SimpleNamespace(run=lambda *_: time.sleep(0.1))
+    [ratio] = stopwatch.ratios([(waiting, {})], seconds=0)
+    assert ratio * stopwatch.model_seconds < 0.05
 
 
 def test_confidence_recovers_a_known_chance():

@@ -19,6 +19,7 @@ from fleets import TAILCUT
 from tailcut.train import train
 from tailcut.train.cost import Stopwatch
 from tailcut.train.derived import network as networks
+from tailcut.train.derived import quantising
 from tailcut.train.derived.interpreter import Interpreter
 from tailcut.train.derived.resizing import resizable
 from tailcut.train.model import Model, open_session
@@ -138,6 +139,22 @@ def test_a_freed_graph_takes_other_sizes_and_pytorch_runs_it_alike(tmp_path, kin
         assert np.allclose(logits, networks.run(network, tile), atol=1e-3)
 
 
+def test_looping_over_members_while_maps_are_large_changes_no_score(tmp_path, monkeypatch):
+    monkeypatch.setattr(networks, "CACHED_BYTES", 12 * (SIDE // 4) ** 2)
+    pixels = np.random.default_rng(0).integers(256, size=(4, 3, SIDE, SIDE), dtype=np.uint8)
+    network = networks.from_model(Model(export(tmp_path, Mobile()), **SCALING))
+    network = resizable(network, pixels[0])
+    network = quantising.quantised(network, quantising.recipes(network)[0], list(pixels))
+    looping = networks.large_maps_one_by_one(network, pixels[0])
+    operators = {node.op_type for node in looping.graph.node}
+    assert {"Scan", "Gemm"} <= operators and "Conv" not in operators
+    tiles = {"pixels": np.ascontiguousarray(pixels[..., :56, :56])}
+    before, after = (
+        open_session(x.SerializeToString()).run(None, tiles) for x in (network, looping)
+    )
+    assert np.array_equal(before, after)
+
+
 def test_gradients_pass_through_a_fixed_depthwise_layer_as_through_any(tmp_path):
     network = networks.from_model(Model(export(tmp_path, Mobile()), **SCALING))
     pixels = torch.randint(256, (2, 3, SIDE, SIDE), dtype=torch.uint8)
@@ -174,6 +191,17 @@ def test_each_size_rebuilds_in_rust_as_the_manifest_says(photos, tmp_path, netwo
     for stated, found in zip(report.sizes, summary["sizes"], strict=True):
         assert found["agreement"] == pytest.approx(stated["agreement"], abs=0.2)
         assert stated["members"] * np.prod(stated["tile"]) <= 2.75 * SIDE**2
+
+
+def test_a_tile_that_is_slow_alone_may_still_fit_a_full_group(photos, tmp_path, monkeypatch):
+    by_pixels = Stopwatch.ratios
+
+    def with_a_fixed_cost(stopwatch, runs, seconds):
+        return [0.45 + 0.7 * time for time in by_pixels(stopwatch, runs, seconds)]
+
+    monkeypatch.setattr(Stopwatch, "ratios", with_a_fixed_cost)
+    report = build(export(tmp_path, Mobile()), photos, quantise=False)
+    assert report.sizes[0]["tile"][0] >= 32 and report.parity_cost <= 1.2
 
 
 def test_the_window_follows_subjects_that_are_off_centre(tmp_path):

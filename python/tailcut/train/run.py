@@ -164,7 +164,8 @@ class _Contest:
         if not self.job.model.is_small and self._can_train("fine-tuned"):
             is_brief = may_end_early and derived.sees_most
             seconds = self.job.seconds_left(MINUTES_IN_INT8 if is_brief else None)
-            if seconds > 3 * self.reserve and (tuned := derived.tuned(seconds - 2 * self.reserve)):
+            # Afterwards each size is run with both sets of weights, and then measured.
+            if seconds > 4 * self.reserve and (tuned := derived.tuned(seconds - 3 * self.reserve)):
                 self._enter(tuned)
 
     def try_new_weights(self) -> None:

@@ -57,9 +57,8 @@ class Derived:
         searches = {}
         for precision in self._precisions(quantise):
             with self._attempt(f"the model's graph could not be used in {precision.name}"):
-                search = Search(
-                    job, self._prepared(precision.network, precision), self.views, self.sample
-                )
+                network = self._for_groups(self._in(precision, precision.network), precision)
+                search = Search(job, network, self.views, self.sample)
                 search.time_tiles(stopwatch)
                 searches[search] = precision
         if not searches:
@@ -115,16 +114,21 @@ class Derived:
                 return [Precision("int8", floats, recipe) for recipe in quantising.recipes(floats)]
         return [Precision("its own int8", network)]
 
-    def _prepared(
-        self, network: onnx.ModelProto, precision: Precision, views: list[View] | None = None
+    def _in(
+        self, precision: Precision, network: onnx.ModelProto, view: View | None = None
     ) -> onnx.ModelProto:
-        """Ready to take a group. Without `views`, it is quantised for the whole image."""
+        """Without `view`, it is quantised for the whole image."""
+        if not precision.operators:
+            return network
+        tiles = (view or self.views.whole)(self.sample.pixels[:RANGE_PHOTOS])
+        return quantising.quantised(network, precision.operators, list(tiles))
+
+    def _for_groups(self, network: onnx.ModelProto, precision: Precision) -> onnx.ModelProto:
+        if not self.takes_batches:
+            return networks.one_by_one(network)
         if precision.operators:
-            views = views or [self.views.whole]
-            photos = enumerate(self.sample.pixels[:RANGE_PHOTOS])
-            tiles = [views[number % len(views)](photo) for number, photo in photos]
-            network = quantising.quantised(network, precision.operators, tiles)
-        return network if self.takes_batches else networks.one_by_one(network)
+            return networks.large_maps_one_by_one(network, self.sample.pixels[0])
+        return network
 
     def _shortfall(self, search: Search) -> tuple:
         """Lower is better: first a full group in time, and failing that a quick one."""
@@ -167,7 +171,8 @@ class Derived:
             tuned, view, steps = tune(
                 job, self.precision.network, full, self.takes_batches, seconds
             )
-            network = self._prepared(tuned, self.precision, [view])
+            tuned = self._in(self.precision, tuned, view)
+            network = self._for_groups(tuned, self.precision)
         if network is None:
             return None
 
@@ -183,7 +188,11 @@ class Derived:
         if not helped:
             self.notes.append("fine-tuning did not help")
             return None
-        network = networks.either({view.tile[0] for view in helped}, network, self.search.network)
+        heights, has_loop = {view.tile[0] for view in helped}, network is not tuned
+        network = networks.either(heights, network, self.search.network)
+        if has_loop:
+            # A lone member in a hurry gains nothing by the loop, which adds 6% to its time.
+            network = networks.either(heights, tuned, network, if_alone=True)
         plan = [(members, helped.get(trial.view, trial)) for members, trial in self.plan]
         return replace(self._candidate(network, plan, f"fine-tuned for {steps} steps"), steps=steps)
 

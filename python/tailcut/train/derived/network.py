@@ -1,5 +1,6 @@
 """The user's graph as a *network*: `pixels` in, UINT8 [M, C, h, w], and `logits` out."""
 
+import math
 import tempfile
 from pathlib import Path
 
@@ -8,11 +9,15 @@ import onnx
 import onnxruntime as ort
 from onnx import TensorProto, helper, version_converter
 
+from ..cost import trace
 from ..graphs import OPSET, Graph, attributes
 from ..model import Model, open_session
 
 NORMALISED = "tailcut/normalised"
 """The name of `(pixels - mean) * scale`, in a network that takes floats."""
+
+CACHED_BYTES = 1 << 18
+"""A group of maps of this size fits in a core's own cache."""
 
 
 class Cannot(Exception):
@@ -107,13 +112,47 @@ def takes_batches(network: onnx.ModelProto, pixels: np.ndarray) -> bool:
 def one_by_one(network: onnx.ModelProto) -> onnx.ModelProto:
     """Loops over the members, for a network that does not take batches."""
     graph = Graph(network)
+    return finish(graph, _each_member(graph, network))
+
+
+def large_maps_one_by_one(network: onnx.ModelProto, image: np.ndarray) -> onnx.ModelProto:
+    """Loops over the members in the first layers of an int8 network, and batches the rest.
+
+    A whole group's first maps spill into the cache that all cores share, where a busy machine is
+    slow. Later the maps are small and the weights large, and a batch reads those only once.
+    """
+    shapes, nodes = trace(network, {"pixels": image[None]}), network.graph.node
+    last_read = {name: number for number, node in enumerate(nodes) for name in node.input}
+    live, cut, is_due = {"pixels"}, None, False
+    for number, node in enumerate(nodes):
+        if live.isdisjoint(node.input):
+            continue
+        live = {name for name in (*live, *node.output) if last_read.get(name, 0) > number}
+        if any(math.prod(shapes.get(name, ())) > CACHED_BYTES for name in node.output):
+            cut, is_due = None, True
+        elif is_due and node.op_type == "QuantizeLinear" and live == set(node.output):
+            cut, is_due = node.output[0], False
+    if cut is None:
+        return network
+
+    sides = [f"side {axis}" for axis in range(len(shapes[cut]))]
+    first_layers = Graph(network).finish(("pixels", ["M", "C", "h", "w"]), (cut, "maps", sides))
+    first_layers.graph.output[0].type.tensor_type.elem_type = TensorProto.UINT8
+    graph = Graph(network)
+    graph.replace(cut, _each_member(graph, first_layers))
+    return finish(graph)
+
+
+def _each_member(graph: Graph, network: onnx.ModelProto) -> str:
     body = onnx.compose.add_prefix_graph(network.graph, "member/")
     rows = graph.add("Scan", graph.add("Unsqueeze", "pixels", [1]), body=body, num_scan_inputs=1)
-    return finish(graph, graph.add("Flatten", rows))
+    return graph.add("Squeeze", rows, [1])
 
 
-def either(heights: set[int], first: onnx.ModelProto, second: onnx.ModelProto) -> onnx.ModelProto:
-    """Runs `first` on tiles of these heights, and `second` on the rest."""
+def either(
+    heights: set[int], first: onnx.ModelProto, second: onnx.ModelProto, if_alone: bool = False
+) -> onnx.ModelProto:
+    """Runs `first` on tiles of these heights, perhaps only `if_alone`, and `second` on the rest."""
 
     def branch(network: onnx.ModelProto, prefix: str) -> onnx.GraphProto:
         graph = onnx.compose.add_prefix_graph(network.graph, prefix)
@@ -122,6 +161,9 @@ def either(heights: set[int], first: onnx.ModelProto, second: onnx.ModelProto) -
 
     graph = Graph(first)
     is_first = _by_height(graph, np.isin(np.arange(max(heights) + 2), list(heights)))
+    if if_alone:
+        is_alone = graph.add("Equal", graph.add("Shape", "pixels", end=1), [1])
+        is_first = graph.add("And", is_first, is_alone)
     branches = {"then_branch": branch(first, "first/"), "else_branch": branch(second, "second/")}
     return finish(graph, graph.add("If", is_first, **branches))
 

@@ -71,15 +71,15 @@ class Search:
         alone = stopwatch.ratios([query(1, tile) for tile in tiles], seconds=1.5)
         self.times = {tile: (time, time) for tile, time in zip(tiles, alone, strict=True)}
 
-        def time_groups(low: float, high: float, seconds: float) -> None:
-            near = [tile for tile in tiles if low < self.time(k, tile) / job.most_time < high]
-            times = stopwatch.ratios([query(k, tile) for tile in near], seconds * bool(near))
-            for tile, time in zip(near, times, strict=True):
+        def time_groups(tiles: list[Sides], seconds: float) -> None:
+            times = stopwatch.ratios([query(k, tile) for tile in tiles], seconds * bool(tiles))
+            for tile, time in zip(tiles, times, strict=True):
                 self.times[tile] = self.times[tile][0], time / k
 
-        time_groups(0, 1.6, seconds=1.5)
+        # Much of a lone member's time is fixed, so it says little about a group's.
+        time_groups([tile for tile in tiles if self.time(1, tile) < 0.75 * job.most_time], 1.5)
         # One step down can cost ten points of agreement, and one step up breaks the limit.
-        time_groups(1 / CLOSE, CLOSE, seconds=8)
+        time_groups([x for x in tiles if 1 / CLOSE < self.time(k, x) / job.most_time < CLOSE], 8)
 
     def time(self, members: int, tile: Sides) -> float:
         alone, together = self.times[tile]
