@@ -4,15 +4,14 @@
 //! `convert` and bilinear `resize`: alpha is dropped, and the photo is squeezed or cropped to fit.
 //! Their twin is in `python/tailcut/train/images.py`.
 
-mod resize;
-
 use std::io::Cursor;
 
 use bytes::Bytes;
+use fast_image_resize::images::{Image, ImageRef};
+use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
 use image::metadata::Orientation;
-use image::{DynamicImage, GrayImage, ImageDecoder, ImageFormat, ImageReader, Limits};
+use image::{DynamicImage, GrayImage, ImageDecoder, ImageFormat, ImageReader, Limits, RgbImage};
 
-use self::resize::Axis;
 use crate::manifest::{InputSpec, Resize};
 
 /// Room for a phone's 50-megapixel photo, and 192 MB as 8-bit colour.
@@ -123,7 +122,7 @@ fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// Converts, resizes and turns upright an image that is not empty.
+/// Converts, resizes, turns upright and normalises an image that is not empty.
 pub(crate) fn fit(image: DynamicImage, orientation: Orientation, spec: &InputSpec) -> Bytes {
     use Orientation::{Rotate90, Rotate90FlipH, Rotate270, Rotate270FlipH};
 
@@ -134,23 +133,24 @@ pub(crate) fn fit(image: DynamicImage, orientation: Orientation, spec: &InputSpe
         _ => (size.width, size.height),
     };
     let (from, to) = ((image.width(), image.height()), (width as u32, height as u32));
-    let kept = match spec.resize {
-        Resize::Squeeze => [from.0, from.1].map(|side| (0.0, side.into())),
-        Resize::Crop => middle(from, to, orientation),
-    };
-    let across = Axis { from: from.0 as usize, to: width, kept: kept[0] };
-    let down = Axis { from: from.1 as usize, to: height, kept: kept[1] };
-    let pixels = if size.channels == 1 { grey(image) } else { image.into_rgb8().into_raw() };
-    let mut planes = resize::to_planes(&pixels, across, down);
-    if orientation != Orientation::NoTransforms {
-        for plane in planes.chunks_exact_mut(size.plane()) {
-            let image = GrayImage::from_raw(to.0, to.1, plane.to_vec()).expect("a whole plane");
-            let mut image = DynamicImage::from(image);
-            image.apply_orientation(orientation);
-            plane.copy_from_slice(image.as_bytes());
+    let options = ResizeOptions::new().resize_alg(ResizeAlg::Convolution(FilterType::Bilinear));
+    let options = match spec.resize {
+        Resize::Squeeze => options,
+        Resize::Crop => {
+            let [(left, width), (top, height)] = middle(from, to, orientation);
+            options.crop(left, top, width, height)
         }
-    }
-    spec.row_from_planes(planes)
+    };
+    let fitted = if size.channels == 1 {
+        let pixels = resize(&grey(image), PixelType::U8, from, to, &options);
+        GrayImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
+    } else {
+        let pixels = resize(&image.into_rgb8(), PixelType::U8x3, from, to, &options);
+        RgbImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
+    };
+    let mut fitted = fitted.expect("the resized pixels fill the image");
+    fitted.apply_orientation(orientation);
+    spec.row_from_interleaved(fitted.as_bytes())
 }
 
 /// The start and length, across and then down, of what is left after resizing an image to cover 8/7
@@ -187,4 +187,17 @@ fn grey(image: DynamicImage) -> Vec<u8> {
         ((19_595 * red + 38_470 * green + 7_471 * blue + (1 << 15)) >> 16) as u8
     };
     image.into_rgb8().as_chunks().0.iter().map(luma).collect()
+}
+
+fn resize(
+    pixels: &[u8],
+    kind: PixelType,
+    from: (u32, u32),
+    to: (u32, u32),
+    options: &ResizeOptions,
+) -> Vec<u8> {
+    let source = ImageRef::new(from.0, from.1, pixels, kind).expect("the pixels fill the image");
+    let mut target = Image::new(to.0, to.1, kind);
+    Resizer::new().resize(&source, &mut target, options).expect("the crop lies within the image");
+    target.into_vec()
 }

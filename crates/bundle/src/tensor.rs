@@ -152,18 +152,6 @@ impl InputSpec {
         }
     }
 
-    /// The same, given as planes (CHW).
-    pub(crate) fn row_from_planes(&self, planes: Vec<u8>) -> Bytes {
-        let size = self.size();
-        if (self.layout, size.channels) != (Layout::Hwc, 3) {
-            return planes.into();
-        }
-        let (reds, rest) = planes.split_at(size.plane());
-        let (greens, blues) = rest.split_at(size.plane());
-        let pixels = reds.iter().zip(greens).zip(blues).map(|((&r, &g), &b)| [r, g, b]);
-        pixels.collect::<Vec<_>>().into_flattened().into()
-    }
-
     /// The nearest pixel to each float. Clamping keeps one member's wild values from drowning out
     /// the rest of its group.
     fn round(&self, tensor: &[u8]) -> Vec<u8> {
