@@ -140,7 +140,7 @@ def test_a_freed_graph_takes_other_sizes_and_pytorch_runs_it_alike(tmp_path, kin
 
 
 def test_looping_over_members_while_maps_are_large_changes_no_score(tmp_path, monkeypatch):
-    monkeypatch.setattr(networks, "CACHED_BYTES", 12 * (SIDE // 4) ** 2)
+    monkeypatch.setattr(networks, "CACHED_VALUES", 12 * (SIDE // 4) ** 2)
     pixels = np.random.default_rng(0).integers(256, size=(4, 3, SIDE, SIDE), dtype=np.uint8)
     network = networks.from_model(Model(export(tmp_path, Mobile()), **SCALING))
     network = resizable(network, pixels[0])

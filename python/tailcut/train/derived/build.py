@@ -23,8 +23,9 @@ from .views import View, Views
 HURRIES = (0.55, 0.38)
 """For each number of members we also offer the best size within each of these times."""
 
-HURRIES_ALONE = (0.55, 0.46, 0.38, 0.3)
-"""Parity that is sent late is mostly for one member, and has the least time to spare."""
+HURRIES_ALONE = (0.3, 0.55)
+"""Parity that is sent late is mostly for one member, and has the least time to spare. So it gets
+every useful size between these times, and a noisy stopwatch cannot leave out the one it needs."""
 
 SEARCH_PHOTOS = 384
 SEARCH_RUNS = 40
@@ -126,9 +127,9 @@ class Derived:
     def _for_groups(self, network: onnx.ModelProto, precision: Precision) -> onnx.ModelProto:
         if not self.takes_batches:
             return networks.one_by_one(network)
-        if precision.operators:
-            return networks.large_maps_one_by_one(network, self.sample.pixels[0])
-        return network
+        if quantising.is_quantised(precision.network):
+            return network
+        return networks.large_maps_one_by_one(network, self.sample.pixels[0])
 
     def _shortfall(self, search: Search) -> tuple:
         """Lower is better: first a full group in time, and failing that a quick one."""
@@ -141,13 +142,11 @@ class Derived:
         """Members and their view, for each size. The first is a full group's best."""
         plan, most = [], self.job.most_time
         for members in range(self.job.code.k, 0, -1):
-            hurries = HURRIES_ALONE if members == 1 else HURRIES
-            limits = [most, *(limit for limit in hurries if limit < most)]
+            limits = [most, *(limit for limit in HURRIES if limit < most)]
             trials = [trial for limit in limits if (trial := self.search.best(members, limit))]
             trials = trials or [self.search.quickest()]
-            # A full group's view is the one that is fine-tuned, so it is worth offering alone too.
             if members == 1:
-                trials.append(plan[0][1])
+                trials += self.search.ladder(HURRIES_ALONE[0], min(HURRIES_ALONE[1], most))
             plan += [(members, trial) for trial in dict.fromkeys(trials)]
         return plan
 
@@ -190,8 +189,8 @@ class Derived:
             return None
         heights, has_loop = {view.tile[0] for view in helped}, network is not tuned
         network = networks.either(heights, network, self.search.network)
-        if has_loop:
-            # A lone member in a hurry gains nothing by the loop, which adds 6% to its time.
+        if has_loop and self.precision.operators:
+            # The loop would add 6% to a lone member's time, and int8 weights are cheap to copy.
             network = networks.either(heights, tuned, network, if_alone=True)
         plan = [(members, helped.get(trial.view, trial)) for members, trial in self.plan]
         return replace(self._candidate(network, plan, f"fine-tuned for {steps} steps"), steps=steps)

@@ -16,8 +16,8 @@ from ..model import Model, open_session
 NORMALISED = "tailcut/normalised"
 """The name of `(pixels - mean) * scale`, in a network that takes floats."""
 
-CACHED_BYTES = 1 << 18
-"""A group of maps of this size fits in a core's own cache."""
+CACHED_VALUES = 1 << 18
+"""If a whole image's map has this many, a group's tiles' maps about fit in a core's own cache."""
 
 
 class Cannot(Exception):
@@ -116,28 +116,32 @@ def one_by_one(network: onnx.ModelProto) -> onnx.ModelProto:
 
 
 def large_maps_one_by_one(network: onnx.ModelProto, image: np.ndarray) -> onnx.ModelProto:
-    """Loops over the members in the first layers of an int8 network, and batches the rest.
+    """Loops over the members in the first layers of a network, and batches the rest.
 
     A whole group's first maps spill into the cache that all cores share, where a busy machine is
     slow. Later the maps are small and the weights large, and a batch reads those only once.
     """
     shapes, nodes = trace(network, {"pixels": image[None]}), network.graph.node
     last_read = {name: number for number, node in enumerate(nodes) for name in node.input}
+    # A cut anywhere else would part operators that the runtime fuses.
+    rounded = {node.output[0] for node in nodes if node.op_type == "QuantizeLinear"}
+    joints = rounded or {node.input[0] for node in nodes if node.op_type == "Conv"}
     live, cut, is_due = {"pixels"}, None, False
     for number, node in enumerate(nodes):
         if live.isdisjoint(node.input):
             continue
         live = {name for name in (*live, *node.output) if last_read.get(name, 0) > number}
-        if any(math.prod(shapes.get(name, ())) > CACHED_BYTES for name in node.output):
+        if any(math.prod(shapes.get(name, ())) > CACHED_VALUES for name in node.output):
             cut, is_due = None, True
-        elif is_due and node.op_type == "QuantizeLinear" and live == set(node.output):
+        elif is_due and live == {node.output[0]} and live <= joints:
             cut, is_due = node.output[0], False
     if cut is None:
         return network
 
     sides = [f"side {axis}" for axis in range(len(shapes[cut]))]
     first_layers = Graph(network).finish(("pixels", ["M", "C", "h", "w"]), (cut, "maps", sides))
-    first_layers.graph.output[0].type.tensor_type.elem_type = TensorProto.UINT8
+    if rounded:
+        first_layers.graph.output[0].type.tensor_type.elem_type = TensorProto.UINT8
     graph = Graph(network)
     graph.replace(cut, _each_member(graph, first_layers))
     return finish(graph)

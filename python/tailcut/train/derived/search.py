@@ -97,6 +97,16 @@ class Search:
             return self.best_view(self.views.image)
         return _least(map(self.best_view, fitting[:TILES_TRIED]))
 
+    def ladder(self, low: float, high: float) -> list[Trial]:
+        """For a lone member within these times: each view that no smaller tile's is as good as."""
+        ladder: list[Trial] = []
+        for tile in sorted(self.times, key=math.prod):
+            if low <= self.time(1, tile) <= high:
+                trial = self.best_view(tile)
+                if not ladder or trial.divergence < ladder[-1].divergence:
+                    ladder.append(trial)
+        return ladder[::-1]
+
     def quickest(self) -> Trial:
         return self.best_view(min(self.times, key=math.prod))
 
