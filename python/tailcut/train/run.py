@@ -26,8 +26,7 @@ PARITY_COST = 1.2
 STEPS = 12_000
 MINUTES = 15.0
 MINUTES_IN_INT8 = 4.5
-"""If a full group's tiles hold most of each photo, as int8 allows, fine-tuning soon has little left
-to add."""
+"""Int8 lets a tile hold much of each photo, so fine-tuning soon has little left to add."""
 
 WEIGHTS = ("best", "own", "new")
 
@@ -162,7 +161,7 @@ class _Contest:
         self._enter(derived.untuned())
         # On tiny images the time is better spent on a new network.
         if not self.job.model.is_small and self._can_train("fine-tuned"):
-            is_brief = may_end_early and derived.sees_most
+            is_brief = may_end_early and derived.gains_by_int8
             seconds = self.job.seconds_left(MINUTES_IN_INT8 if is_brief else None)
             # Afterwards each size is run with both sets of weights, and then measured.
             if seconds > 4 * self.reserve and (tuned := derived.tuned(seconds - 3 * self.reserve)):

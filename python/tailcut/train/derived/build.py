@@ -151,9 +151,9 @@ class Derived:
         return plan
 
     @property
-    def sees_most(self) -> bool:
-        """Whether a full group's tiles have over half of the pixels."""
-        return np.prod(self.plan[0][1].view.tile) > np.prod(self.views.image) / 2
+    def gains_by_int8(self) -> bool:
+        """Whether int8 is ours, and so buys pixels that the model's own precision would not."""
+        return bool(self.precision.operators) and not quantising.is_quantised(self.network)
 
     def untuned(self) -> Candidate:
         return self._candidate(self.search.network, self.plan, "not fine-tuned")
