@@ -24,6 +24,9 @@ const MOST_RESENDS_SAVED: f32 = 100.0;
 const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
 /// The extra work that times were measured under is averaged over this many queries, as they are.
 const SPENT_WINDOW: f32 = 512.0;
+/// A parity query waits for a batch of its own, and in a hurry it often finds none. That is too rare
+/// to measure, so at least this share is expected to fail for each further job in a usual batch.
+const UNPLACED_PER_ROW: f32 = 0.02;
 /// How much dearer work is on a server's only lane, where every extra job turns some query away.
 const ONLY_LANE: f32 = 4.0;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,
@@ -125,7 +128,7 @@ impl Budget {
             scarcity: fullness.powi(2).max(1.0) * fewness,
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
-            unplaced: self.unplaced,
+            unplaced: self.unplaced.max(UNPLACED_PER_ROW * (self.usage.batch_rows - 1.0)),
         }
     }
 
@@ -183,6 +186,16 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn parity_is_not_counted_on_to_find_room_where_batches_are_large() {
+        let unplaced = |batch_rows| {
+            let mut budget = Budget::new(0.25);
+            budget.review(Usage { busy: 0.5, batch_rows, ..Usage::default() });
+            budget.room().unplaced
+        };
+        assert!(unplaced(0.0) == 0.0 && unplaced(4.0) > 0.05);
+    }
 
     #[test]
     fn probes_leave_resends_for_the_queries() {
