@@ -78,4 +78,5 @@ The rest only tighten: no leeway for shrunken windows, no excused `poison` or `m
 **The ring, a second time.** Its two tests run no query and no fault, and pinned a design that was replaced on purpose. So their old limits need not come back.
 But the new ones are **not as strict, and are no requirement**: 3 in a rack and 4 changes are just the worst that today's ring gives. Nor does `subsets.rs` make up for all of it.
 It has 32 queries on 160 lanes, and the server that leaves is idle, so it cannot show what it costs a *busy* frontend to lose 3 of its 16 servers in place of one.
-That takes `kestrel-bad-day`, which is a benchmark.
+That takes a benchmark. `tailcut sim workloads/kestrel-bad-day.toml` loses two racks at peak, and on a build of about 72a388e it missed 0.0015% and 0.0016% (simulated, seeds 31701 and 31702),
+and 0.013% at its worst frontend. So the cost is small, but no test guards it.
