@@ -31,6 +31,8 @@ If you read only three, take 01, 72 and 81.
 - [106](106-real-photos-measured.md) Real photos, measured
 - [107](107-members-that-share-computation.md) Members that really share computation lose
 - [108](108-a-cost-that-follows-the-members.md) A parity query's cost follows its members
+- [109](109-choosing-a-tile-on-a-busy-machine.md) Choosing a tile on a busy machine
+- [110](110-real-photos-measured-again.md) Real photos, measured again
 - [50](50-catching-a-shift.md) Catching a shift in the inputs
 - [90](90-taggers.md) Taggers: what it means to agree, and why their logits need a level
 - [91](91-outputs-that-cannot-be-rebuilt.md) Outputs that cannot be rebuilt, and models with no parity
@@ -44,6 +46,7 @@ If you read only three, take 01, 72 and 81.
 - [41](41-small-photos-first.md) Small photos first
 - [95](95-costly-requests.md) One client's costly requests spent another's deadline
 - [97](97-a-photos-way.md) Pixels between nodes, and not floats or files
+- [111](111-what-a-photo-costs-a-frontend.md) A quicker resize that saved nothing
 - [96](96-logs-and-clients-that-have-gone.md) Logs that block, and clients that have gone
 - [06](06-frames-not-grpc.md) Frames on TCP between nodes, and not gRPC
 - [07](07-one-loop-per-node.md) One loop for each node, which survives being frozen
