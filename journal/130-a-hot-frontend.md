@@ -52,3 +52,12 @@ Simulated misses in 15 s of `kestrel-uneven` with only its stalls, of 1.8 millio
 | **64** | 35, 35, 30, 42, 10, 27 | 179 |
 
 The runs above had 32. With 64, only frontends with thousands of queries a second are affected at all.
+At `f3aeb78`, 8,800 a second had 0.043%, 0 and 1.2% refused and none late. The host kept almost nothing in the worst of those, so its waits are not the whole story.
+
+## Where it still collapses
+`benchmarks/cost.py 25k` offers one core 25,000 queries a second, for five servers with no TLS and no delay. Release 0.1 just held that. `f3aeb78` missed 99%, 99% and 90%.
+On a crowded machine `50571f3`, from before this work, missed 100%, and `5482588`, with shedding and one thread, 88%. We have not found the cause. There are two suspects:
+
+- Here the edge is most of the work, so a refusal saves little, and the clients' new connections cost more than it saves.
+- Shedding sees only the dispatch task's queue. Once that has its own thread, the edge's queue is hidden from it. This benchmark pins the frontend
+  after it has started, which may leave both threads on one core. The wait in the socket, which we now know, should count as lag too.

@@ -21,7 +21,7 @@ We counted with etcd's own metrics, and profiled it. A server made one connectio
 | Release 0.1, with TLS | 12.0, 13.7, 14.6 | 310, 340, 336 | 7.8 | 33,000 | 7.7, 7.0, 7.2 |
 | Before (`50571f3`) | 14.3, 16.3, 13.7 | 341, 351, 343 | 17 | 35,000 | 8.4, 8.9, 7.2 |
 | With 2 (one run) | 13.5 | 370 | 8.0 | 34,000 | 7.2 |
-| **With 1 and 2, as kept** (one run) | **7.0** | **285** | **7.9** | 30,000 | 7.8 |
+| **With 1 and 2, as kept** (`f3aeb78`, run later) | **7.3, 7.5, 7.0** | **285** | **8.0** | 30,000 | 6.9, 7.8, 7.1 |
 | All three (`2feed32`) | 5.7, 5.3, 5.4 | 285 | 4.2 | 13,000 | 7.2, 7.4, 7.1 |
 
 Here the time to be ready is mostly the nodes' own, as they share six cores. We have not timed 950 nodes on real machines again.
