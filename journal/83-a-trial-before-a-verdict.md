@@ -39,6 +39,9 @@ Two losses now earn `quarantined`, which says to retry. The retry runs on one of
 | With no poison at all, 26 of 26 refused photos were banned after six backends hung together | A short cut: no trial was needed for an input that had been alone on a server that it lost. At light load that is the usual case | Every verdict takes a trial. `d2f6e3f` has the short cut |
 | A photo stayed in quarantine for good | Its two servers came back under other names | Any server will do after 10 minutes |
 
+Dropping the outage rule went too far. A test that kills every server but one then failed: an input that had met two of the dying waited for servers that were never
+coming back. An outage now forgives nothing, but lets the trial be held anywhere, which costs a poison one more server at worst.
+
 ## Siblings
 - A proxy took `unavailable` to a second frontend, which had not been warned yet, and lost two more servers. It takes `quarantined` nowhere.
 - A client that retried at once, at the next frontend, outran the warning. A frontend now gives it at once, and holds the refusal for a quarter of a second or until the

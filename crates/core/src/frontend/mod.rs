@@ -817,6 +817,9 @@ impl<C: Code, T> Frontend<C, T> {
         // All at once, so that each is known to be a suspect before the first is sent again.
         let end = |job| self.job_gave_nothing(link, job, ending, now);
         let held: Vec<JobId> = jobs.into_iter().flat_map(end).collect();
+        if ending == Ending::Vanished {
+            self.quarantine.server_died(now);
+        }
         let lost = self.servers.link_down(link, now);
         for flight in lost {
             self.job_in_trouble(flight.job, now);

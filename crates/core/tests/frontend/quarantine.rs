@@ -546,3 +546,14 @@ fn one_backend_that_is_not_sure_gets_no_input_blamed() {
     assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
     assert_eq!(retry(h, 2, 1), &Outcome::Exact(1));
 }
+
+#[test]
+fn after_an_outage_a_trial_does_not_wait_for_the_dead() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    [1, 2].into_iter().for_each(|input| h.query(input));
+    let doomed: Vec<_> = h.sent.drain(..).collect();
+    // No time passes, so none of them is back.
+    doomed.iter().for_each(|sent| kill(h, sent));
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
+    assert_eq!(retry(h, 3, 1), &Outcome::Exact(1));
+}

@@ -47,6 +47,8 @@ struct Loss {
     server: Arc<str>,
     at: Time,
     ending: Ending,
+    /// More servers died just then than one input can have killed.
+    in_outage: bool,
 }
 
 #[derive(Default)]
@@ -57,7 +59,7 @@ impl Losses {
         // The same server may have had it several times over.
         let is_known = |it: &Loss| it.job.place.link == job.place.link && it.at >= job.sent_at;
         if !self.0.iter().any(is_known) {
-            self.0.push(Loss { job, server, at, ending });
+            self.0.push(Loss { job, server, at, ending, in_outage: false });
         }
     }
 
@@ -88,10 +90,17 @@ impl Losses {
         }
         let has_ended =
             |loss: &&Loss| loss.ending != Ending::Overdue || now >= loss.at + ENDED_AFTER;
-        let any_will_do = self.latest().is_some_and(|at| now >= at + WAITED_FOR);
+        let any_will_do = self.0.iter().any(|loss| loss.in_outage)
+            || self.latest().is_some_and(|at| now >= at + WAITED_FOR);
         let is_victim = |name: &str| self.0.iter().filter(has_ended).any(|it| *it.server == *name);
         let suitable = servers.healthy().filter(|(_, it)| any_will_do || is_victim(&it.name));
         suitable.map(|(link, _)| link).collect()
+    }
+
+    pub fn note_outage(&mut self, since: Time) {
+        for loss in &mut self.0 {
+            loss.in_outage |= loss.ending == Ending::Vanished && loss.at >= since;
+        }
     }
 
     /// The model, or the parity model, has answered it.

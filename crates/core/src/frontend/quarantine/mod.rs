@@ -37,6 +37,8 @@ const HUNG_AFTER: Duration = Duration::from_millis(500);
 const REVIEW_AFTER: Duration = Duration::from_millis(100);
 /// A warning has reached the other frontends by this time.
 const WARNING_TAKES: Duration = Duration::from_millis(250);
+/// More deaths within this time than one input can cause are an outage.
+const OUTAGE: Duration = Duration::from_secs(1);
 /// Of inputs under suspicion, and again of those that are known to be safe and come in bursts.
 const MOST_REMEMBERED: usize = 4096;
 /// Inputs are taken to repeat for this many queries after one has.
@@ -55,6 +57,8 @@ pub struct Quarantine<C: Code> {
     suspected: VecDeque<RecordId>,
     repeated: VecDeque<RecordId>,
     since_a_repeat: u32,
+    /// When servers lately died.
+    deaths: Vec<Time>,
     warnings: Warnings,
     next_review: Option<Time>,
 }
@@ -173,6 +177,7 @@ impl<C: Code> Quarantine<C> {
             suspected: VecDeque::new(),
             repeated: VecDeque::new(),
             since_a_repeat: u32::MAX,
+            deaths: Vec::new(),
             warnings: Warnings::default(),
             next_review: None,
         }
@@ -306,6 +311,19 @@ impl<C: Code> Quarantine<C> {
         }
         self.leave(job);
         held
+    }
+
+    /// The servers of an outage may never be back, and its inputs are likely innocent. So they need
+    /// not wait for their trials. Call it once the server's jobs have [`landed`](Self::landed).
+    pub fn server_died(&mut self, now: Time) {
+        self.deaths.retain(|&at| now < at + OUTAGE);
+        self.deaths.push(now);
+        if self.deaths.len() > MOST_SERVERS {
+            let since = self.deaths[0];
+            for id in self.suspected.clone() {
+                self.record(id).lost.note_outage(since);
+            }
+        }
     }
 
     /// A job can outlast its task by seconds, and its record then keeps only the input's hash. The
