@@ -56,6 +56,10 @@ def prometheus_program(name: str) -> str:
     return shutil.which(name) or str(unpacked("prometheus") / "usr/bin" / name)
 
 
+def etcd() -> Path:
+    return unpacked("etcd-server") / "usr/bin/etcd"
+
+
 def chromium() -> tuple[str, str, dict]:
     """The browser, its driver, and the environment that they need."""
     if (browser := shutil.which("chromium")) and (driver := shutil.which("chromedriver")):

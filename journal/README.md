@@ -66,6 +66,7 @@ If you read only three, take 01, 72 and 81.
 - [11](11-rollouts-are-data.md) A rollout is data, and frontends drive it
 - [12](12-mixed-versions.md) What mixed-version decoding does when nothing checks it
 - [13](13-the-fleet-under-faults.md) Rollouts, lost racks and restarts on real processes
+- [84](84-an-etcd-that-loses-writes.md) An etcd that loses writes
 - [85](85-catching-up.md) Catching up whatever happened to the store, each model alone, and the last good certificate
 - [86](86-many-models.md) Living with many models: settings, placement, removal
 - [87](87-judging-a-canary.md) Judging a canary, and mirroring
