@@ -36,7 +36,7 @@ large one loses. So only models that run on the serving loop (entry 07) are batc
 ## Result
 
 Five saturated servers went from 56,000-64,000 to 90,000-121,000 queries a second, and from 31-35 to
-9-13 us outside the model ([every run](../benchmarks/cost.md#at-saturation)). That is more than the
+9-13 us outside the model ([every run](133-what-a-query-cost-in-release-0.1.md#at-saturation)). That is more than the
 table promises: a batch also shares one poll, and one write to each frontend.
 
 At Kestrel's 200 jobs a second for each server, two are rarely ready together, and batching gains nothing.

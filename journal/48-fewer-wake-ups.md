@@ -17,7 +17,7 @@ the median (and range) of six runs. It drifts by 8% from run to run, so count on
 | No second look at the sockets after an inference | 7.79 | 177 (163 to 181) | 258 (236 to 269) | |
 | Whole-program optimisation | 7.87 | 169 (155 to 176) | 254 (230 to 267) | A four-minute build |
 
-Early pulses save half a sleep a query. Timed alternately [on another machine](../benchmarks/cost.md#at-a-fixed-rate),
+Early pulses save half a sleep a query. Timed alternately [on another machine](133-what-a-query-cost-in-release-0.1.md#at-a-fixed-rate),
 their saving in CPU is within the noise, so we claim none. Huge pages for the heap and a larger cache in `malloc` did nothing in two runs each.
 Pinning each node to one core saved 9% of the CPU, but one run in three then missed 0.074%, against at most 0.001% unpinned.
 

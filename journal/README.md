@@ -58,6 +58,7 @@ If you read only three, take 01, 72 and 81.
 - [130](130-a-hot-frontend.md) A hot frontend: refuse in time, and take a second core
 - [131](131-where-the-extra-cpu-went.md) Where the CPU went since release 0.1
 - [132](132-starting-a-fleet.md) What starting a fleet costs etcd
+- [133](133-what-a-query-cost-in-release-0.1.md) What a query and a photo cost in release 0.1
 - [49](49-the-creep-that-was-not-a-leak.md) A frontend's memory: steps, not a leak
 
 ## Versions and the fleet
