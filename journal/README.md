@@ -17,6 +17,10 @@ If you read only three, take 01, 72 and 81.
 - [72](72-one-rule-for-redundancy.md) One rule for when to send parity, and how much; it replaces 22 and 23
 - [73](73-dealing-the-ring-in-laps.md) No hot stretch: dealing the ring out in laps
 - [74](74-batches.md) Servers that run one batch at a time
+- [75](75-every-input-is-new.md) Every input is new, and a query follows its parity
+- [76](76-where-the-plan-was-wrong.md) Where the plan was wrong
+- [77](77-small-batches-and-familiar-servers.md) Small batches, and familiar servers
+- [78](78-two-limits-that-stay-missed.md) Two limits that stay missed
 - [57](57-a-client-that-moves-on.md) A client that moves on from a frozen frontend
 - [100](100-receipts.md) Receipts: another frontend collects the output
 - [101](101-when-to-leave-a-frontend.md) When to leave a frontend
