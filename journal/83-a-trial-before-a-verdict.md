@@ -42,6 +42,9 @@ Two losses now earn `quarantined`, which says to retry. The retry runs on one of
 Dropping the outage rule went too far. A test that kills every server but one then failed: an input that had met two of the dying waited for servers that were never
 coming back. An outage now forgives nothing, but lets the trial be held anywhere, which costs a poison one more server at worst.
 
+That was wrong in its turn. [The audit](118-the-audit-again.md) of `023b377` saw two good images convicted in 803 faults, because their trials were held just while servers were being killed.
+A trial now waits until no other server has died for a second, and a death during one counts only the second time. The full audit has not run on that.
+
 ## Siblings
 - A proxy took `unavailable` to a second frontend, which had not been warned yet, and lost two more servers. It takes `quarantined` nowhere.
 - A client that retried at once, at the next frontend, outran the warning. A frontend now gives it at once, and holds the refusal for a quarter of a second or until the

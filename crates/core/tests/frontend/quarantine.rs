@@ -552,8 +552,22 @@ fn after_an_outage_a_trial_does_not_wait_for_the_dead() {
     let h = &mut Harness::new(Policy::Replicate, 10, 5);
     [1, 2].into_iter().for_each(|input| h.query(input));
     let doomed: Vec<_> = h.sent.drain(..).collect();
-    // No time passes, so none of them is back.
     doomed.iter().for_each(|sent| kill(h, sent));
     assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Quarantined)));
+    assert_eq!(retry(h, 3, 1), &Outcome::Refused(Refusal::Quarantined), "more may be dying");
+    // It has not dialled them again, so none of them is back.
+    h.pause(1000);
+    assert_eq!(retry(h, 4, 1), &Outcome::Exact(1));
+}
+
+#[test]
+fn one_server_that_is_killed_during_a_trial_convicts_no_input() {
+    let h = &mut Harness::new(Policy::Replicate, 10, 5);
+    for client in [1, 2] {
+        h.query_with(client, |it| it.input = 1);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| kill(h, sent));
+        h.run_until(h.now_ms() + 3000, &[]);
+        assert_eq!(h.outcome(client), Some(&Outcome::Refused(Refusal::Quarantined)));
+    }
     assert_eq!(retry(h, 3, 1), &Outcome::Exact(1));
 }

@@ -79,8 +79,17 @@ impl Losses {
         self.0.iter().map(|loss| loss.job.place)
     }
 
+    /// A server that lives to report the loss had started the trial. One that dies may have been dying
+    /// already, so that takes two.
     pub fn is_poison(&self) -> bool {
-        self.0.iter().any(|loss| loss.job.is_trial)
+        let mut trials = self.0.iter().filter(|loss| loss.job.is_trial);
+        trials
+            .next()
+            .is_some_and(|first| first.ending != Ending::Vanished || trials.next().is_some())
+    }
+
+    pub fn deaths_since(&self, time: Time) -> usize {
+        self.0.iter().filter(|loss| loss.ending == Ending::Vanished && loss.at >= time).count()
     }
 
     /// Where it may have its trial now.

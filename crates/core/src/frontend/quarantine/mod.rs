@@ -313,15 +313,17 @@ impl<C: Code> Quarantine<C> {
         held
     }
 
-    /// The servers of an outage may never be back, and its inputs are likely innocent. So they need
-    /// not wait for their trials. Call it once the server's jobs have [`landed`](Self::landed).
+    /// The servers of an outage may never be back, and its inputs are likely innocent. So their trials
+    /// need not wait for them. Call it once the server's jobs have [`landed`](Self::landed).
     pub fn server_died(&mut self, now: Time) {
         self.deaths.retain(|&at| now < at + OUTAGE);
         self.deaths.push(now);
         if self.deaths.len() > MOST_SERVERS {
             let since = self.deaths[0];
             for id in self.suspected.clone() {
-                self.record(id).lost.note_outage(since);
+                if self.are_others_dying(&self.records[&id], now) {
+                    self.record(id).lost.note_outage(since);
+                }
             }
         }
     }
@@ -426,12 +428,19 @@ impl<C: Code> Quarantine<C> {
             && self.is_quarantined(record)
             && record.running.is_empty()
             && !record.failed.are_proof(servers)
+            && !self.are_others_dying(record, now)
             && !self.warnings.say_poison(record.sample, hash)
         {
             record.lost.trial_servers(servers, now)
         } else {
             SmallVec::new()
         }
+    }
+
+    /// While servers that never had the input are dying, a trial's may well be next.
+    fn are_others_dying(&self, record: &Record<C>, now: Time) -> bool {
+        let recent = &self.deaths[self.deaths.partition_point(|&at| now >= at + OUTAGE)..];
+        recent.first().is_some_and(|&first| recent.len() > record.lost.deaths_since(first))
     }
 
     /// Where a task that is not let through can go all the same: to servers that run its input
