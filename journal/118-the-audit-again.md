@@ -127,5 +127,53 @@ The system passed that for a crash and for a hang (seed 3106), but no good image
 
 Still lax, and known: a pause of any core excuses every frontend, which was 2 to 3% of these runs. And `unknown_version` for a pinned version is judged only until a frontend has seen a rollout.
 
+## The third full run
+
+Of 023b377, a release build, with seed 380345031 and `--also LITE0 PHOTOS`, as root on 24 cores of 32. Benchmarks ran on the other eight. The machine's load average was 80 at the
+median and 106 at most. The host stole 4.8% of its time, and 27% in the worst second. It was run once, and no check was changed afterwards. **It failed.**
+
+| | |
+|---|--:|
+| Queries, and photos on top | 15,273,071 and 180,477 |
+| Faults, not counting stalls | 803 |
+| Exact rows, none wrong | 12,049,833 |
+| Reconstructions computed again, all matching (Lite0's) | 365,736 (3,529) |
+| Outputs collected by receipt | 331,629 |
+| Answered twice, unmarked, guessed, or across tenants | 0 |
+| Backends lost to the two poisons | 2 and 2 |
+| Queries refused as `quarantined` | 30,299 |
+| Requests timed to 5 ms, of 1,575,746 | 1,458,798 |
+| ... late by less | 23,762 |
+| ... late by more, and excused by a freeze or a pause | 4,699 |
+| ... **and not excused** | **84** |
+| Requests over a second late, by the tap's clock and the client's | **1,904 and 75** |
+| Requests in which a good input was called `poison` | **10** |
+| Good requests that ended as `stalled`, and with a broken connection at a live door | **30 and 2** |
+| Bad requests with another reason than their own | **1** |
+
+To see what a door was doing, each of its threads' `schedstat` was read every 50 ms from outside the audit. That is too coarse to excuse anything.
+
+### The system's
+
+1. **Two good images were called `poison`,** for 3 s and for 1 s. Then the first one's frontend had been killed, and the second's canary was gone. No backend had crashed or hung. Each was new to a frontend while whole
+   servers were dying, and each verdict came within about a second of another kill. Warnings took it to other frontends, while yet others gave exact answers. No log names a verdict, so this is inferred:
+   any lost trial convicts, even one whose whole server died in an outage. The documents call that chance, but trials are held just when servers are failing.
+   cbccf32 [changed that](83-a-trial-before-a-verdict.md) afterwards, and **the full audit has not run on it.**
+2. **26 of a proxy's refusals were late,** 25 of them while every frontend was frozen, as in the first run. Its one thread was then busy for up to half of the time, and waited for a core besides. **Open.**
+3. **58 of a frontend's refusals were late, all for a `timeout` of 5 ms.** In 37 its second thread, which dispatches, was at work, and waited for a core about as long as it ran. Only the first thread's waits are excused.
+   Those are 12 of the 13 that no backlog explains. In nine, a worker for large bodies was waiting for a core, perhaps with a lock. Five followed a freeze, and seven show nothing. **Open.**
+
+   The 84 were late by 19 ms at the median and 131 ms at worst, or by 8 and 49 ms beyond the recorded pauses. None was an answer.
+4. **16 clients heard of their frontend's death over a second past the deadline,** all when everything was killed at once. Each frontend's last thread ran for 0.25 to 0.7 s after the signal, and waited as long for a core.
+   Sockets close only after that. The check [had just been mended](117-were-the-changed-tests-as-strict.md#after-d761870) to see this.
+
+### The audit's
+
+5. **The tap could not keep up.** It is one Python process, and had never carried the full load. In the seconds with such breaches, four or more rows of Lite0 took 2.8 s to upload through it at the median,
+   and 0.04 s beside it, from the same processes. A single small row took 0.4 s to be read by it at all. So doors rightly refused uploads as `deadline` or `stalled`, and two requests that were begun before a drain
+   reached the tap 3 s after it. Of the 1,904, the 866 with the kernel's times were all in time from their last byte. The rest cannot be cleared, and nor can 59 that met a door that was down or draining before the tap had timed them.
+   It needs a process for each door. Until then tritonclient's own connections, a sixth of the requests, are not properly judged at full load.
+6. **A damaged photo waited 3.2 s at a frozen frontend, and got `deadline`** where the check wants `bad_input`. A deadline now counts from the kernel's timestamp, so the frontend was right.
+
 ## What we guessed wrong
 We expected wrong answers from batching, receipts and a restored etcd, and found none. Most of what broke was new code that decides whom to blame.
