@@ -112,6 +112,7 @@ If you read only three, take 01, 72 and 81.
 - [66](66-the-survey.md) Finding out before adopting: the survey
 - [67](67-kestrel-at-release-0.1.md) Every full-size run up to release 0.1
 - [68](68-real-machines-with-tls.md) Real machines again: TLS, proxies and photos
+- [136](136-the-figures-on-one-machine.md) The figures on one machine, measured again, and those that they replace
 
 ## Looking for bugs
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
