@@ -25,6 +25,8 @@ If you read only three, take 01, 72 and 81.
 - [100](100-receipts.md) Receipts: another frontend collects the output
 - [101](101-when-to-leave-a-frontend.md) When to leave a frontend
 - [102](102-the-proxy-and-envoy.md) The proxy's wire, the Python client, and Envoy
+- [125](125-why-the-proxies-missed.md) Why the proxies missed on real machines: five causes
+- [126](126-a-proxys-late-refusals.md) A proxy's late refusals
 
 ## Codes and training
 - [29](29-parity-or-slots.md) `parity` against `slots`, under load
