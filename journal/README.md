@@ -115,6 +115,7 @@ If you read only three, take 01, 72 and 81.
 - [67](67-kestrel-at-release-0.1.md) Every full-size run up to release 0.1
 - [68](68-real-machines-with-tls.md) Real machines again: TLS, proxies and photos
 - [136](136-the-figures-on-one-machine.md) The figures on one machine, measured again, and those that they replace
+- [127](127-kestrel-before-the-mends.md) Kestrel on real machines, before the hot frontend and the proxies were mended
 
 ## Looking for bugs
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
