@@ -116,6 +116,7 @@ If you read only three, take 01, 72 and 81.
 - [68](68-real-machines-with-tls.md) Real machines again: TLS, proxies and photos
 - [136](136-the-figures-on-one-machine.md) The figures on one machine, measured again, and those that they replace
 - [127](127-kestrel-before-the-mends.md) Kestrel on real machines, before the hot frontend and the proxies were mended
+- [128](128-the-last-series.md) The last series at Kestrel's size
 
 ## Looking for bugs
 - [09](09-a-checker-that-trusts-only-clients.md) A checker that trusts only what clients saw
