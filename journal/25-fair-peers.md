@@ -22,7 +22,7 @@ because an event loop's timers round the injected delay to a millisecond.
 | `shared=4:check_ms=2:silence_ms=3` | 0.31% | 1.00 |
 | `ray`, 10 (chosen) / 40 requests a replica | 0.38% / 0.67% | 1.00 |
 
-The final runs are in [benchmarks/peers.md](../benchmarks/peers.md).
+The runs that followed are in [journal 137](137-the-rivals-again.md), and the latest in [benchmarks/peers.md](../benchmarks/peers.md).
 
 **What we guessed wrong.**
 - That health checks would give Envoy our `resend`. `close_connections_on_host_health_failure` only drains HTTP connections,

@@ -58,7 +58,7 @@ On `slice`: 4,800 queries a second, a 32 ms model, and each server frozen 1% of 
 
 `coded` is `auto` with parity always on. Those two and `replicate` are all at the machine's floor here, and differ only by noise:
 at `f65ff14` each had a median of 0.0007%, with one run of `auto` at 0.029% and one of `coded` at 0.045%.
-The peers ran earlier, with other seeds, on an AMD EPYC machine: see [benchmarks/peers.md](../benchmarks/peers.md).
+The peers ran earlier, with other seeds, on an AMD EPYC machine: see [journal 137](137-the-rivals-again.md).
 Ray's worst run fell in a minute when the host took its CPU, and a run of `auto` beside it, not in this table, missed 0.104%.
 
 ## Against the baseline

@@ -100,6 +100,7 @@ If you read only three, take 01, 72 and 81.
 - [27](27-the-rivals.md) The rival policies, tuned as their advocates would
 - [24](24-the-simulator.md) A simulator that runs the real core, and how far to trust it
 - [25](25-fair-peers.md) Envoy and Ray Serve, compared fairly
+- [137](137-the-rivals-again.md) The rivals again: real inference, Envoy and Ray Serve
 - [26](26-the-sweep.md) The sweep: where parity wins, and where it does not
 - [28](28-workloads-we-were-not-given.md) Workloads we were not given
 - [45](45-splitting-a-run.md) Splitting a run over many machines
