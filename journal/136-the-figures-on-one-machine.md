@@ -30,11 +30,21 @@ No run had a violation or a broken connection, and the floor was 0.
 The other workloads met their limits in every run. `night`'s bad run is 7 queries of 21,520. `uneven` and `batches` now meet theirs,
 but `resend` gained as much on `batches` as `auto` did, so the credit may be the quiet machine's.
 
-**`rack-loss` and `rollout` are 70 and 90 times worse than before, and we have not found why.** One second holds nearly all of each `rack-loss` run's misses,
+**`rack-loss` and `rollout` are 70 and 90 times worse than before.** One second holds nearly all of each `rack-loss` run's misses,
 and half or more of each `rollout` run's. About a quarter were late, and the rest refused. They are the only two here in which servers are killed and started again.
 They had 10 cores where they had had 15, beside `overload`. Our guess is that servers which load their models take those cores from the rest:
 [release 0.1](79-the-first-rounds-figures.md) missed 0.45% and 0.32% on five cores, and had one such second in three runs on 16. But the code changed too, and inputs no longer repeat,
-so this may be a regression. The next step is to play both commits in turns, on 10 and on 15 cores, and to see which second it is.
+so it might have been a regression.
+
+It was the cores. In turns on 16, seeds 138201 to 138203 ([rows](../benchmarks/results/sixteen-cores.jsonl)), queries missed of 576,000 were:
+
+| | `4d51d4a`, whose images repeat | `cbccf32` |
+|---|---|---|
+| `rack-loss` | 2, 3, 3 | 12, 5, 6 |
+| `rollout` | 4, 3, 4 | 4, 10, 11 |
+
+A 14 s `rollout` at half the size on five cores (seeds 1 and 2) missed 1.7% and 1.1% at `50571f3`, and 0.36% and 0.51% at `cbccf32`, mostly in the seconds in which servers loaded a
+version or restarted. Loading runs at the same priority as serving. Lowering that is not tried: the threads that a load starts would inherit it.
 
 **A query takes more CPU than in release 0.1:** 5% more on `slice`, 12% on `fast-model` and 30% on `storm`, where `work` rose from 1.26 to 1.35.
 In frontends alone it is 13%, 19% and 37%. [Entry 131](131-where-the-extra-cpu-went.md) looks for the causes. Each release ran under its own benchmark,
