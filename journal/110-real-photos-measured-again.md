@@ -53,7 +53,9 @@ of the model's time, against 1.22 then. Fashion-MNIST was not run again: entry 1
 views of the demo's seven. **Neither run finished.** We stopped each after 895 seconds, which included making the photos, at 99% of its fine-tuning.
 
 - **In int8 this CPU allowed only 144 pixels.** The short run was only for tiles with over half of the pixels, so it set out to use 15 minutes.
-  Now any run that gains by int8 ends after 4.5. We have not run that on 32 cores. On 2 to 4, runs end from 28 seconds before their `--minutes` to 3 after.
+  Now any run that gains by int8 ends after 4.5. On 2 to 4, runs end from 28 seconds before their `--minutes` to 3 after.
+- **With that rule it took 272 s on 32 idle cores** (`cbccf32`, seed 41, one run). It was given the 2,000 real test photos, for its time only.
+  It used 5.2 cores on average, and so fine-tuned for only 123 steps.
 - **Fine-tuning does not use 32 cores.** Each run averaged 5.4, and saw 42,000 and 55,000 photos, where 4 cores of the other machine see
   30,000 in 4 minutes. We suspect Python's lock, and the first run also waited long for its host. We have not profiled it.
 - In floats it chose 112 pixels, at 1.15.
