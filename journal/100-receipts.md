@@ -1,7 +1,7 @@
 # Receipts: another frontend collects the output
 
 **Problem.** A query passes one frontend and one server, and only the server was covered. With frontends frozen 1% of the
-time, `frontend-stalls` missed 0.7 to 1% under every policy. [The Python client](57-a-client-that-moves-on.md) moved young
+time, `frontend-stalls` missed 0.7 to 1% under every policy. [The Python client](057-a-client-that-moves-on.md) moved young
 queries, but a 32 ms model cannot be run again for one that is 25 ms old. At the start of each freeze about 20 queries are
 inside the frontend. That is 0.24% of all queries, and the target was 0.01%.
 

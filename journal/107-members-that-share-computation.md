@@ -27,4 +27,4 @@ use up the limit. And pretrained weights know nothing of sums: they would have t
 
 This was a small effort, some ten core-minutes, and the Lite0 curve was still rising. It does not show that superposition
 cannot work with a million photos and a GPU. It has one more cost that no training removes: a member could
-change its neighbours' scores, which today [only the decoder allows](54-hostile-neighbours.md).
+change its neighbours' scores, which today [only the decoder allows](054-hostile-neighbours.md).

@@ -1,7 +1,7 @@
 # A quicker resize that saved nothing
 
 **Problem.** 600 uploads a second of 500x375, with parity on every group, should take 0.7 of a frontend core and add 5 ms at p99.
-[Entry 97](97-a-photos-way.md) left them at 0.81 to 0.97. **Both are still missed.**
+[Entry 97](097-a-photos-way.md) left them at 0.81 to 0.97. **Both are still missed.**
 
 A profile gives about 48% to decoding (half of that to Huffman codes), 16% to resizing, and most of the rest to the query thread, where
 the kernel's share is largest. For one 42 kB photo on a busy core, in microseconds:

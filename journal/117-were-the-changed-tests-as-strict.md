@@ -40,7 +40,7 @@ Three more were first left as they were. Each was then run again with its old li
 |---|---|---|---|
 | `a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not`, and its neighbour `frontends_that_keep_falling_silent…` | Second tries had to stop after 150 calls, where it was 100. The neighbour's wait grew from 20 to 30 ms, and its bound on moves fell. | Fault tests, loosened for no reason: the client passes with 100 calls and with 20 ms. | Both are restored, and the lower bound is kept. |
 | `a_new_frontend_refuses_nothing_on_a_guess_at_the_models_speed` | Only queries' own jobs had to be patient, and not the redundant ones. | The old test was wrong to ask that of redundancy, which must stay out of queues. But the new one would have passed with no query sent, and did not show that an impatient job costs none. | All 64 own jobs must be patient. Every impatient job is turned away, and all 64 queries must still end exact. It passes. |
-| The ring's `subsets_share_the_servers_evenly_and_span_racks` and `a_server_leaving_changes_each_subset_little` | 16 racks became 8, 4-5 users of a server 3-7, and 2 changes 5. | The limits were fitted to the new ring, **which does not meet the old ones** (below). But they describe a way of dealing, which [was replaced on purpose](73-dealing-the-ring-in-laps.md), and neither runs a query or a fault. What they stood for had no test. | `tests/frontend/subsets.rs` allows no lost query when any one rack freezes (50 fleets, 30 racks) or a server leaves (200 fleets). It passes. The ring's own limits are tightened to 4 changes, and 3 servers in a rack. |
+| The ring's `subsets_share_the_servers_evenly_and_span_racks` and `a_server_leaving_changes_each_subset_little` | 16 racks became 8, 4-5 users of a server 3-7, and 2 changes 5. | The limits were fitted to the new ring, **which does not meet the old ones** (below). But they describe a way of dealing, which [was replaced on purpose](073-dealing-the-ring-in-laps.md), and neither runs a query or a fault. What they stood for had no test. | `tests/frontend/subsets.rs` allows no lost query when any one rack freezes (50 fleets, 30 racks) or a server leaves (200 fleets). It passes. The ring's own limits are tightened to 4 changes, and 3 servers in a rack. |
 
 Of Kestrel's 200 subsets, 59 span 16 racks and 12 span only 8. One rack holds up to 3 of a subset's 16 servers, where it held 1. Of 750 servers, 55 have
 other than 4 or 5 frontends. Over 50 departures, 16% of the subsets changed by more than 2 servers, and none by more than 4.
@@ -59,7 +59,7 @@ Tests inside the crates were compared by name. Renames and new tests are left ou
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
-| The audit stops a client's clock when its door is killed | Yes: it blamed a frontend for the client's own stall. | **No.** It stopped at the signal, and so would have missed [the first audit's first finding](60-the-audit.md#findings), a killed frontend that kept its clients waiting for 5 s. It now stops once the process has exited. A planted breach shows that, and passed unseen before. |
+| The audit stops a client's clock when its door is killed | Yes: it blamed a frontend for the client's own stall. | **No.** It stopped at the signal, and so would have missed [the first audit's first finding](060-the-audit.md#findings), a killed frontend that kept its clients waiting for 5 s. It now stops once the process has exited. A planted breach shows that, and passed unseen before. |
 | The audit's tap | Yes, for the same reason. | Stricter in time: 5 ms where it was a second, and still the second from the first byte. But tritonclient's own TLS is no longer under load. |
 | The poison's scene takes `quarantined` first, and allows a third crash | No. **The promise changed,** since the old one could be kept only by calling good inputs `poison`. | For the new promise, yes. Until the restart it allows two backends as before, and all that follows is new. But a poison now costs three crashes on two servers, where it cost two. |
 | Five tests that expected `poison` with no trial, in `quarantine.rs` and `test_trust.py`, and `other_frontends_are_warned…` | Yes: backends that only hung or were busy together gave the same evidence, and got good photos banned. `a_lost_job_is_alone_only_if…` went with that rule. | While the victims stay down, yes: the same two servers, and `quarantined`. New cases still end in `poison`. **One limit rose:** a hang costs three inferences, where it cost two. That test pins one and two on exactly two servers. |
@@ -67,7 +67,7 @@ Tests inside the crates were compared by name. Renames and new tests are left ou
 | `an_input_that_was_on_two_servers_that_were_killed…` expects `Quarantined` | It pinned a reason that made a proxy spread the input. | Yes. Both may be retried, and the retry must still be answered at 300 ms. |
 | `a_trial_tells_a_poison…` | It pinned a wait by turns, which did not keep suspects apart. | Yes. One crash and the same verdicts, and the trial must run alone. |
 | `test_a_slow_backends_nan_needs_a_second` replaces `…has_contradicted_itself_is_not_believed` | It believed a slow backend's first word. | Stricter: no slow backend's word is enough, and no third is asked. `one_backend_that_is_not_sure…` has the case with no second. |
-| `what_was_confirmed_survives_killing_all_of_etcd` runs on [another etcd](84-an-etcd-that-loses-writes.md), after it failed | Probably: its etcd has a known defect that loses such writes. But 2 failures in 520 against none in 826 could be chance. | Yes. The test is the same, and a failure on this etcd would be ours. |
+| `what_was_confirmed_survives_killing_all_of_etcd` runs on [another etcd](084-an-etcd-that-loses-writes.md), after it failed | Probably: its etcd has a known defect that loses such writes. But 2 failures in 520 against none in 826 could be chance. | Yes. The test is the same, and a failure on this etcd would be ours. |
 | `after_an_outage_a_trial_does_not_wait_for_the_dead` waits a second | Yes: it demanded a trial while servers were dying, which is how the audit's good images were probably convicted. | It asks the same answer a second later, and forbids it sooner. But an input that kills whole servers now costs four restarts, and `however_often_an_input_is_sent…` counts only distinct servers, so it did not notice. |
 | `a_call_that_took_long_to_decode…` is told the 15 ms | The receipt now carries it. | Yes, with the same times. |
 | `a_late_response` clears the tap's times too | It would have planted nothing on a tapped request. | Yes. |

@@ -1,6 +1,6 @@
 # The audit again, with proxies, backends, tenants and photos
 
-**Problem.** [The first audit](60-the-audit.md) passed seven times while a dozen faults stood outside its reach. It was extended, again
+**Problem.** [The first audit](060-the-audit.md) passed seven times while a dozen faults stood outside its reach. It was extended, again
 from the documents alone, to [what they now promise](../audit/promises.md), and [judges lateness to 5 ms](116-judging-lateness-to-5-ms.md).
 
 ## Choices
@@ -158,7 +158,7 @@ To see what a door was doing, each of its threads' `schedstat` was read every 50
 1. **Two good images were called `poison`,** for 3 s and for 1 s. Then the first one's frontend had been killed, and the second's canary was gone. No backend had crashed or hung. Each was new to a frontend while whole
    servers were dying, and each verdict came within about a second of another kill. Warnings took it to other frontends, while yet others gave exact answers. No log names a verdict, so this is inferred:
    any lost trial convicts, even one whose whole server died in an outage. The documents call that chance, but trials are held just when servers are failing.
-   cbccf32 [changed that](83-a-trial-before-a-verdict.md) afterwards, and **the full audit has not run on it.**
+   cbccf32 [changed that](083-a-trial-before-a-verdict.md) afterwards, and **the full audit has not run on it.**
 2. **26 of a proxy's refusals were late,** 25 of them while every frontend was frozen, as in the first run. Its one thread was then busy for up to half of the time, and waited for a core besides. **Open.**
 3. **58 of a frontend's refusals were late, all for a `timeout` of 5 ms.** In 37 its second thread, which dispatches, was at work, and waited for a core about as long as it ran. Only the first thread's waits are excused.
    Those are 12 of the 13 that no backlog explains. In nine, a worker for large bodies was waiting for a core, perhaps with a lock. Five followed a freeze, and seven show nothing. **Open.**

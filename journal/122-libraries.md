@@ -13,7 +13,7 @@ Several things were written by hand that a well-kept library does, and nobody ha
 | The demo's plot | `plotters` | About as long. The survey already used it. |
 | A run's record | `zstd`, over `postcard` as before | 1.3% smaller and 7 to 9 times as fast to write. |
 
-[Traces](51-watching-off-the-query-path.md) already went through `opentelemetry-otlp`. The nodes' own histograms stay
+[Traces](051-watching-off-the-query-path.md) already went through `opentelemetry-otlp`. The nodes' own histograms stay
 29 fixed buckets, because Prometheus can add up only buckets that are the same on every node.
 
 The first plot from `plotters` had its curves at a quarter of their depth, and passed the test that counted them.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Entries [15](15-the-baseline.md), [20](20-routing.md), [21](21-noticing-stalls.md), [22](22-when-to-rebuild.md) and [27](27-the-rivals.md)
+Entries [15](015-the-baseline.md), [20](020-routing.md), [21](021-noticing-stalls.md), [22](022-when-to-rebuild.md) and [27](027-the-rivals.md)
 give means with no raw rows, and most give no seeds. Git's history has neither, and has a commit for only four of their losers.
 
 ## What we did

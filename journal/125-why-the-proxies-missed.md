@@ -1,6 +1,6 @@
 # Why the proxies missed on real machines
 
-**Problem.** Through proxies on machines of their own, `kestrel-everything-stalls` [missed over 2%](68-real-machines-with-tls.md), where one machine missed 0.002%.
+**Problem.** Through proxies on machines of their own, `kestrel-everything-stalls` [missed over 2%](068-real-machines-with-tls.md), where one machine missed 0.002%.
 We had guessed twice, and no control had run. The rows of this entry are in [results/proxies-real-machines.jsonl](../benchmarks/results/proxies-real-machines.jsonl).
 
 ## Controls first

@@ -12,7 +12,7 @@ On `slice` the two releases ask the same of the kernel, for each query:
 
 Nor is it the parity model: ONNX Runtime had 3,402 samples then and 3,369 now. It is our own code, mostly in the frontend. The core went from about 11 us
 a query to 25 (quarantine, measured times, routing), the edge gained 6, and the C library 5. The profile has 362 of our functions where it
-had 254, and none takes 2%. Each is paid for in cache misses, as the process wakes up cold ([entry 42](42-where-a-query-spends-its-time.md)).
+had 254, and none takes 2%. Each is paid for in cache misses, as the process wakes up cold ([entry 42](042-where-a-query-spends-its-time.md)).
 
 On `no-spares` there is a plainer cause as well: release 0.1 sent no parity there, and now a quarter more jobs run.
 
@@ -33,4 +33,4 @@ Huge pages for the code were a wrong guess: we blamed address translation. Priva
 - **Heartbeats that do not wake the frontend,** by a low-water mark on its sockets. By the profile it would save about 6%. We did not build it: urgent messages would need
   padding, and the short tail of a long one could wait for ever.
 - **A profile-guided build** suits a flat, cold profile. Its profile would have to be remade as the code changes.
-- `--gather-us 1000` still takes about a sixth off the frontend, for a millisecond of the deadline ([entry 48](48-fewer-wake-ups.md)).
+- `--gather-us 1000` still takes about a sixth off the frontend, for a millisecond of the deadline ([entry 48](048-fewer-wake-ups.md)).

@@ -1,6 +1,6 @@
 # What starting a fleet costs etcd
 
-**Problem.** With TLS, 950 nodes took 9 to 16 s to start and once 100 s, against 2 s for release 0.1 without it ([entry 68](68-real-machines-with-tls.md)).
+**Problem.** With TLS, 950 nodes took 9 to 16 s to start and once 100 s, against 2 s for release 0.1 without it ([entry 68](068-real-machines-with-tls.md)).
 
 ## What one node asked for
 We counted with etcd's own metrics, and profiled it. A server made one connection, two watches, three reads, one lease and five writes. Three of those were dear:

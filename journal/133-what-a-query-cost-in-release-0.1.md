@@ -40,7 +40,7 @@ also has metrics, stall detection and a dearer parity model, which the baseline 
 ## At a fixed rate
 
 These are runs of `tailcut bench`, whose checker also replays reconstructions. None had a violation. Each round ran `bb57ba8` twice,
-and the present code once as it is and once with [`--gather-us`](48-fewer-wake-ups.md).
+and the present code once as it is and once with [`--gather-us`](048-fewer-wake-ups.md).
 
 **Kestrel's rate:** 600 queries/s a frontend, a 32 ms model, `auto`, 38 processes on 8 cores. Heartbeats
 and the control plane's traffic are included.
@@ -53,7 +53,7 @@ and the control plane's traffic are included.
 
 That is 13% of a core for a frontend and 6% for a server. Each event wakes a sleeping process with
 cold caches, which is why a query costs about seven times what it does at saturation
-([journal 42](42-where-a-query-spends-its-time.md)). Gathering takes a sixth off the frontend's cost.
+([journal 42](042-where-a-query-spends-its-time.md)). Gathering takes a sixth off the frontend's cost.
 
 **Idle**, a frontend used 0.13, 0.19, 0.14 and 0.14% of a core, and a server 0.14, 0.16, 0.15 and 0.15%.
 
@@ -75,7 +75,7 @@ out of files. So a frontend can serve 25,000 queries/s, but plan on fewer.
 A frontend on two cores, a 224x224 colour model that costs next to nothing, the learned encoder on every group, and Poisson arrivals of
 synthetic JPEGs (quality 85, about 2 bits a pixel). Latency is in ms, from the first byte sent until the kernel has the answer. That includes
 the model server's 0.3 ms. The whole round trip in Python was 0.2 to 0.6 ms longer at p99, and up to 2.6 ms at 640x480. Every answer's
-probabilities were within 0.005 of Pillow's and NumPy's, and nothing was refused. "Before" is `d65d895`, and [journal 44](44-a-core-for-each-photo-worker.md) says what changed.
+probabilities were within 0.005 of Pillow's and NumPy's, and nothing was refused. "Before" is `d65d895`, and [journal 44](044-a-core-for-each-photo-worker.md) says what changed.
 
 | Photo | a second | cores used | p50 | **p99** | p99 before |
 |---|--:|--:|--:|--:|--:|
@@ -86,7 +86,7 @@ probabilities were within 0.005 of Pillow's and NumPy's, and nothing was refused
 | 4032x3024, 2.7 MB | 8 | 0.5 to 0.7 | 90, 71, 76 | 161, 137, 240 | 236, 150, 154 |
 
 Decoding is most of what is left, and two cores that are 60% busy make photos queue. Camera photos need about 45 cores for 600 a second, and no
-decoder changes that much ([journal 41](41-small-photos-first.md)): shrink them on the phone.
+decoder changes that much ([journal 41](041-small-photos-first.md)): shrink them on the phone.
 
 Two more scenarios ran on a Xeon that had other work, alternately too:
 

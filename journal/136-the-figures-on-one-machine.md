@@ -1,7 +1,7 @@
 # The figures on one machine, measured again
 
 The real-process figures in [BENCHMARKS.md](../BENCHMARKS.md) were of `4d51d4a`. Since then the frontend had changed, and the benchmark had
-[stopped repeating its images](75-every-input-is-new.md). They also came from a machine that lost up to 15% of its time to its neighbours.
+[stopped repeating its images](075-every-input-is-new.md). They also came from a machine that lost up to 15% of its time to its neighbours.
 
 ## How
 We measured `537aa8c`, with seeds 136201, 136202 and 136203. The order and the seeds were fixed beforehand, each run was made once, and none was dropped.
@@ -33,7 +33,7 @@ but `resend` gained as much on `batches` as `auto` did, so the credit may be the
 **`rack-loss` and `rollout` are 70 and 90 times worse than before.** One second holds nearly all of each `rack-loss` run's misses,
 and half or more of each `rollout` run's. About a quarter were late, and the rest refused. They are the only two here in which servers are killed and started again.
 They had 10 cores where they had had 15, beside `overload`. Our guess is that servers which load their models take those cores from the rest:
-[release 0.1](79-the-first-rounds-figures.md) missed 0.45% and 0.32% on five cores, and had one such second in three runs on 16. But the code changed too, and inputs no longer repeat,
+[release 0.1](079-the-first-rounds-figures.md) missed 0.45% and 0.32% on five cores, and had one such second in three runs on 16. But the code changed too, and inputs no longer repeat,
 so it might have been a regression.
 
 It was the cores. In turns on 16, seeds 138201 to 138203 ([rows](../benchmarks/results/sixteen-cores.jsonl)), queries missed of 576,000 were:

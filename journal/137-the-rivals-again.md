@@ -1,6 +1,6 @@
 # The rivals again: real inference, Envoy and Ray Serve
 
-**The problem.** The peers had only met release 0.1, and only on 30 servers. `photos.toml` had [missed 5% to 16%](97-a-photos-way.md)
+**The problem.** The peers had only met release 0.1, and only on 30 servers. `photos.toml` had [missed 5% to 16%](097-a-photos-way.md)
 with a deadline too short for the machine, and `auto` had not been set beside `resend` and `plain` there.
 
 **The method.** One series at `023b377`, on a 32-core AMD EPYC virtual machine. Its seeds and order were fixed beforehand, and it had 22 minutes, so

@@ -3,7 +3,7 @@
 All figures here are simulated, and are missed %.
 
 **Problem.** On an accelerator a job does not wait for a lane, but for the next batch. Routing by the emptiest server ignored that, and `auto` missed 0.12% on
-`batches`, against 0.073% for `resend` ([64](64-an-honest-benchmark.md)).
+`batches`, against 0.073% for `resend` ([64](064-an-honest-benchmark.md)).
 
 ## Routing by the next opening
 Every message from a server now says when one more job could start, and how many with it. A frontend adds what it has sent since, and picks the soonest.

@@ -1,7 +1,7 @@
 # Fewer wake-ups, and why they did not decide `kestrel-quarter`
 
 **Problem.** `kestrel-quarter` missed 0.038% against a target of 0.02%, with 70% of 32 cores busy. A query
-puts a process to sleep about eight times, clients included, and [that is where its CPU goes](42-where-a-query-spends-its-time.md).
+puts a process to sleep about eight times, clients included, and [that is where its CPU goes](042-where-a-query-spends-its-time.md).
 So we expected that fewer wake-ups would bring it under.
 
 ## What we tried
@@ -49,4 +49,4 @@ No run broke a promise. On the busy host, misses come in spells of seconds, with
 machine got 18 cores' worth of the 24 that it wanted, and much less during its spell, which a tenth off our cost would not have covered.
 The quiet host's two worst runs each had one bad second, on all frontends at once.
 
-Even that was not the whole of it. Every run here had [a lock in the benchmark](63-a-lock-in-the-benchmark.md), which we found afterwards.
+Even that was not the whole of it. Every run here had [a lock in the benchmark](063-a-lock-in-the-benchmark.md), which we found afterwards.

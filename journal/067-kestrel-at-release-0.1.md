@@ -10,7 +10,7 @@ The target is at most 0.1% missed, and the aim is 0.01%.
 The older `556d048`, taking turns with it on the same machines, missed 0.05% to 0.54%. On quiet machines that same older commit had missed 0.003% to 0.021%.
 So the machines decide this figure, and we have no full-size run of the final code on quiet ones.
 In all 36 runs, 270 million queries, every answer was checked and no promise was broken. In all of them a rack's servers
-[shared a lock](63-a-lock-in-the-benchmark.md) that the benchmark has since dropped.
+[shared a lock](063-a-lock-in-the-benchmark.md) that the benchmark has since dropped.
 
 | machines | commit | runs of `kestrel.toml` | missed | with no faults | met the target | met the aim |
 |---|---|--:|--:|--:|--:|--:|

@@ -3,14 +3,14 @@
 All figures here are simulated, and are missed % unless they say otherwise.
 
 **Problem.** Parity left at about 15 ms, before any answer was back, so it had to cover every query, and only servers labelled spare paid
-for it. With honest times ([64](64-an-honest-benchmark.md)) that missed 0.13% on `lean`, 0.15% on `no-spares` and 3.5% on `crowded`: worse than no parity.
+for it. With honest times ([64](064-an-honest-benchmark.md)) that missed 0.13% on `lean`, 0.15% on `no-spares` and 3.5% on `crowded`: worse than no parity.
 
 ## The options
 - **A fixed late time, for groups of one.** An earlier trial missed 0.008% on 20 servers, but 0.5% to 0.9% with a 45 ms model and up to 13% with
   crowding. Each of those would have needed a rule of its own.
 - **Thresholds,** as before: parity unless there is time to ask twice, shed between 90% and 97% busy. They are what lost 30 of 120 random workloads.
 - **Work out the odds** (f036889). Each plan is nothing, a copy at some age, or a seat in a group of some size between two ages, with some
-  heartbeat. From the [measured times](71-learning-real-times.md) we estimate its misses and its cost, and take the least of misses plus
+  heartbeat. From the [measured times](071-learning-real-times.md) we estimate its misses and its cost, and take the least of misses plus
   a price: 0.01% for one more inference a query (more as lanes get scarce), and 0.001% for one more heartbeat.
 
 We chose the last. Nobody tells it which case it is in:
@@ -52,7 +52,7 @@ The demo's parity model was remade meanwhile, and takes 1.06 inferences where it
 Real processes on a noisy machine missed much more: see [BENCHMARKS.md](../BENCHMARKS.md).
 
 ## Real uploads never repeat, and that costs something
-[An input that has no answer yet may reach two servers](81-poison.md), a silent one included. So a member whose parity is running is not also sent again.
+[An input that has no answer yet may reach two servers](081-poison.md), a silent one included. So a member whose parity is running is not also sent again.
 The workloads' images repeat, and one that has been answered is free of that limit, which flatters every table here. We ran f5573b2 once as it is, and once with
 `send_query` in the simulator drawing a new image for each query. Seeds 7201 to 7203:
 
@@ -74,7 +74,7 @@ These ran on working copies of f036889, and only the first row's loser is a comm
 
 | | with | without | seeds |
 |---|--:|--:|---|
-| [Servers kept for parity](74-batches.md) (718ea23), `batches` | 0.024 | 0.015 | 31-33 |
+| [Servers kept for parity](074-batches.md) (718ea23), `batches` | 0.024 | 0.015 | 31-33 |
 | One server in ten kept emptier, so that a late re-send runs fast, `crowded` | 0.133, 0.125, 0.133 | 0.145, 0.125, 0.146 | 1-3 |
 | Queues in order of deadline, so that late parity passes queries: random workloads 640077, 640097 | 0.96, 0.18 | 0.46, 0.083 | 1 |
 | Old reports fading to a server's average and not to nothing, `crowded` | 0.130 | 0.125 | 11-14 |
@@ -82,7 +82,7 @@ These ran on working copies of f036889, and only the first row's loser is a comm
 | Letting precautions queue like any job: 710025, 710055, 710080 | 0.36, 1.9, 0.16 | 0.16, 1.1, 0.097 | 1 |
 | Gambling on longer queues in place of refusing: 710091, 710108 | 1.1, 2.1 | 0.74, 1.3 | 1 |
 
-A copy and a seat together once helped long tails ([22](22-when-to-rebuild.md)). That is no longer allowed: [an input may reach two servers](81-poison.md).
+A copy and a seat together once helped long tails ([22](022-when-to-rebuild.md)). That is no longer allowed: [an input may reach two servers](081-poison.md).
 
 ## What we guessed wrong
 - **That late parity would need priority at the servers.** It made things worse: the queries that it passed were turned away.

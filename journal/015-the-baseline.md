@@ -22,7 +22,7 @@ The bar was 0.1% and a third of `plain`.
 ## What it got wrong
 
 `slice` flatters it. The first simulation of the other workloads (just before the routing fix in
-[entry 20](20-routing.md)) showed where the work was:
+[entry 20](020-routing.md)) showed where the work was:
 
 | workload | simulated | cause |
 |---|---|---|

@@ -1,7 +1,7 @@
 # What gave out first was a lock in the benchmark
 
 **Problem.** One machine stopped coping with a larger share of Kestrel at about 80% of its CPU, and we had written
-that CPU gives out first. [Entry 48](48-fewer-wake-ups.md) spent its effort on that.
+that CPU gives out first. [Entry 48](048-fewer-wake-ups.md) spent its effort on that.
 
 ## How we knew better
 Two runs did not fit together. An eighth of Kestrel on eight cores, nearly all busy, missed 0.001%. But 40% of it on 32 cores missed 1.07%,

@@ -59,7 +59,7 @@ Bold is better than `auto`. The worst frontend missed 5.3% in `kestrel-uneven`, 
 - **`slice` was flattered.** It missed 0.0014% on seed 1 when parity cost 1, and 0.010% at 1.45.
 - **With no spares it sends no parity, and is still worse than `resend`.**
 - **Where extra work slows the rest, or takes a server's only lane, it is worse than doing nothing.**
-- Figures from before this entry, [the sweep](26-the-sweep.md) among them, are for a `parity_cost` of 1.
+- Figures from before this entry, [the sweep](026-the-sweep.md) among them, are for a `parity_cost` of 1.
 
 ```sh
 benchmarks/matrix.py run slice unkind --mode sim --policies auto,resend,hedge,plain,coded --seeds 6401,6402,6403 --out runs/a.jsonl

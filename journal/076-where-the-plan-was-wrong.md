@@ -2,12 +2,12 @@
 
 Figures are simulated, and are missed %. Those for single workloads are one run each, on working copies that had several changes at once.
 
-**Problem.** `auto` lost about 10 of 120 [random workloads](65-random-workloads.md), and [we thought](72-one-rule-for-redundancy.md#still-missed) that it feared parity too much.
+**Problem.** `auto` lost about 10 of 120 [random workloads](065-random-workloads.md), and [we thought](072-one-rule-for-redundancy.md#still-missed) that it feared parity too much.
 We printed each plan's forecast beside the history of every missed query. That guess was mostly wrong: the plan's inputs were bad.
 
 | What the traces showed | The mending | Seed: before, after |
 |---|---|---|
-| Albums piled into one batch | [A toll](77-small-batches-and-familiar-servers.md) | 730074: 0.12, 0.019 |
+| Albums piled into one batch | [A toll](077-small-batches-and-familiar-servers.md) | 730074: 0.12, 0.019 |
 | Bursts swung a median of 64 samples between 12 and 33 ms, and were counted again in the shape | The median follows at once only what is beyond its own noise | 730074: 0.41, 0.12 |
 | Refusals lowered a ceiling, and with nothing spent nothing could raise it. One lane made work 17 times dearer, needed or not | Queries that find no room are counted, and each plan is charged for them at the tenth power of its load | 800022: 2.5, 0.96 |
 | The same for queries that queued and were late | They count too | 830029: 1.05, 0.57 |

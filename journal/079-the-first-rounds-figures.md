@@ -1,7 +1,7 @@
 # The first round's figures
 
 This was the benchmarks page of release 0.1, and is kept whole. Its runs charged a parity query as one inference, which
-[flattered them](64-an-honest-benchmark.md), and its commands are that release's. [BENCHMARKS.md](../BENCHMARKS.md) has the present results.
+[flattered them](064-an-honest-benchmark.md), and its commands are that release's. [BENCHMARKS.md](../BENCHMARKS.md) has the present results.
 
 The main number is **missed**: the share of queries with no answer by the 60 ms deadline, refusals included. **Good** is the
 share answered on time with the model's own label, so guessing cannot improve it. **Work** is inferences per query.
@@ -85,7 +85,7 @@ In `overload`, measured earlier, the baseline gave 6,770 answers in the surge's 
 - **Half-idle servers, or inference that can be aborted:** copying nearly every query gives more right labels, for twice the work.
 
 That is simulated: see [benchmarks/sweep.md](../benchmarks/sweep.md). When losses come together, as in `storm`, the `slots` code
-[misses about a quarter of what `parity` does](29-parity-or-slots.md).
+[misses about a quarter of what `parity` does](029-parity-or-slots.md).
 
 ## Kestrel's size
 **On 48 machines,** 950 processes served 120,000 queries a second. The machines decide the figure, as the first table shows: in turns on the noisiest,
@@ -94,7 +94,7 @@ Power loss, a partition, packet loss and skewed clocks broke no promise.
 [benchmarks/kestrel.md](../benchmarks/kestrel.md) has every run, and [benchmarks/growth.md](../benchmarks/growth.md) what grows with the fleet.
 
 **One 32-core machine holds 45% of Kestrel** at 0.1%, and held half in the one run that we made. These are of `c942a36`, which took
-[a lock out of the benchmark](63-a-lock-in-the-benchmark.md). With that lock, 40% missed 1.07%.
+[a lock out of the benchmark](063-a-lock-in-the-benchmark.md). With that lock, 40% missed 1.07%.
 
 | share of Kestrel | queries/s | processes | missed, % | cores busy |
 |---|--:|--:|--:|--:|
@@ -104,10 +104,10 @@ Power loss, a partition, packet loss and skewed clocks broke no promise.
 | 50% | 60,000 | 475 | 0.019 | 90% |
 
 CPU is what runs out next, at 450 us a query before the clients. We tried no larger share. The host stole under 0.1% of the CPU, and that matters:
-with 4% to 31% stolen, and the lock still in, the quarter [missed 1% to 41%](48-fewer-wake-ups.md#what-we-guessed-wrong).
+with 4% to 31% stolen, and the lock still in, the quarter [missed 1% to 41%](048-fewer-wake-ups.md#what-we-guessed-wrong).
 The larger shares are `kestrel-quarter.toml` with its servers, frontends, racks and rate scaled up.
 
-**Simulated** ([how close that is to real processes](24-the-simulator.md)), on one core each:
+**Simulated** ([how close that is to real processes](024-the-simulator.md)), on one core each:
 
 | | missed, target | missed, % | wall time, s (target) | peak memory | |
 |---|--:|--:|--:|--:|---|
@@ -126,8 +126,8 @@ frontend frozen, a member of etcd killed, and a rollout. Resident MB of the medi
 | servers † | 47.6 (48.1) | 49.4 (51.4) | 50.4 (51.9) | 50.7 (52.2) | 50.9 (52.4) | 51.3 (53.0) | 51.4 (53.0) |
 
 A frontend steps up by 3 MB the first time that it is frozen, as its clients open more connections, and the median follows as more of them have been.
-[That is not a leak](49-the-creep-that-was-not-a-leak.md): after 97 freezes the largest heap was 6.5 MB. Servers
-[give a model's memory back](43-memory-that-was-not-given-back.md), and gained 0.7 MB in the second quarter of an hour.
+[That is not a leak](049-the-creep-that-was-not-a-leak.md): after 97 freezes the largest heap was 6.5 MB. Servers
+[give a model's memory back](043-memory-that-was-not-given-back.md), and gained 0.7 MB in the second quarter of an hour.
 This run had four cores of a busy machine, and 97% of its misses were late responses. Two earlier ones missed 0.023% and 0.016%.
 
 ## How many spares do I need?

@@ -27,7 +27,7 @@ The first freeze costs a step, and the other eleven next to nothing. So a fronte
 connections that it has held at once, which `--max-connections` bounds. It stays when they close, since glibc keeps it for the next ones.
 
 ## What we left alone
-We could take an idle connection's buffers away, and trim the heap [as servers do](43-memory-that-was-not-given-back.md). The first
+We could take an idle connection's buffers away, and trim the heap [as servers do](043-memory-that-was-not-given-back.md). The first
 risks dropping a request that is half read, and the second holds `malloc`'s lock against the thread that serves queries. We built neither,
 for 3 MB. The soak now reports heaps and open files too.
 

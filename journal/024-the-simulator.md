@@ -29,7 +29,7 @@ benchmarks/matrix.py run slice storm --policies plain,parm,auto --seeds 7101,710
 
 ## What it does not model
 - **CPU time and the machine's pauses.** No simulated response here was late. Real `calm` missed up to 0.025% with no fault at all,
-  and [at full size](67-kestrel-at-release-0.1.md) `auto` missed 2 to 18 times the forecast on quiet machines, and up to about 200 times on noisy ones. Below about 0.01%, read it as a lower bound.
+  and [at full size](067-kestrel-at-release-0.1.md) `auto` missed 2 to 18 times the forecast on quiet machines, and up to about 200 times on noisy ones. Below about 0.01%, read it as a lower bound.
 - **The network,** beyond delay in order: no lost packets, no bandwidth, no pause of a whole host. At full size `resend` missed
   twice its forecast.
 - **The control plane.** Membership is fixed, etcd never fails, and a rollout is a timetable.

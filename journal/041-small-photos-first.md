@@ -43,7 +43,7 @@ so, which broke the client's next request. It now says `connection: close`.
 ## What did not
 
 The round trip's p99 was under 5 ms only for 256x256 photos, and only in some runs
-([entry 44](44-a-core-for-each-photo-worker.md) did better). Decoding and resizing are most of the CPU and keep two
+([entry 44](044-a-core-for-each-photo-worker.md) did better). Decoding and resizing are most of the CPU and keep two
 cores half busy, so photos queue. On a busy machine, three runs each, we tried real-time priority for the
 runtime's thread (p99 8.5-12.8 ms), idle priority for all photos (12.7-21.5) and a `malloc` that keeps its
 memory (6.6-10.2), against 6.3-12.5 unchanged, and kept none. Two loops of our own, 6% of the profile,

@@ -1,6 +1,6 @@
 # Kestrel on real machines: the design held, and the neighbours did not
 
-[Entry 67](67-kestrel-at-release-0.1.md) has all the figures.
+[Entry 67](067-kestrel-at-release-0.1.md) has all the figures.
 
 ## What we feared
 
@@ -43,4 +43,4 @@ reached along the ring for stand-ins, and after five seconds they missed next to
 Later code missed 20 times as much on other machines, so we ran `556d048` and the final `f95f7dc` in turns on a third set, which turned noisy after we had picked its quietest.
 The old code missed 0.05% to 0.54% there and the final 0.11% to 0.25%, each winning two pairs of four, and a run with no faults missed 0.35%.
 So the machines are enough to explain the rise, but such noise would hide a small regression, and `f95f7dc` has not met the target at full size (`f65ff14`, with the same path for a query, did in three runs of three).
-All of these runs had [a lock in the benchmark](63-a-lock-in-the-benchmark.md).
+All of these runs had [a lock in the benchmark](063-a-lock-in-the-benchmark.md).

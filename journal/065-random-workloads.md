@@ -35,7 +35,7 @@ No one key explains them. The widest gaps were to `hedge`, on fleets with few sp
 
 ## What it does not show
 In 26 of the 120, even the best policy missed over 1%. There a loss
-needs a gap of half a percent. The draw is simulated, so it has none of [what the simulator leaves out](24-the-simulator.md).
+needs a gap of half a percent. The draw is simulated, so it has none of [what the simulator leaves out](024-the-simulator.md).
 
 ## `plan` counts servers
 It used to add spares to the workload's `servers`, so its best possible answer was "none", however many of those were idle. It now

@@ -22,7 +22,7 @@ is no hot spot, and what is left is the price of a message on a virtual machine.
 - **Tuning the core or the HTTP parser.** No function is worth 2%.
 - **Gathering messages for a fraction of a millisecond**, in the frontend or in the server. At 600 queries
   a second there is nothing to gather, and it would spend the deadline. We built it later, as an
-  option: see [entry 48](48-fewer-wake-ups.md).
+  option: see [entry 48](048-fewer-wake-ups.md).
 
 A frontend at Kestrel's rate uses 14% of a core, and fewer, busier frontends cost less for each query.
 

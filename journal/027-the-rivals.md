@@ -16,7 +16,7 @@ been answered, so it copies every one that the servers have room for.
 | 10 ms later | 0.210% | 0.209% |
 | 16 ms later (never in time) | 0.301% | 0.301% |
 
-After admission stopped refusing in short bursts ([entry 23](23-the-budget-and-overload.md)), the
+After admission stopped refusing in short bursts ([entry 23](023-the-budget-and-overload.md)), the
 best on `slice` was 0.11%, with `auto`'s own limits of 90% and 97%. But the sweep showed that setting
 missing 0.35-1.0% at 85% load, worse than no hedging at all. Its copies now stop between 80% and 90%:
 0.13% on `slice`, and 0.25% at 85% load, where `plain` misses 0.30%. It is not held to the 25% budget,

@@ -41,7 +41,7 @@ only at nice 19 can the photos not be told from the noise. The price is that pho
 other processes keep the core busy. Large tensors have a pool of their own at nice 5, because they
 are parsed against a deadline and must not queue behind a photo.
 
-Photos have since gone back to nice 5 ([why](41-small-photos-first.md)).
+Photos have since gone back to nice 5 ([why](041-small-photos-first.md)).
 
 To repeat the other rows, change `NICENESS`, or call the job at the top
 of `Workers::run`. That last variant was never committed.

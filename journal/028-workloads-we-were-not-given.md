@@ -29,7 +29,7 @@ over two seeds of 25 s, at commit `ec8f750`.
 
 ## What it changed
 
-- The long-tailed model showed a gap between parity and copying ([entry 22](22-when-to-rebuild.md)).
+- The long-tailed model showed a gap between parity and copying ([entry 22](022-when-to-rebuild.md)).
 - 64 quiet frontends each asked for their fastest pulses, 9.6 a query in all. Halving that rate
   halved the messages, and `night` still misses only 0.004%.
 

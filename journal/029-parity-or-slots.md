@@ -2,7 +2,7 @@
 
 Both send one extra query for a group of four, to the same small network. `parity` is an erasure code: its decoder needs the other
 three outputs, so it covers one loss. `slots` gives an output for each member, so it covers any number, and is really a cheap backup
-model. Their labels are about equally good ([entry 32](32-accuracy-and-confidence-measured.md)). What does the second loss cost?
+model. Their labels are about equally good ([entry 32](032-accuracy-and-confidence-measured.md)). What does the second loss cost?
 
 `auto` at `f62860d`, median (range) of seeds 7101 to 7103, no violations. The real runs had 4 cores each of a busy machine, side by
 side, or 8 in turn for `uneven`. Noise hits them, so the simulator's figure is beside each.

@@ -3,7 +3,7 @@
 All figures here are simulated.
 
 **Problem.** Each frontend kept to the servers nearest to it on the ring. Hot frontends have neighbouring names, so one stretch filled while a third of
-the fleet was idle: `kestrel-uneven` missed 0.68%, and its worst frontend 5.3% ([64](64-an-honest-benchmark.md)).
+the fleet was idle: `kestrel-uneven` missed 0.68%, and its worst frontend 5.3% ([64](064-an-honest-benchmark.md)).
 
 ## The options
 - **Shuffle the frontends once.** That leaves it to luck which are neighbours.

@@ -10,7 +10,7 @@ same at 3%.
 ## What we chose
 
 The floor is 60%, or four fifths of the held-out figure if that is more. The second part stays because a
-fall from 95% to 65% is a shift that [the operator must hear of](50-catching-a-shift.md).
+fall from 95% to 65% is a shift that [the operator must hear of](050-catching-a-shift.md).
 
 | Below it | Parity | It recovers |
 |---|---|---|

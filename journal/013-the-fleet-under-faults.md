@@ -21,7 +21,7 @@ are its canary.
 
 **What the misses are.** Nearly all are late responses in one or two bursts a run. Cutting the rack off cost 0 to 15 queries, and
 killing it 0 to 46. Its *return* cost 150, 165 and 218 in three of the six runs, and at most 8 in the others. Six servers then start
-at once on the cores that the frontends use, which I take to be the cause, as with [loading](11-rollouts-are-data.md). The other
+at once on the cores that the frontends use, which I take to be the cause, as with [loading](011-rollouts-are-data.md). The other
 bursts fall in seconds with no event in them, and I did not find their cause. One of them, 74 queries in the last second, puts the
 first rolling restart above every calm run; the other two are at or below the best calm run.
 

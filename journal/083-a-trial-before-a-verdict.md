@@ -54,4 +54,4 @@ A trial now waits until no other server has died for a second, and a death durin
   leaves no time for a second. That still failed the audit's rule. Now failures are remembered, so the retry can ask the second server.
 
 ## What we guessed wrong
-That [counting losses](81-poison.md) could be the verdict as well as the limit. The limit must act on any doubt, and the verdict on none.
+That [counting losses](081-poison.md) could be the verdict as well as the limit. The limit must act on any doubt, and the verdict on none.

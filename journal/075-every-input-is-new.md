@@ -2,7 +2,7 @@
 
 Figures are simulated, and are missed %.
 
-**Problem.** Workloads repeated their images. An input that has been answered is free of [the two-server rule](81-poison.md), so most queries could try a third
+**Problem.** Workloads repeated their images. An input that has been answered is free of [the two-server rule](081-poison.md), so most queries could try a third
 server, which a real upload never can. On seeds 7501 to 7505 that made `slice`, `storm` and `night` look about three times better than they were.
 
 ## Making them new (010016e)
@@ -16,7 +16,7 @@ We meant only to teach the plan that a member has no third server. Traces of the
 late, or whose group had lost two. The parity's server has had that input already, so the query can be sent again *there* and still reach only two.
 It must find a free lane: on a batch server it would otherwise wait behind its own parity. The plan now counts on that re-send, except where that server stalls too.
 
-Means of seeds 7501 to 7505, or 7520 for `night`. The last columns have entries [76](76-where-the-plan-was-wrong.md) and [77](77-small-batches-and-familiar-servers.md) too.
+Means of seeds 7501 to 7505, or 7520 for `night`. The last columns have entries [76](076-where-the-plan-was-wrong.md) and [77](077-small-batches-and-familiar-servers.md) too.
 Rows: [new-inputs.jsonl](../benchmarks/results/new-inputs.jsonl).
 
 | | limit | repeats, 010016e | new, 010016e | new, d078a6c (worst) | heartbeats a query, before and after |

@@ -36,7 +36,7 @@ pulses cost next to nothing.
 
 So the rule is a rate, not an interval: **a frontend asks for at most 1,000 pulses a second**, shared
 among the servers that it has jobs on, and no oftener than two to a slack. That is one a query at
-Kestrel's peak, and it cannot grow with the fleet. Servers now send some [a little early](48-fewer-wake-ups.md), which adds 7%.
+Kestrel's peak, and it cannot grow with the fleet. Servers now send some [a little early](048-fewer-wake-ups.md), which adds 7%.
 
 ## Slow servers
 

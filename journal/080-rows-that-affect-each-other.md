@@ -1,7 +1,7 @@
 # Batching only what the graph shows to be safe
 
 **Problem.** An outside audit found one tenant changing another's `exact` answer. Dynamic quantisation
-gives a batch one scale. [Entry 40](40-batching-and-the-runtime.md) knew that, and tested for it with eight
+gives a batch one scale. [Entry 40](040-batching-and-the-runtime.md) knew that, and tested for it with eight
 probes. Behind a ReLU6 all eight saturate, so they share a scale alone too, and only dim images show the
 difference. `Quantised` in `harness/odd_models.py` is such a model. On release 0.1 its scores were off by
 0.008, and behind a backend that batches, 24 of 64 answers were wrong.

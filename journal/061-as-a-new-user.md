@@ -49,7 +49,7 @@ Each is one run. The commands for many machines ran on one, with one etcd and a 
 The errors were right: with no `--mean`, and then with one on the 0-1 scale, each named the fix.
 
 ## Misspelt parameters
-[The audit](60-the-audit.md) found that `exact_onyl` was ignored. Refusing every unknown name would
+[The audit](060-the-audit.md) found that `exact_onyl` was ignored. Refusing every unknown name would
 break clients that add parameters for other servers, and a warning in our log would never reach the
 one who made the slip. So a name within two edits of one of ours, apart from case and punctuation, is
 refused with the right one. That also catches `timeout_ms`. The price is that another server's
