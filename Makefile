@@ -4,8 +4,8 @@ PYTHON ?= python3
 IMAGE ?= tailcut
 BIN := .venv/bin
 PHOTO_DEMO := .venv/demo-photos
-# Release 0.1.0, from which upgrades are tested.
-PREVIOUS := bc3ff6e
+# Release 0.2.0, from which upgrades are tested.
+PREVIOUS := b62e2ee
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
 SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
@@ -124,7 +124,7 @@ $(BIN)/cargo-deny:
 # It shares target/ with this release, so that only its own crates are compiled.
 .venv/previous/$(PREVIOUS): | .venv/demo.installed
 	rm -rf $(@D) && mkdir $(@D)
-	git archive $(PREVIOUS) Cargo.toml Cargo.lock crates demo workloads | tar -xm -C $(@D)
+	git archive $(PREVIOUS) Cargo.toml Cargo.lock crates lab demo workloads | tar -xm -C $(@D)
 	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target
 	mv $(@D)/bin/tailcut $(BIN)/tailcut-previous
 	@touch $@

@@ -66,7 +66,7 @@ def test_floats_travel_as_pixels_if_that_changes_no_bit(start_fleet, tmp_path):
             assert is_packed == (kind != "off the grid"), kind
 
 
-def test_a_server_of_the_previous_release_still_gets_floats(nodes, previous, tmp_path):  # noqa: F811
+def test_a_server_of_the_previous_release_gives_the_same_answers(nodes, previous, tmp_path):  # noqa: F811
     nodes.run("deploy", mirror(tmp_path / "bundle"))
     nodes.start("server", f"--listen={ANY_PORT}", program=previous).ready()
     with Triton(nodes.frontend(), "http") as triton:

@@ -31,23 +31,18 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
     up, down = map(json.loads, printed.splitlines())
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
-        assert list(roll["releases"].values()) == [6, 6] and "0.1.0" in roll["releases"]
+        assert list(roll["releases"].values()) == [6, 6] and "0.2.0" in roll["releases"]
 
 
-def test_status_and_deploy_name_the_nodes_that_are_too_old_for_a_bundle(nodes, previous, tmp_path):
+def test_status_names_the_release_of_each_node(nodes, previous):
     nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
     nodes.server("--name=fresh").ready()
     nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
 
     status = nodes.run("status").stdout
-    assert "release 0.1.0 on stale" in status and "on fresh" in status
+    assert "release 0.2.0 on stale" in status and "on fresh" in status
     listed = [line.split() for line in nodes.run("status", "--nodes").stdout.splitlines()]
-    assert {line[1]: line[-1] == "0.1.0" for line in listed} == {"fresh": False, "stale": True}
-    newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=2)
-    for said in [status, nodes.run("deploy", newer).stderr]:
-        assert "format 2 do not load on the older tailcut of stale" in said
-    stopped = nodes.run("rollout", "start", "3", check=False)
-    assert stopped.returncode and "stale could not load it" in stopped.stdout + stopped.stderr
+    assert {line[1]: line[-1] == "0.2.0" for line in listed} == {"fresh": False, "stale": True}
 
 
 def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
@@ -81,12 +76,12 @@ def test_settings_survive_the_previous_release_and_it_reads_what_we_wrote(
     nodes.start("frontend", *ports, "--name=stale", program=previous).ready()
 
     settings = ["--default-deadline-ms=90", "--place-on=here"]
-    assert "upgrade stale" in nodes.run("configure", "fashion", *settings).stderr
-    assert "still runs on stale" in nodes.run("undeploy", "shoes", "--force").stderr
-    assert "cannot mirror" in nodes.run("rollout", "start", "2", "--mirror", check=False).stderr
+    nodes.run("configure", "fashion", *settings)
+    nodes.run("undeploy", "shoes", "--force")
     # Only the old frontend is there to carry this out.
     nodes.run("rollout", "start", "2", "--hold-s=1", "--detach")
     wait_until(lambda: "rolled out 1 -> 2" in old("status"), "the rollout")
     nodes.run("undeploy", "fashion/1")
     assert "rolled out 2 -> 3" in old("rollout", "start", "3", "--hold-s=0")
-    assert "default deadline 90 ms; placed on here" in nodes.run("status").stdout
+    for status in [old("status"), nodes.run("status").stdout]:
+        assert "default deadline 90 ms; placed on here" in status and "shoes" not in status
