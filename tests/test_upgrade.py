@@ -43,6 +43,11 @@ def test_status_names_the_release_of_each_node(nodes, previous):
     assert "release 0.2.0 on stale" in status and "on fresh" in status
     listed = [line.split() for line in nodes.run("status", "--nodes").stdout.splitlines()]
     assert {line[1]: line[-1] == "0.2.0" for line in listed} == {"fresh": False, "stale": True}
+    newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=3)
+    for said in [status, nodes.run("deploy", newer).stderr]:
+        assert "format 3 do not load on the older tailcut of stale" in said
+    stopped = nodes.run("rollout", "start", "3", check=False)
+    assert stopped.returncode and "stale could not load it" in stopped.stdout + stopped.stderr
 
 
 def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):

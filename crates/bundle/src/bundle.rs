@@ -12,7 +12,7 @@ use tailcut_core::{Digest, Role};
 use crate::code::Scheme;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE};
-use crate::{Graph, PhotoError, onnx, photo};
+use crate::{Graph, Photo, PhotoError, onnx};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
@@ -108,10 +108,15 @@ impl Bundle {
         &self.dir
     }
 
-    /// Turns a JPEG or PNG file into one row for the model. A large photo takes tens of
+    /// Reads the header of a JPEG, PNG or WebP file.
+    pub fn photo<'a>(&'a self, file: &'a [u8]) -> Result<Photo<'a>, PhotoError> {
+        Photo::open(file, &self.manifest.input)
+    }
+
+    /// Turns such a file into one row for the model. A large photo takes tens of
     /// milliseconds, so keep this off any thread that has deadlines.
     pub fn input_from_photo(&self, file: &[u8]) -> Result<Bytes, PhotoError> {
-        photo::to_row(file, &self.manifest.input)
+        self.photo(file)?.decode()
     }
 
     /// Reads a file that the manifest lists. It is checked on every read, because the disk can

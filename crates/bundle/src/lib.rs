@@ -34,7 +34,7 @@ pub use library::python_prefixes;
 pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
-pub use photo::{PhotoError, is_small_photo};
+pub use photo::{Photo, PhotoError};
 pub use runtime::{Device, Interrupter, Provider, Runtime, RuntimeError};
 pub use scores::top_class;
 pub use tailcut_core::Output;

@@ -11,9 +11,9 @@ pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
 pub const PARITY_FILE: &str = "parity.onnx";
 
-/// The newest manifest format that this build reads. Format 2 may hold what a reader of format 1
+/// The newest manifest format that this build reads. Each may hold what a reader of the one before
 /// would overlook, and so serve wrongly.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 const MAX_SIDE: usize = 4096;
 const MAX_CLASSES: usize = 1 << 20;
@@ -55,6 +55,10 @@ pub struct InputSpec {
     pub std: Vec<f32>,
     #[serde(default)]
     pub resize: Resize,
+    /// A large JPEG is decoded at a half, a quarter or an eighth of its size: the smallest that
+    /// leaves each side this many pixels. Without it, every photo is decoded in full.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reduce_to: Option<u32>,
     /// Nobody said how the model scales pixels, so a photo cannot be turned into a row.
     #[serde(default)]
     pub tensors_only: bool,
@@ -390,6 +394,7 @@ impl InputSpec {
             );
         }
         require!(self.std.iter().all(|&std| std > 0.0), "`input.std` must be above 0");
+        require!(self.reduce_to != Some(0), "`input.reduce_to` must be above 0");
         Ok(())
     }
 }

@@ -9,6 +9,7 @@ from pathlib import Path
 import onnx
 
 from .errors import Unusable
+from .images import reduce_to
 from .model import Model
 
 MANIFEST_FILE = "manifest.json"
@@ -71,7 +72,7 @@ def _write(
     coding: dict,
 ) -> None:
     manifest = {
-        "format": 2,
+        "format": 3,
         "model": name,
         "version": version,
         "input": {
@@ -82,6 +83,7 @@ def _write(
             "mean": model.mean,
             "std": model.std,
             "resize": model.resize,
+            "reduce_to": reduce_to(model.image_shape),
         },
         **model.outputs.spec(labels),
         "files": {file: sha256(content) for file, content in files.items()},

@@ -6,12 +6,14 @@ import os
 from pathlib import Path
 
 import numpy as np
-from PIL import Image, ImageOps
+from PIL import ExifTags, Image, ImageOps
 
 from .errors import Unusable
 
-SUFFIXES = (".jpg", ".jpeg", ".png")
+SUFFIXES = (".jpg", ".jpeg", ".png", ".webp")
 RESIZES = ("squeeze", "crop")
+# For each EXIF orientation, whether the upright photo runs backwards across and down.
+BACKWARDS = {2: (1, 0), 3: (1, 1), 4: (0, 1), 6: (1, 0), 7: (1, 1), 8: (0, 1)}
 CACHE_BYTES = 1 << 30
 """Decoded images are kept up to this size. The rest are read from disk each time."""
 
@@ -102,13 +104,38 @@ class Images:
             if (1, *source.shape) == self.shape and self.resize == "squeeze":
                 return source[None]
             image = Image.fromarray(source)
+            size, reduction, corner = image.size, 1, (0.0, 0.0)
         else:
-            with Image.open(source) as file:
-                image = ImageOps.exif_transpose(file)
+            image, size, reduction, corner = read_upright(source, reduce_to(self.shape))
         image = image.convert("L" if channels == 1 else "RGB")
-        box = middle(image.size, (width, height)) if self.resize == "crop" else None
+        kept = middle(size, (width, height)) if self.resize == "crop" else (0, 0, *size)
+        box = [start + edge / reduction for start, edge in zip(2 * corner, kept, strict=True)]
         image = image.resize((width, height), Image.Resampling.BILINEAR, box)
         return np.atleast_3d(image).transpose(2, 0, 1)
+
+
+def reduce_to(shape: tuple[int, int, int]) -> int:
+    """The fewest pixels that decoding a large JPEG may leave on a side: never below what a crop is
+    cut from, and with room to spare for a small model."""
+    return max(max(shape[1:]) * 8 // 7, 256)
+
+
+def read_upright(
+    path: Path, least: int
+) -> tuple[Image.Image, tuple[int, int], float, tuple[float, float]]:
+    """A photo, its upright size in the file, how many times smaller it was decoded, and where in
+    the result it begins: a reduced side is rounded up, and turning can bring that end first."""
+    with Image.open(path) as file:
+        if file.mode.startswith("I"):
+            raise ValueError("frontends refuse 16-bit greys, which Pillow would clip")
+        size, drafted = file.size, file.draft(None, (least, least))
+        reduction = size[0] / drafted[1][2] if drafted else 1
+        file.load()
+        orientation = file.getexif().get(ExifTags.Base.Orientation)
+        image = ImageOps.exif_transpose(file)
+    size = size[::-1] if orientation in (5, 6, 7, 8) else size
+    spare = np.subtract(image.size, np.divide(size, reduction))
+    return image, size, reduction, tuple(spare * BACKWARDS.get(orientation, (0, 0)))
 
 
 def middle(size: tuple[int, int], target: tuple[int, int]) -> tuple[float, float, float, float]:

@@ -70,6 +70,8 @@ pub fn describe(session: &Session, args: &Args) -> Result<InputSpec> {
         mean: or(&args.mean, 0.0),
         std: or(&args.std, 1.0),
         resize: args.resize.unwrap_or_default(),
+        // As in training: never below what a crop is cut from, and with room to spare for a small model.
+        reduce_to: Some((height.max(width) * 8 / 7).max(256) as u32),
         tensors_only: datatype == Datatype::Fp32 && !is_scaled,
     })
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use super::{DatasetError, Images, Split, entries, name};
 use crate::manifest::OutputSpec;
 
-const EXTENSIONS: [&str; 3] = ["jpg", "jpeg", "png"];
+const EXTENSIONS: [&str; 4] = ["jpg", "jpeg", "png", "webp"];
 
 pub(super) fn open(
     dir: &Path,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use image::metadata::Orientation;
 
 use crate::manifest::InputSpec;
-use crate::{Bundle, photo};
+use crate::{Bundle, Photo, photo};
 
 /// Which part of a data set to read, where it has parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,8 +63,8 @@ impl Dataset {
         let dataset =
             Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) };
         if dataset.is_empty() {
-            let problem = "it holds no images\nhint: pass a folder of JPEG or PNG files, or of \
-                           IDX files such as `t10k-images-idx3-ubyte.gz`";
+            let problem = "it holds no images\nhint: pass a folder of JPEG, PNG or WebP files, \
+                           or of IDX files such as `t10k-images-idx3-ubyte.gz`";
             return Err(DatasetError::new(dir, problem));
         }
         Ok(dataset)
@@ -85,12 +85,15 @@ impl Dataset {
     pub fn input(&self, index: usize) -> Result<Bytes, DatasetError> {
         match &self.images {
             Images::Idx(images) => {
-                Ok(photo::fit(images.get(index), Orientation::NoTransforms, &self.input))
+                let image = images.get(index);
+                let size = (image.width(), image.height());
+                Ok(photo::fit(image, size, 1, Orientation::NoTransforms, &self.input))
             }
             Images::Photos(paths) => {
                 let path = &paths[index];
                 let file = fs::read(path).map_err(|error| DatasetError::new(path, error))?;
-                photo::to_row(&file, &self.input).map_err(|error| DatasetError::new(path, error))
+                let row = Photo::open(&file, &self.input).and_then(|photo| photo.decode());
+                row.map_err(|error| DatasetError::new(path, error))
             }
         }
     }

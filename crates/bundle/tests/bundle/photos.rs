@@ -6,7 +6,7 @@ use image::codecs::jpeg::JpegEncoder;
 use image::{DynamicImage, GrayImage, ImageEncoder, ImageFormat, Rgb, RgbImage};
 use rand::{Rng, SeedableRng};
 use serde_json::json;
-use tailcut_bundle::{Bundle, PhotoError, is_small_photo};
+use tailcut_bundle::{Bundle, PhotoError};
 
 use crate::{Scratch, assert_refused, bytes_of};
 
@@ -14,6 +14,8 @@ use crate::{Scratch, assert_refused, bytes_of};
 const PILLOW_GREY: [u8; 12] = [44, 67, 87, 104, 96, 116, 134, 151, 143, 162, 180, 197];
 const PILLOW_RGB: [u8; 18] =
     [47, 123, 198, 47, 123, 198, 74, 74, 74, 178, 178, 178, 81, 119, 120, 118, 127, 127];
+
+const FORMATS: [ImageFormat; 3] = [ImageFormat::Jpeg, ImageFormat::Png, ImageFormat::WebP];
 
 fn pattern() -> RgbImage {
     RgbImage::from_fn(50, 37, |x, y| Rgb([x * 5, y * 7, x * y].map(|value| value as u8)))
@@ -116,13 +118,33 @@ fn a_bomb_is_refused_from_its_header() {
 }
 
 #[test]
-fn a_photo_is_small_by_its_pixels_and_not_only_its_bytes() {
-    for format in [ImageFormat::Jpeg, ImageFormat::Png] {
-        let small = file(pattern(), format);
-        assert!(is_small_photo(&small));
-        assert!(!is_small_photo(&small[..20]));
-        assert!(!is_small_photo(&file(GrayImage::new(2000, 1000), format)));
+fn a_photo_is_slow_to_decode_by_its_pixels_and_not_only_its_bytes() {
+    let bundle = taking([1, 3, 4]);
+    for format in FORMATS {
+        let time = |file: &[u8]| bundle.photo(file).map(|photo| photo.decoding_time());
+        let (mut small, blank) =
+            (file(pattern(), format), file(GrayImage::new(2000, 1000), format));
+        assert!(time(&small[..20]).is_err());
+        small.resize(small.len().max(blank.len()), 0);
+        assert!(time(&blank).unwrap() > 5 * time(&small).unwrap());
     }
+}
+
+#[test]
+fn a_large_jpeg_is_reduced_only_if_the_bundle_says_so() {
+    let noise = RgbImage::from_fn(400, 300, |x, y| Rgb([x * x, y * y, x * y].map(|it| it as u8)));
+    let jpeg = file(noise, ImageFormat::Jpeg);
+    let png = file(image::load_from_memory(&jpeg).unwrap(), ImageFormat::Png);
+    let reducing_to = |least: u32| {
+        let input = json!({"name": "image", "datatype": "UINT8", "shape": [3, 32, 32],
+                           "layout": "CHW", "mean": [0], "std": [1], "reduce_to": least});
+        let bundle = Scratch::coded("sum", 2, [3, 32, 32]).set("/input", input).open().unwrap();
+        bundle.input_from_photo(&jpeg).unwrap()
+    };
+    let in_full = taking([3, 32, 32]).input_from_photo(&png).unwrap();
+    assert_eq!(taking([3, 32, 32]).input_from_photo(&jpeg).unwrap(), in_full);
+    assert_eq!(reducing_to(151), in_full);
+    assert_ne!(reducing_to(150), in_full);
 }
 
 #[test]
@@ -138,22 +160,23 @@ fn a_jpeg_that_claims_more_pixels_than_its_bytes_could_hold_is_not_decoded() {
 #[test]
 fn a_cut_off_or_foreign_file_is_refused() {
     let bundle = taking([1, 3, 4]);
-    for format in [ImageFormat::Jpeg, ImageFormat::Png] {
+    for format in FORMATS {
         let whole = file(pattern(), format);
-        for length in [10, whole.len() / 2, whole.len() - 40] {
+        for length in [12, whole.len() / 2, whole.len() - 40] {
             assert_refused(bundle.input_from_photo(&whole[..length]), &["damaged or incomplete"]);
         }
     }
     for foreign in [&b""[..], b"GIF89a", b"{}"] {
-        assert_refused(bundle.input_from_photo(foreign), &["not a JPEG or PNG"]);
+        assert_refused(bundle.input_from_photo(foreign), &["not a JPEG, PNG or WebP"]);
     }
+    assert_refused(bundle.input_from_photo(b"\0\0\0\x18ftypheic"), &["HEIC", "send a JPEG"]);
 }
 
 #[test]
 fn no_mangled_file_causes_a_panic() {
     let bundle = taking([1, 3, 4]);
     let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
-    for format in [ImageFormat::Jpeg, ImageFormat::Png] {
+    for format in FORMATS {
         let whole = file(pattern(), format);
         for _ in 0..2000 {
             let mut mangled = whole.clone();

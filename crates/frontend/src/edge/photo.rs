@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tailcut_bundle::is_small_photo;
+use tailcut_bundle::Photo;
 use tailcut_core::frontend::Refusal;
 
 use super::batch::Batch;
@@ -28,7 +28,12 @@ impl Edge {
     ) -> Result<(Batch, Caller), Error> {
         let (count, deadline) = (files.len(), self.decode_by(&question, caller));
         let decode = async |(index, file): (usize, Bytes)| {
-            let work = if is_small_photo(&file) { Work::Photo } else { Work::LargePhoto };
+            let is_small = |photo: Photo| photo.decoding_time() <= Duration::from_millis(8);
+            let work = if question.bundle.photo(&file).map_or(true, is_small) {
+                Work::Photo
+            } else {
+                Work::LargePhoto
+            };
             let bundle = question.bundle.clone();
             let job = move || match bundle.input_from_photo(&file).map_err(Error::from) {
                 Err(Error { reason, message }) if count > 1 => {

@@ -1,0 +1,131 @@
+//! The parts of a photo's file, found without decoding any of them.
+
+use std::iter::successors;
+
+use super::PhotoError::{self, Unsupported};
+use super::damaged;
+
+/// A header must come within this many parts, so that looking for it takes no time to speak of.
+const MOST_PARTS: usize = 10_000;
+const START_OF_SCAN: u8 = 0xDA;
+
+#[derive(Clone, Copy)]
+pub enum Encoding {
+    Jpeg,
+    ProgressiveJpeg,
+    Png,
+    WebP,
+    LosslessWebP,
+}
+
+#[derive(Clone, Copy)]
+pub struct Header {
+    pub encoding: Encoding,
+    pub width: u32,
+    pub height: u32,
+}
+
+impl Header {
+    pub fn read(file: &[u8]) -> Result<Self, PhotoError> {
+        let has = |at: usize, magic: &[u8]| file.get(at..).is_some_and(|it| it.starts_with(magic));
+        let header = if has(0, b"\xFF\xD8\xFF") {
+            jpeg_segments(file).take(MOST_PARTS).find_map(Self::of_jpeg)
+        } else if has(0, b"\x89PNG\r\n\x1A\n") {
+            if has(12, b"IHDR") && has(24, &[16, 0]) {
+                // Pillow makes all but the darkest 256 of their 65,536 greys white.
+                return Err(Unsupported(
+                    "programs disagree on the pixels of a 16-bit grey PNG; send it with 8 bits",
+                ));
+            }
+            png_chunks(file).next().and_then(Self::of_png)
+        } else if has(0, b"RIFF") && has(8, b"WEBP") {
+            if has(12, b"VP8X") && file.get(20).is_some_and(|flags| flags & 2 != 0) {
+                return Err(Unsupported("this WebP file is an animation; send one of its frames"));
+            }
+            webp_chunks(file).take(MOST_PARTS).find_map(Self::of_webp)
+        } else if has(4, b"ftyp") {
+            return Err(Unsupported(
+                "this is a HEIC or AVIF photo, or a video; send a JPEG, PNG or WebP file. An \
+                 iPhone app can make one with `jpegData`, and its camera with Most Compatible",
+            ));
+        } else {
+            return Err(PhotoError::UnknownFormat);
+        };
+        header.filter(|header| header.pixels() > 0).ok_or_else(|| damaged("it gives no size"))
+    }
+
+    pub fn pixels(&self) -> u64 {
+        u64::from(self.width) * u64::from(self.height)
+    }
+
+    fn of_jpeg((marker, segment): (u8, &[u8])) -> Option<Self> {
+        let encoding = match marker {
+            0xC0 | 0xC1 => Encoding::Jpeg,
+            0xC2 => Encoding::ProgressiveJpeg,
+            _ => return None,
+        };
+        let side = |at| bytes_at(segment, at).map(|side| u16::from_be_bytes(side).into());
+        Some(Self { encoding, width: side(3)?, height: side(1)? })
+    }
+
+    fn of_png((_, chunk): (&[u8], &[u8])) -> Option<Self> {
+        let side = |at| bytes_at(chunk, at).map(u32::from_be_bytes);
+        Some(Self { encoding: Encoding::Png, width: side(0)?, height: side(4)? })
+    }
+
+    /// From the pixels' own chunk, since that is the size that the decoder will make room for.
+    fn of_webp((name, chunk): (&[u8], &[u8])) -> Option<Self> {
+        let side =
+            |at, shift: u32| bytes_at(chunk, at).map(|it| u32::from_le_bytes(it) >> shift & 0x3FFF);
+        let (encoding, width, height) = match name {
+            b"VP8 " => (Encoding::WebP, side(6, 0)?, side(6, 16)?),
+            b"VP8L" => (Encoding::LosslessWebP, side(1, 0)? + 1, side(1, 14)? + 1),
+            _ => return None,
+        };
+        Some(Self { encoding, width, height })
+    }
+}
+
+pub fn bytes_at<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
+    bytes.get(at..)?.first_chunk().copied()
+}
+
+/// Each marker before the first scan with its content, and then that scan with the rest of the
+/// file. A stray byte between segments counts as a marker of 0.
+pub fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    let mut rest = file.get(2..).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let segment;
+        (segment, rest) = match *rest {
+            [0xFF, START_OF_SCAN, ..] => ((START_OF_SCAN, rest), &[][..]),
+            [0xFF, marker @ 0xC0..=0xFE, high, low, ..] => {
+                let end = 2 + usize::from(u16::from_be_bytes([high, low]));
+                ((marker, rest.get(4..end)?), &rest[end..])
+            }
+            _ => ((0, &[][..]), rest.get(1..)?),
+        };
+        Some(segment)
+    })
+}
+
+pub fn jpeg_is_whole(file: &[u8]) -> bool {
+    const END_OF_IMAGE: [u8; 2] = [0xFF, 0xD9];
+    // Look only after the segments before the scan: a thumbnail in one has an end marker of its own.
+    let scan = jpeg_segments(file).find(|&(marker, _)| marker == START_OF_SCAN);
+    scan.is_some_and(|(_, scan)| scan.windows(2).rev().any(|pair| pair == END_OF_IMAGE))
+}
+
+/// Each chunk's name and content.
+pub fn png_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let length = |rest| bytes_at(rest, 0).map(|length| u32::from_be_bytes(length) as usize);
+    successors(file.get(8..), move |rest| rest.get(12 + length(rest)?..))
+        .map_while(move |rest| Some((rest.get(4..8)?, rest.get(8..8 + length(rest)?)?)))
+        .take_while(|&(name, _)| name != b"IEND")
+}
+
+/// Each chunk's name and content.
+pub fn webp_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let length = |rest| bytes_at(rest, 4).map(|length| u32::from_le_bytes(length) as usize);
+    successors(file.get(12..), move |rest| rest.get(8 + length(rest)?.next_multiple_of(2)..))
+        .map_while(move |rest| Some((rest.get(..4)?, rest.get(8..8 + length(rest)?)?)))
+}

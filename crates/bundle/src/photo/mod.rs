@@ -1,0 +1,161 @@
+//! From a JPEG, PNG or WebP file to a model's input.
+//!
+//! Models are mostly trained on Pillow's output, so these steps follow its `draft`,
+//! `exif_transpose`, `convert` and bilinear `resize`. Their twin is in
+//! `python/tailcut/train/images.py`, and `tests/test_pixels.py` holds the two together.
+
+mod file;
+mod fit;
+mod orientation;
+
+use std::io::Cursor;
+use std::time::Duration;
+
+use bytes::Bytes;
+use image::{DynamicImage, GrayImage, ImageFormat, ImageReader, Limits, RgbImage};
+use zune_jpeg::zune_core::bytestream::ZCursor;
+use zune_jpeg::zune_core::colorspace::ColorSpace;
+use zune_jpeg::zune_core::options::DecoderOptions;
+use zune_jpeg::{JpegDecoder, JpegScale};
+
+use self::file::{Encoding, Header};
+pub(crate) use self::fit::fit;
+use crate::manifest::InputSpec;
+
+/// Room for a phone's 50-megapixel photo, and 192 MB as 8-bit colour.
+const MAX_PIXELS: u64 = 64_000_000;
+const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
+/// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
+const MAX_SIDE: u32 = 65_535;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PhotoError {
+    #[error(
+        "this version does not know how its model scales pixels; send tensors, or deploy a version \
+         with `--mean` and `--std`"
+    )]
+    TensorsOnly,
+    #[error("this is not a JPEG, PNG or WebP file; convert it to one of those")]
+    UnknownFormat,
+    /// What the file is, and what to send instead.
+    #[error("{0}")]
+    Unsupported(&'static str),
+    #[error(
+        "the photo is {width}x{height}, too large to decode (the limit is {} megapixels of 8-bit \
+         colour, and {MAX_SIDE} a side); shrink it first",
+        MAX_PIXELS / 1_000_000
+    )]
+    TooLarge { width: u32, height: u32 },
+    #[error("the photo is damaged or incomplete: {0}")]
+    Damaged(String),
+}
+
+fn damaged(problem: impl ToString) -> PhotoError {
+    PhotoError::Damaged(problem.to_string().trim().to_owned())
+}
+
+/// A file of which only the header has been read.
+pub struct Photo<'a> {
+    file: &'a [u8],
+    spec: &'a InputSpec,
+    header: Header,
+}
+
+impl<'a> Photo<'a> {
+    /// Quick whatever the file holds, so it is safe on a thread that must not be held up.
+    pub(crate) fn open(file: &'a [u8], spec: &'a InputSpec) -> Result<Self, PhotoError> {
+        if spec.tensors_only {
+            return Err(PhotoError::TensorsOnly);
+        }
+        let header @ Header { width, height, .. } = Header::read(file)?;
+        if header.pixels() > MAX_PIXELS || width.max(height) > MAX_SIDE {
+            return Err(PhotoError::TooLarge { width, height });
+        }
+        Ok(Self { file, spec, header })
+    }
+
+    /// What [`Photo::decode`] takes on a quick core that has nothing else to do.
+    pub fn decoding_time(&self) -> Duration {
+        // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
+        let [byte, coded, decoded] = match self.header.encoding {
+            Encoding::Jpeg => [7.5, 0.3, 1.8],
+            Encoding::ProgressiveJpeg => [25.0, 1.5, 1.8],
+            Encoding::Png => [2.0, 0.0, 2.5],
+            Encoding::WebP => [50.0, 0.0, 6.0],
+            Encoding::LosslessWebP => [5.0, 0.0, 5.0],
+        };
+        let pixel = coded + decoded / f64::from(self.reduction().pow(2));
+        let nanos = byte * self.file.len() as f64 + pixel * self.header.pixels() as f64;
+        Duration::from_nanos(nanos as u64)
+    }
+
+    /// One row for the model.
+    pub fn decode(&self) -> Result<Bytes, PhotoError> {
+        let orientation = orientation::of(self.file, self.header.encoding)?;
+        let image = match self.header.encoding {
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => self.decode_jpeg()?,
+            Encoding::Png => self.decode_as(ImageFormat::Png)?,
+            Encoding::WebP | Encoding::LosslessWebP => self.decode_as(ImageFormat::WebP)?,
+        };
+        let size = (self.header.width, self.header.height);
+        Ok(fit(image, size, self.reduction(), orientation, self.spec))
+    }
+
+    /// How many times shorter each side comes out of the decoder.
+    fn reduction(&self) -> u32 {
+        let Header { encoding, width, height } = self.header;
+        match (encoding, self.spec.reduce_to) {
+            (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least)) => {
+                1 << (width.min(height) / least).clamp(1, 8).ilog2()
+            }
+            _ => 1,
+        }
+    }
+
+    fn decode_jpeg(&self) -> Result<DynamicImage, PhotoError> {
+        // The decoder would paint what is missing grey, and the model would then label a photo
+        // that nobody sent. Each block of 8x8 takes a bit at the least.
+        let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
+        if is_too_short || !file::jpeg_is_whole(self.file) {
+            return Err(damaged("the file ends before the image does"));
+        }
+        let (Header { width, height, .. }, reduction) = (self.header, self.reduction());
+        let options = DecoderOptions::default()
+            .set_strict_mode(false)
+            .set_max_width(width as usize)
+            .set_max_height(height as usize)
+            .jpeg_set_scale(match reduction {
+                2 => Some(JpegScale::Half),
+                4 => Some(JpegScale::Quarter),
+                8 => Some(JpegScale::Eighth),
+                _ => None,
+            });
+        let mut decoder = JpegDecoder::new_with_options(ZCursor::new(self.file), options);
+        decoder.decode_headers().map_err(damaged)?;
+        let is_grey = decoder.input_colorspace() == Some(ColorSpace::Luma);
+        let colours = if is_grey { ColorSpace::Luma } else { ColorSpace::RGB };
+        decoder.set_options(options.jpeg_set_out_colorspace(colours));
+
+        let pixels = decoder.decode().map_err(damaged)?;
+        let (width, height) = (width.div_ceil(reduction), height.div_ceil(reduction));
+        let image = match is_grey {
+            true => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
+            false => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
+        };
+        image.ok_or_else(|| damaged("its headers disagree about its size"))
+    }
+
+    fn decode_as(&self, format: ImageFormat) -> Result<DynamicImage, PhotoError> {
+        let Header { width, height, .. } = self.header;
+        let mut limits = Limits::default();
+        // This also stops bombs in the metadata, such as a PNG's compressed colour profile.
+        limits.max_alloc = Some(MAX_DECODED_BYTES);
+        (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
+        let mut reader = ImageReader::with_format(Cursor::new(self.file), format);
+        reader.limits(limits);
+        reader.decode().map_err(|error| match error {
+            image::ImageError::Limits(_) => PhotoError::TooLarge { width, height },
+            error => damaged(error),
+        })
+    }
+}

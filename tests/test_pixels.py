@@ -1,0 +1,139 @@
+"""Training and serving make the same pixels of a photo, and turn it as Pillow does."""
+
+import io
+import json
+import struct
+import zlib
+
+import numpy as np
+import pytest
+from PIL import Image, ImageOps
+from PIL.PngImagePlugin import PngInfo
+
+from clients import Triton, request
+from fleets import running_fleet
+from tailcut.train.images import Images, reduce_to
+from test_photos import MEAN, SHAPE, STD, mirror
+
+SHORT, LONG, RATIONAL = 3, 4, 5
+XMP = b'<rdf:Description tiff:Orientation="6"/>'
+
+
+def picture(size=(203, 151)) -> Image.Image:
+    blobs = np.random.default_rng(0).integers(0, 256, (12, 16, 3), np.uint8)
+    return Image.fromarray(blobs).resize(size)
+
+
+def saved(kind: str, image: Image.Image | None = None, **options) -> bytes:
+    (image or picture()).save(file := io.BytesIO(), kind, **options)
+    return file.getvalue()
+
+
+def tiff(orientation: int, kind=SHORT, order=">") -> bytes:
+    value = struct.pack(order + ("Hxx" if kind == SHORT else "I"), orientation)
+    head = (b"MM" if order == ">" else b"II") + struct.pack(order + "HIH", 42, 8, 1)
+    return head + struct.pack(order + "HHI", 0x112, kind, 1) + value + bytes(4)
+
+
+def exif(*args) -> bytes:
+    return b"Exif\0\0" + tiff(*args)
+
+
+def jpeg_with(*segments: bytes) -> bytes:
+    framed = (b"\xff\xe1" + struct.pack(">H", len(it) + 2) + it for it in segments)
+    return b"\xff\xd8" + b"".join(framed) + saved("JPEG")[2:]
+
+
+def png_ending_with(name: bytes, content: bytes, **options) -> bytes:
+    file, chunk = saved("PNG", **options), name + content
+    framed = struct.pack(">I", len(content)) + chunk + struct.pack(">I", zlib.crc32(chunk))
+    return file[:-12] + framed + file[-12:]
+
+
+def png_with_text(keyword: str, text: str, international=False, zip=False) -> bytes:
+    info = PngInfo()
+    (info.add_itxt if international else info.add_text)(keyword, text, zip=zip)
+    return saved("PNG", pnginfo=info)
+
+
+def photos() -> dict[str, bytes]:
+    element, xmp = "<tiff:Orientation>8</tiff:Orientation>", "XML:com.adobe.xmp"
+    profile = f"\nexif\n{len(exif(6)):8}\n{exif(6).hex()}\n"
+    files = {
+        "XMP": saved("JPEG", xmp=XMP),
+        "XMP as an element": saved("JPEG", xmp=element.encode()),
+        "EXIF against XMP": saved("JPEG", exif=exif(1), xmp=XMP),
+        "a long": jpeg_with(exif(6, LONG)),
+        "a little-endian long": jpeg_with(exif(8, LONG, "<")),
+        "an unknown orientation": jpeg_with(exif(262)),
+        "two EXIF segments": jpeg_with(exif(6), exif(3)),
+        "EXIF in two parts": jpeg_with(exif(6)[:20], b"Exif\0\0" + exif(6)[20:]),
+        "early eXIf": saved("PNG", exif=exif(5)),
+        "late eXIf": png_ending_with(b"eXIf", tiff(6)),
+        "both eXIf": png_ending_with(b"eXIf", tiff(6), exif=exif(3)),
+        "PNG with XMP": png_with_text(xmp, element, international=True),
+        "PNG with compressed XMP": png_with_text(xmp, element, international=True, zip=True),
+        "PNG with late XMP": png_ending_with(b"tEXt", xmp.encode() + b"\0" + XMP),
+        "ImageMagick's PNG": png_with_text("Raw profile type exif", profile, zip=True),
+        "WebP": saved("WEBP"),
+        "lossless WebP": saved("WEBP", lossless=True, exif=exif(7)),
+        "WebP with alpha and XMP": saved("WEBP", picture().convert("RGBA"), xmp=XMP),
+        "large PNG": saved("PNG", picture((1100, 600))),
+    }
+    # Sides that no reduction divides.
+    for size in [(701, 515), (1027, 1501), (2049, 2305)]:
+        large = picture(size)
+        files |= {f"{size} turned {n}": saved("JPEG", large, exif=exif(n)) for n in range(1, 9)}
+        files |= {f"{size} {mode}": saved("JPEG", large.convert(mode)) for mode in ("L", "CMYK")}
+        files |= {f"{size} progressive": saved("JPEG", large, progressive=True)}
+        files |= {f"{size} chroma {n}": saved("JPEG", large, subsampling=n) for n in (0, 1)}
+    return files
+
+
+@pytest.fixture(scope="module", params=["squeeze", "crop"])
+def served(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("pixels")
+    path = mirror(folder / "bundle") / "manifest.json"
+    manifest = json.loads(path.read_text()) | {"format": 3}
+    manifest["input"] |= {"resize": request.param, "reduce_to": reduce_to(SHAPE)}
+    path.write_text(json.dumps(manifest))
+    with running_fleet(folder, policy="plain", bundle=path.parent) as fleet:
+        yield fleet, request.param
+
+
+def trained_on(file: bytes, resize: str, folder) -> np.ndarray:
+    (folder / "photo.webp").write_bytes(file)
+    return Images(folder, SHAPE, resize).read(np.array([0]))[0]
+
+
+def test_a_frontend_gives_the_model_the_pixels_that_training_did(served, tmp_path):
+    fleet, resize = served
+    differences = {}
+    with Triton(fleet, "http") as triton:
+        for name, file in photos().items():
+            scores = triton.infer(np.array([file], object), model="mirror").scores.reshape(SHAPE)
+            pixels = np.round(255 * (scores * STD[:, None, None] + MEAN[:, None, None]))
+            differences[name] = np.abs(pixels - trained_on(file, resize, tmp_path)[0]).max()
+    assert {name: levels for name, levels in differences.items() if levels > 2} == {}
+
+
+def test_training_stays_close_to_pillow_decoding_in_full(tmp_path):
+    for name, file in photos().items():
+        upright = ImageOps.exif_transpose(Image.open(io.BytesIO(file))).convert("RGB")
+        expected = np.array(upright.resize(SHAPE[:0:-1], Image.Resampling.BILINEAR), int)
+        found = trained_on(file, "squeeze", tmp_path)[0].transpose(1, 2, 0)
+        assert np.abs(found - expected).max() <= (0 if "(" not in name else 4), name
+
+
+def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
+    grey = saved("PNG", Image.fromarray(np.full((9, 9), 30_000, np.uint16)))
+    moving = saved("WEBP", save_all=True, append_images=[picture().rotate(90)])
+    for file, fix in [
+        (grey, "send it with 8 bits"),
+        (jpeg_with(exif(6, RATIONAL)), "turn it upright"),
+        (moving, "send one of its frames"),
+        (b"\0\0\0\x18ftypheic\0\0\0\0mif1heic", "send a JPEG"),
+    ]:
+        status, body = request(served[0], "/classify", file)
+        assert status == 400 and fix in body["error"], body
+    assert len(trained_on(grey, "squeeze", tmp_path)) == 0
