@@ -34,7 +34,7 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
         assert list(roll["releases"].values()) == [6, 6] and "0.2.0" in roll["releases"]
 
 
-def test_status_names_the_release_of_each_node(nodes, previous):
+def test_status_names_the_release_of_each_node(nodes, previous, tmp_path):
     nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
     nodes.server("--name=fresh").ready()
     nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
