@@ -10,8 +10,8 @@ from .pauses import MACHINE
 from .plan import DEADLINE_MS, Plan
 from .record import Exchange, Life, Span, Stretch
 
-# What a photo without a `timeout` may spend on its upload and decoding.
-PHOTO_EXTRA_S = 2
+# What a photo without a `timeout` may spend on its upload and decoding, in release 0.2.
+OLD_PHOTO_EXTRA_S = 2
 # Until a frontend has spoken, a new proxy does not know the default deadline.
 NEW_PROXY_S = 5
 # Work piles up during a pause. A node that is half busy needs as long again to be through with it.
@@ -50,8 +50,8 @@ class Deadlines:
     def breaches(self, exchange: Exchange, life: Life, spans: list[Span]):
         """The spans are all those of the exchange's door."""
         allowed_s = (exchange.timeout_us or DEADLINE_MS * 1000) / 1e6
-        if exchange.transport in photos.FORMS and not exchange.timeout_us:
-            allowed_s += PHOTO_EXTRA_S
+        if exchange.transport in photos.FORMS and not exchange.timeout_us and life.is_old:
+            allowed_s += OLD_PHOTO_EXTRA_S
         is_untold = exchange.door.startswith("proxy") and not exchange.timeout_us
         is_untold &= exchange.sent < life.start + NEW_PROXY_S
         is_close = self.plan.late_ms and exchange.stamps and not (is_untold or life.is_old)

@@ -52,6 +52,7 @@ def write_bundle(folder: Path, floats: bool) -> Path:
     code = {"name": "parity", "k": K, "sizes": [size | {"members": K - n} for n in range(K)]}
     datatype, mean, std = ("FP32", MEAN, STD) if floats else ("UINT8", 0, 1)
     tensor = {"datatype": datatype, "shape": IMAGE, "layout": "CHW", "mean": [mean], "std": [std]}
+    tensor["reduce_to"] = 256
     handmade.write_bundle(folder, model(floats), parity_model(), tensor, code)
     return folder
 

@@ -61,12 +61,14 @@ class Upload:
     unsent: memoryview
     response: bytes = b""
     sent: float | None = None
+    uploaded: float | None = None
     arrived: float | None = None
     read: float | None = None
 
     def send(self, link: socket.socket):
         self.sent = self.sent or time.monotonic()
         self.unsent = self.unsent[link.send(self.unsent, socket.MSG_DONTWAIT) :]
+        self.uploaded = time.monotonic()
 
     def receive(self, link: socket.socket):
         received, stamps, _, _ = link.recvmsg(4096, 64)

@@ -102,7 +102,27 @@ def bundle():
             yield json.dumps(manifest | changes).encode() + b"\0" + parity
 
 
-for target in [http, grpc, relay, internal, bundle]:
+def photo():
+    def riff(name: bytes, content: bytes) -> bytes:
+        return name + struct.pack("<I", len(content)) + content
+
+    exif = b"Exif\0\0MM\0*" + struct.pack(">IHHHIH6x", 8, 1, 0x112, 3, 1, 6)
+    jpeg = (DEMO / "photo.jpg").read_bytes()
+    yield jpeg
+    yield jpeg[:2] + b"\xff\xe1" + struct.pack(">H", len(exif) + 2) + exif + jpeg[2:]
+    yield png()
+    # A red square of 4x4, lossy and lossless.
+    for pixels in [
+        "5650382030000000d001009d012a0400040001402625a00274ba01f80003b000fef2eb7ffcd815cd"
+        "73eff7ffd2e0fd2e0fd2e0ffd2900000",
+        "5650384c0f0000002f03c000000710fd8ffe0722a2ff0100",
+    ]:
+        extended = riff(b"VP8X", bytes([8, 0, 0, 0, 3, 0, 0, 3, 0, 0]))
+        yield riff(b"RIFF", b"WEBP" + bytes.fromhex(pixels))
+        yield riff(b"RIFF", b"WEBP" + extended + bytes.fromhex(pixels) + riff(b"EXIF", exif))
+
+
+for target in [http, grpc, relay, internal, bundle, photo]:
     folder = HERE / "corpus" / target.__name__
     folder.mkdir(parents=True, exist_ok=True)
     for number, seed in enumerate(target()):

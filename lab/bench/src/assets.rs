@@ -54,7 +54,7 @@ impl BundleArgs {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Images {
     pub each: Vec<Bytes>,
-    /// Whether they are JPEG and PNG files, and not tensors.
+    /// Whether they are photos' files, and not tensors.
     pub are_photos: bool,
     /// Whether each query's tensor gets a [`Stamp`], so that no two are the same.
     pub are_stamped: bool,
@@ -106,7 +106,7 @@ pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<By
     Ok(chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()?)
 }
 
-/// The JPEG and PNG files in `dir` as they are.
+/// The photos in `dir` as they are.
 fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<Bytes>> {
     let dataset = Dataset::open(dir, bundle, Split::Test)?;
     // The checker holds each one's pixels too.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
@@ -38,6 +39,7 @@ pub enum Command {
     /// Some client has closed its end of [`Client::reply`].
     ClientGone,
     CanServe(Digest, oneshot::Sender<bool>),
+    ServiceTime(Digest, oneshot::Sender<Option<Duration>>),
     Fleet(Arc<Ring>),
     Suspects(Vec<Suspect>),
     Snapshot(oneshot::Sender<FrontendSnapshot>),
@@ -167,6 +169,7 @@ impl Driver {
             }
             Command::ClientGone => self.clients_have_gone = true,
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
+            Command::ServiceTime(bundle, reply) => _ = reply.send(self.core.service_time(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
             Command::Suspects(suspects) => self.handle(Event::Suspects(suspects), now()),
             Command::Shares(shares) => self.shares = shares,

@@ -16,7 +16,7 @@ mod tracer;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
@@ -155,6 +155,13 @@ impl Dispatcher {
         let (reply, response) = oneshot::channel();
         self.send(Command::CanServe(bundle, reply));
         response.await.unwrap_or(false)
+    }
+
+    /// The median time to get an output of this bundle's model, once that has been learned.
+    pub async fn service_time(&self, bundle: Digest) -> Option<Duration> {
+        let (reply, response) = oneshot::channel();
+        self.send(Command::ServiceTime(bundle, reply));
+        response.await.ok()?
     }
 
     /// All that has been counted so far, unless the task has failed.

@@ -28,6 +28,10 @@ pub fn stamp_packets(listener: &impl AsFd) {
 pub struct Arrival(Arc<Mutex<Option<Instant>>>);
 
 impl Arrival {
+    pub fn at(time: Instant) -> Self {
+        Self(Arc::new(Mutex::new(Some(time))))
+    }
+
     pub fn get(&self) -> Instant {
         self.0.lock().unwrap().unwrap_or_else(Instant::now)
     }

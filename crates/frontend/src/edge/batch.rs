@@ -31,7 +31,7 @@ pub struct Declared<'a> {
 }
 
 impl Declared<'_> {
-    /// Whether it holds JPEG or PNG files, and not their pixels.
+    /// Whether it holds photos' files, and not their pixels.
     pub fn is_photos(&self) -> bool {
         self.datatype == "BYTES"
     }

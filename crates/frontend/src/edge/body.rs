@@ -12,6 +12,7 @@ use hyper::body::Body;
 use hyper::header::HeaderValue;
 use tailcut_core::frontend::Tenant;
 
+use super::arrival::Arrival;
 use super::error::{Error, Reason};
 use super::memory::{Lease, Memory, SMALL_BYTES};
 use super::workers::Work;
@@ -28,11 +29,19 @@ impl Edge {
     pub(super) async fn read_body(
         &self,
         body: impl Body<Data = Bytes>,
-        Caller { tenant, .. }: Caller,
+        caller: &mut Caller,
+        arrival: &Arrival,
     ) -> Result<Bytes, Error> {
         // Not from its arrival: the time that it waited for us is no stall of the client's.
         let until = Instant::now() + self.settings.read_timeout();
-        let reading = collect(body, self.settings.max_body_bytes(), self.memory_of(tenant).lease());
+        // While we read nothing the client can send nothing, so a fresh last byte proves little.
+        let mut longest_wait = caller.arrived.elapsed();
+        let lease = self.memory_of(caller.tenant).lease();
+        let reading = collect(body, self.settings.max_body_bytes(), lease, || {
+            let now = Instant::now();
+            longest_wait = longest_wait.max(now - arrival.get());
+            caller.uploaded = now - longest_wait;
+        });
         tokio::time::timeout_at(until.into(), reading).await.unwrap_or_else(|_| {
             let advice = format!(
                 "the body was not complete after {} ms; send as many bytes as you declared, \
@@ -77,6 +86,7 @@ pub(super) async fn collect(
     body: impl Body<Data = Bytes>,
     limit: usize,
     mut lease: Lease,
+    mut on_chunk: impl FnMut(),
 ) -> Result<Bytes, Error> {
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large("the body is", limit));
@@ -87,6 +97,7 @@ pub(super) async fn collect(
             Error::bad_input("the body was cut short; send as many bytes as you declared")
         })?;
         let Ok(chunk) = frame.into_data() else { continue };
+        on_chunk();
         if whole.len() + chunk.len() > limit {
             return Err(too_large("the body is", limit));
         }

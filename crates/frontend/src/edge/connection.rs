@@ -203,7 +203,8 @@ impl Acceptor {
                     is_proxy.store(true, Relaxed);
                     return Ok(response);
                 }
-                let mut response = http::handle(&self.edge, request, arrived, shared.gone()).await;
+                let mut response =
+                    http::handle(&self.edge, request, arrived, arrival, shared.gone()).await;
                 // A pipelined request has been waiting for this one, and not for us.
                 arrival.advance_to(Instant::now());
                 if self.edge.draining.load(Relaxed) {
@@ -243,10 +244,10 @@ impl Acceptor {
                 let (_busy, stopping) = (activity.start_request().into(), self.stopping.clone());
                 request.extensions_mut().insert(grpc::StreamContext { _busy, stopping });
             }
-            let edge = self.edge.clone();
+            let (edge, arrival) = (self.edge.clone(), arrival.clone());
             async move {
                 let _busy = busy;
-                Ok::<_, Infallible>(grpc::handle(&edge, request, arrived).await)
+                Ok::<_, Infallible>(grpc::handle(&edge, request, arrived, &arrival).await)
             }
         });
         let connection = http2::Builder::new(TokioExecutor::new())

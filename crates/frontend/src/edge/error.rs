@@ -19,6 +19,9 @@ pub struct Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
     Refused(Refusal),
+    /// Refused for a photo's decoding: `Deadline` if the photo itself takes too long, and
+    /// `Overloaded` if others were ahead of it. Clients see the same words as for any refusal.
+    Undecoded(Refusal),
     Unauthenticated,
     BadInput,
     TooLarge,
@@ -37,7 +40,7 @@ impl Reason {
     /// The word that programs read.
     pub fn word(self) -> &'static str {
         match self {
-            Self::Refused(refusal) => refusal.reason(),
+            Self::Refused(refusal) | Self::Undecoded(refusal) => refusal.reason(),
             Self::Unauthenticated => "unauthenticated",
             Self::BadInput => "bad_input",
             Self::TooLarge => "too_large",
@@ -65,6 +68,7 @@ impl Reason {
             Self::Refused(Refusal::ModelFailed | Refusal::Poison) => {
                 (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition)
             }
+            Self::Undecoded(refusal) => Self::Refused(refusal).statuses(),
             Self::Unauthenticated => (Http::UNAUTHORIZED, Code::Unauthenticated),
             Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
             // Not `ResourceExhausted`, which would invite a retry that cannot succeed.

@@ -95,12 +95,12 @@ impl Edge {
     }
 
     /// Counts rows whose time ran out here, and not among the servers.
-    pub(super) fn count_late(&self, bundle: &Arc<Bundle>, rows: usize, caller: Caller) {
+    fn count_late(&self, bundle: &Arc<Bundle>, rows: usize, caller: Caller) {
         let rows = vec![Err(Refusal::Deadline); rows];
         self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
     }
 
-    /// When a batch is due whose head came at `arrived`.
+    /// When a batch is due that came at `arrived`.
     pub(super) fn deadline(
         &self,
         bundle: &Bundle,
@@ -126,7 +126,8 @@ impl Edge {
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(work) = work else { return job() };
-        let mut deadline = caller.arrived + peek().unwrap_or_else(|| self.settings.deadline());
+        // It may be a photo, whose deadline is the later one.
+        let mut deadline = caller.uploaded + peek().unwrap_or_else(|| self.settings.deadline());
         // One that is too late already is still worth a few milliseconds, to count its rows.
         if work == Work::Tensor && deadline <= Instant::now() + TIMER_SLACK {
             deadline += self.settings.read_timeout();

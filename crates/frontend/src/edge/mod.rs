@@ -55,6 +55,7 @@ pub use access::{Access, AccessArgs};
 pub use connection::listen;
 pub use protocol::Protocol;
 pub use settings::Settings;
+use tailcut_core::Digest;
 use tailcut_core::frontend::Tenant;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -86,13 +87,29 @@ struct Edge {
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
     workers: Workers,
+    /// The time that each version's photos must leave for the model.
+    model_times: Mutex<HashMap<Digest, Duration>>,
 }
 
-/// Whose request it is, and when its head arrived.
+/// Whose request it is, and when it came.
 #[derive(Clone, Copy)]
 struct Caller {
     tenant: Tenant,
+    /// The deadline counts from this, which is when the head arrived.
     arrived: Instant,
+    /// When the last byte did, or would have if we had kept none of the body waiting.
+    uploaded: Instant,
+}
+
+impl Caller {
+    fn new(tenant: Tenant, arrived: Instant) -> Self {
+        Self { tenant, arrived, uploaded: arrived }
+    }
+
+    /// A photo may take longer to upload than the whole deadline, so that does not count.
+    fn of_photo(self) -> Self {
+        Self { arrived: self.uploaded, ..self }
+    }
 }
 
 impl Edge {
@@ -132,6 +149,7 @@ pub async fn serve(
         memory_parts: access.shares.iter().map(part).collect(),
         memory,
         workers: Workers::new(settings.decode_threads.into()),
+        model_times: Mutex::default(),
         settings,
         access,
     });

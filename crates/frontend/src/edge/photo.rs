@@ -1,68 +1,110 @@
 //! Decodes photos, so that a damaged one is refused before it can join a group.
+//!
+//! A photo has one deadline, from its last byte, and decoding comes out of it. Its header says how
+//! long that will take, so no time is spent on a photo that could not be answered.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tailcut_bundle::Photo;
+use tailcut_bundle::{Bundle, PhotoError};
 use tailcut_core::frontend::Refusal;
 
 use super::batch::Batch;
 use super::error::{Error, Reason};
 use super::question::Question;
-use super::workers::Work;
+use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
 
-/// Decoding a camera's photo takes longer than the usual deadline. Unless the client sets a
-/// `timeout`, up to this much time for uploading and decoding is not counted.
-const DECODING_ALLOWANCE: Duration = Duration::from_secs(2);
+/// Photos that take longer than these have queues of their own. The first is above a 1080p
+/// JPEG's time, and the second above a phone camera's.
+const LARGE: Duration = Duration::from_millis(10);
+const HUGE: Duration = Duration::from_millis(60);
+/// How many times slower than a quick and idle core we allow for, when we advise a `timeout`.
+const CAUTION: u32 = 3;
 
 impl Edge {
-    /// Turns JPEG or PNG files into rows for the model. The caller comes back with the time from
-    /// which its deadline counts.
+    /// Turns files into rows for the model, and leaves the model time to answer them.
     pub(super) async fn decode_photos(
         &self,
         question: Question,
         files: Vec<Bytes>,
         caller: Caller,
-    ) -> Result<(Batch, Caller), Error> {
-        let (count, deadline) = (files.len(), self.decode_by(&question, caller));
-        let decode = async |(index, file): (usize, Bytes)| {
-            let is_small = |photo: Photo| photo.decoding_time() <= Duration::from_millis(8);
-            let work = if question.bundle.photo(&file).map_or(true, is_small) {
-                Work::Photo
-            } else {
-                Work::LargePhoto
-            };
-            let bundle = question.bundle.clone();
-            let job = move || match bundle.input_from_photo(&file).map_err(Error::from) {
-                Err(Error { reason, message }) if count > 1 => {
-                    Err(Error::new(reason, format!("in row {index}, {message}")))
-                }
-                row => row,
-            };
-            self.memory_of(caller.tenant)
-                .hold(self.workers.run(work, caller.tenant, deadline, job).await?)
+    ) -> Result<Batch, Error> {
+        let (bundle, count) = (&question.bundle, files.len());
+        let in_row = move |index: usize, error: PhotoError| match Error::from(error) {
+            Error { reason, message } if count > 1 => {
+                Error::new(reason, format!("in row {index}, {message}"))
+            }
+            error => error,
         };
+        let time_of = |(index, file): (usize, &Bytes)| {
+            bundle.photo(file).map(|photo| photo.decoding_time()).map_err(|it| in_row(index, it))
+        };
+        let times: Vec<_> = files.iter().enumerate().map(time_of).collect::<Result<_, _>>()?;
         // Any more at once would only lengthen the queue for this tenant's other requests.
-        let at_once = self.settings.decode_threads.into();
-        let rows = stream::iter(files.into_iter().enumerate()).map(decode).buffered(at_once);
-        let rows = rows.try_collect().await.inspect_err(|error| {
-            if error.reason == Reason::Refused(Refusal::Deadline) {
-                self.count_late(&question.bundle, count, caller);
+        let at_once = usize::from(self.settings.decode_threads).min(count);
+        let shared = times.iter().sum::<Duration>() / at_once as u32;
+        let decoding = times.iter().copied().fold(shared, Duration::max);
+
+        let deadline = self.deadline(bundle, caller.arrived, question.options.timeout);
+        let (timeout, model) = (deadline - caller.arrived, self.model_time(bundle).await);
+        // A model that is too slow by itself is no fault of the photo's. The core will say so.
+        let kept = if model + 2 * TIMER_SLACK < timeout { model } else { Duration::ZERO };
+        let too_slow = || {
+            let usual = self.deadline(bundle, caller.arrived, None) - caller.arrived;
+            too_slow(decoding, timeout, (CAUTION * decoding + usual).max(2 * (decoding + model)))
+        };
+        let decode = async |(index, (file, takes)): (usize, (Bytes, Duration))| {
+            let work = match takes {
+                _ if takes > HUGE => Work::HugePhoto,
+                _ if takes > LARGE => Work::LargePhoto,
+                _ => Work::Photo,
+            };
+            let bundle = bundle.clone();
+            let job = move || bundle.input_from_photo(&file).map_err(|it| in_row(index, it));
+            let row = self.workers.run_taking(takes, work, caller.tenant, deadline - kept, job);
+            self.memory_of(caller.tenant).hold(row.await.map_err(|error| match error.reason {
+                Reason::Refused(Refusal::Deadline) => too_slow(),
+                Reason::Refused(refusal) => Error { reason: Reason::Undecoded(refusal), ..error },
+                _ => error,
+            })?)
+        };
+
+        let rows = if decoding + kept + TIMER_SLACK > timeout {
+            Err(too_slow())
+        } else if deadline <= Instant::now() + decoding + kept + TIMER_SLACK {
+            Err(Error::too_late("read"))
+        } else {
+            let files = stream::iter(files.into_iter().zip(times).enumerate());
+            files.map(decode).buffered(at_once).try_collect().await
+        };
+        let rows = rows.inspect_err(|error| {
+            if let Reason::Refused(refusal) | Reason::Undecoded(refusal) = error.reason {
+                let rows = vec![Err(refusal); count];
+                self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
             }
         })?;
-        let caller =
-            Caller { arrived: Instant::now().min(last_start(&question, caller)), ..caller };
-        Ok((Batch::of_photos(question, rows), caller))
+        Ok(Batch::of_photos(question, rows))
     }
 
-    pub(super) fn decode_by(&self, question: &Question, caller: Caller) -> Instant {
-        self.deadline(&question.bundle, last_start(question, caller), question.options.timeout)
+    /// The best that the model's median has been. If this rose while servers were slow, photos
+    /// would be refused for it, and nothing would show when the servers had recovered.
+    async fn model_time(&self, bundle: &Bundle) -> Duration {
+        let median = self.dispatcher.service_time(bundle.digest()).await;
+        let Some(median) = median else { return Duration::ZERO };
+        let mut times = self.model_times.lock().unwrap();
+        *times.entry(bundle.digest()).and_modify(|best| *best = median.min(*best)).or_insert(median)
     }
 }
 
-/// The latest time from which a photo's deadline may count.
-fn last_start(question: &Question, caller: Caller) -> Instant {
-    caller.arrived + question.options.timeout.map_or(DECODING_ALLOWANCE, |_| Duration::ZERO)
+fn too_slow(decoding: Duration, timeout: Duration, enough: Duration) -> Error {
+    let [decoding, timeout] = [decoding, timeout].map(|time| time.as_secs_f64() * 1e3);
+    let advice = format!(
+        "the photo would spend {decoding:.1} ms or more being decoded, and leave the model too \
+         little of the {timeout:.0} ms allowed; send a smaller JPEG, or set \
+         `timeout={}` (it is in microseconds)",
+        enough.as_micros().next_multiple_of(10_000)
+    );
+    Error::new(Reason::Undecoded(Refusal::Deadline), advice)
 }

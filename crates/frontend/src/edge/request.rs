@@ -14,7 +14,7 @@ use super::{Caller, Edge};
 
 pub enum Request {
     Rows(Batch),
-    /// JPEG or PNG files.
+    /// Their files.
     Photos(Question, Vec<Bytes>),
 }
 
@@ -51,9 +51,11 @@ impl Edge {
                 (batch, caller)
             }
             Request::Photos(question, files) => {
-                let decoded = Box::pin(self.decode_photos(question, files, caller)).await?;
+                // A call's own deadline counts from its start, as its client counts it.
+                let caller = if timeout.is_some() { caller } else { caller.of_photo() };
+                let batch = Box::pin(self.decode_photos(question, files, caller)).await?;
                 drop(body);
-                decoded
+                (batch, caller)
             }
         };
         self.infer(batch, caller, write).await

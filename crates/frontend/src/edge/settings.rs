@@ -7,7 +7,7 @@ use clap::value_parser;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Requests")]
 pub struct Settings {
-    /// The deadline of a request that sets no `timeout`, from when its head arrives
+    /// The deadline of a request that sets no `timeout`, from its first byte, or a photo's last
     #[arg(long, env = "TAILCUT_DEADLINE_MS")]
     #[arg(default_value_t = 60.0, value_parser = parse_deadline_ms)]
     pub deadline_ms: f64,
@@ -24,7 +24,7 @@ pub struct Settings {
 
     /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused
     #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
-    #[arg(default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_t = 80, value_parser = value_parser!(u32).range(1..))]
     pub max_buffered_mb: u32,
 
     /// The most client connections, HTTP and gRPC together; `ulimit -Hn` may lower it
@@ -41,7 +41,7 @@ pub struct Settings {
     #[arg(long, env = "TAILCUT_DRAIN_MS", default_value_t = 1000)]
     pub drain_ms: u32,
 
-    /// Threads that one tenant may use for each kind of decoding: photos and tensors, small and large
+    /// Threads that one tenant may use for each kind of decoding: photos and tensors, by size
     #[arg(long, env = "TAILCUT_DECODE_THREADS")]
     #[arg(default_value_t = 2, value_parser = value_parser!(u16).range(1..=256))]
     pub decode_threads: u16,

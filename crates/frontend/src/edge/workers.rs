@@ -4,48 +4,52 @@
 //! waits only behind jobs of its own tenant and its own kind, and long ones run at a low priority.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::{Arc, Mutex, Weak};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_core::frontend::Tenant;
 use tokio::sync::oneshot;
+use tokio::time::timeout_at;
 
 use super::error::Error;
 
-/// A little below the runtime's thread, and no lower: a killed process keeps its sockets open until
-/// its last thread has had a core to exit on, and on a busy machine an idle one waits seconds.
-const NICENESS: i32 = 5;
-/// Added to that for work in the background, which then gets an eighth of a contested core.
-const BACKGROUND_NICENESS: i32 = 9;
-/// With more tenants than this at work at once, they take turns.
-const MOST_TENANTS: usize = 32;
+/// An idle thread ends this soon, because a killed process keeps its sockets open until its last
+/// thread has had a core to exit on, and one of low priority may wait long for that.
+const LINGER: Duration = Duration::from_millis(50);
 /// A timer may fire this late: tokio rounds it up to a millisecond, and then its sleep as well.
 pub const TIMER_SLACK: Duration = Duration::from_millis(2);
 
-/// A kind of job. A small one takes a few milliseconds at most, and a large one up to a second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A kind of job. A small one takes a few milliseconds at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Work {
     Tensor,
     LargeTensor,
     Photo,
     LargePhoto,
+    HugePhoto,
 }
 
-/// A pool of threads for each kind of [`Work`].
-pub struct Workers([Arc<Pool>; 4]);
+impl Work {
+    /// Small work is a little below the runtime's thread, and gets eight times the CPU of the rest.
+    fn niceness(self) -> i32 {
+        match self {
+            Self::Tensor | Self::Photo => 5,
+            Self::LargeTensor | Self::LargePhoto | Self::HugePhoto => 14,
+        }
+    }
+}
+
+pub struct Workers {
+    threads: usize,
+    queues: Mutex<HashMap<(Tenant, Work), Arc<Queue>>>,
+}
 
 impl Workers {
-    /// Each tenant may use `threads` of each pool at once. They start when they are first needed.
+    /// Each tenant may use `threads` for each kind of [`Work`]. They start when they are needed.
     pub fn new(threads: usize) -> Self {
-        Self([Work::Tensor, Work::LargeTensor, Work::Photo, Work::LargePhoto].map(|work| {
-            let (turns, next_turn) = crossbeam_channel::unbounded();
-            Arc::new(Pool { work, threads, turns, next_turn, state: Mutex::default() })
-        }))
+        Self { threads, queues: Mutex::default() }
     }
 
     /// Runs `job`, or refuses in time for `deadline`: a job may be long, or starved of CPU.
@@ -56,158 +60,125 @@ impl Workers {
         deadline: Instant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let (give_up, too_late) = (deadline - TIMER_SLACK, || Error::too_late("decoded"));
-        if give_up <= Instant::now() {
+        self.run_taking(Duration::ZERO, work, tenant, deadline, job).await
+    }
+
+    /// The same for a job that is known to take this long, and is no use if it starts too late.
+    pub async fn run_taking<T: Send + 'static>(
+        &self,
+        takes: Duration,
+        work: Work,
+        tenant: Tenant,
+        deadline: Instant,
+        job: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (end_by, too_late) = (deadline - TIMER_SLACK, || Error::too_late("decoded"));
+        let start_by = end_by - takes;
+        let Some(slack) = start_by.checked_duration_since(Instant::now()) else {
             return Err(too_late());
-        }
-        let (sender, result) = oneshot::channel();
-        let job = Box::new(move || _ = sender.send(job()));
-        let place = self.0[work as usize].push(tenant, deadline, job);
-        match tokio::time::timeout_at(give_up.into(), result).await {
-            Ok(Ok(result)) => result,
-            Ok(Err(_)) => {
-                Err(Error::bad_input("the body could not be decoded; encode it anew and retry"))
+        };
+        let (sender, mut result) = oneshot::channel();
+        let job =
+            Job { run: Box::new(move || _ = sender.send(job())), stale_at: start_by - slack / 2 };
+        let queue = self.queues.lock().unwrap().entry((tenant, work)).or_default().clone();
+        let place = queue.push(job, work, self.threads);
+
+        let result = match timeout_at(start_by.into(), &mut result).await {
+            Ok(result) => result,
+            Err(_) if place.is_behind_others && place.leave() => {
+                return Err(Error::overloaded(
+                    "this frontend is busy decoding your other requests; retry later, send less \
+                     to decode, or give it more cores and `--decode-threads`",
+                ));
             }
-            Err(_) if place.is_behind_others && place.leave() => Err(Error::overloaded(
-                "this frontend is busy decoding your other requests; retry later, send small \
-                 binary tensors, or raise `--decode-threads`",
-            )),
-            Err(_) => Err(too_late()),
-        }
+            Err(_) => timeout_at(end_by.into(), result).await.map_err(|_| too_late())?,
+        };
+        result.map_err(|_| {
+            Error::bad_input("the body could not be decoded; encode it anew and retry")
+        })?
     }
 }
 
-/// Jobs wait in the threads' own queues. If the runtime's thread handed each one over, a worker
+/// The threads take jobs for themselves. If the runtime's thread handed each one over, a worker
 /// that has just finished would sit idle until that thread got round to it.
-struct Pool {
-    work: Work,
-    threads: usize,
-    /// A turn is the right to run one job of that tenant.
-    turns: Sender<Tenant>,
-    next_turn: Receiver<Tenant>,
+#[derive(Default)]
+struct Queue {
     state: Mutex<State>,
+    has_job: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    /// Each tenant that holds a turn.
-    queues: HashMap<Tenant, Queue>,
-    jobs_seen: u64,
-    turns: usize,
-    threads: usize,
-}
-
-#[derive(Default)]
-struct Queue {
     /// In order of arrival.
     jobs: BTreeMap<u64, Job>,
-    turns: usize,
+    jobs_seen: u64,
+    threads: usize,
+    running: usize,
 }
 
 struct Job {
     run: Box<dyn FnOnce() + Send>,
-    /// When half of its time has gone.
+    /// When half of the time that it can wait has gone.
     stale_at: Instant,
 }
 
 /// A job's place in its queue. Dropping it frees the job, and so its body, unless it has started.
 struct Place<'a> {
-    pool: &'a Pool,
-    tenant: Tenant,
+    queue: &'a Queue,
     number: u64,
     is_behind_others: bool,
 }
 
-impl Pool {
-    fn push(
-        self: &Arc<Self>,
-        tenant: Tenant,
-        deadline: Instant,
-        run: Box<dyn FnOnce() + Send>,
-    ) -> Place<'_> {
-        let now = Instant::now();
-        let stale_at = now + deadline.saturating_duration_since(now) / 2;
-        let state = &mut *self.state.lock().unwrap();
+impl Queue {
+    fn push(self: &Arc<Self>, job: Job, work: Work, most_threads: usize) -> Place<'_> {
+        let mut state = self.state.lock().unwrap();
         state.jobs_seen += 1;
-        let queue = state.queues.entry(tenant).or_default();
-        queue.jobs.insert(state.jobs_seen, Job { run, stale_at });
-        let is_behind_others = queue.turns == self.threads;
-        if !is_behind_others {
-            queue.turns += 1;
-            state.turns += 1;
-            _ = self.turns.send(tenant);
-        }
-        if state.threads < state.turns.min(MOST_TENANTS * self.threads) {
-            match self.spawn(state.threads) {
-                Ok(()) => state.threads += 1,
+        let number = state.jobs_seen;
+        state.jobs.insert(number, job);
+        let wanted = state.running + state.jobs.len();
+        if state.threads < wanted.min(most_threads) {
+            let (queue, name) = (self.clone(), format!("{work:?}").to_lowercase());
+            match thread::Builder::new().name(name).spawn(move || queue.serve(work)) {
+                Ok(_) => state.threads += 1,
                 Err(error) => tracing::error!("cannot start a thread for decoding: {error}"),
             }
         }
-        Place { pool: self, tenant, number: state.jobs_seen, is_behind_others }
+        drop(state);
+        self.has_job.notify_one();
+        Place { queue: self, number, is_behind_others: wanted > most_threads }
     }
 
-    fn spawn(self: &Arc<Self>, index: usize) -> io::Result<()> {
-        let (pool, turns) = (Arc::downgrade(self), self.next_turn.clone());
-        let name = format!("{:?}-{index}", self.work).to_lowercase();
-        thread::Builder::new().name(name).spawn(move || Self::serve(&pool, &turns, index)).map(drop)
-    }
-
-    fn serve(pool: &Weak<Self>, turns: &Receiver<Tenant>, index: usize) {
+    fn serve(&self, work: Work) {
         // On Linux this affects only this thread. If it is denied, we are only slower.
-        _ = rustix::process::nice(NICENESS);
-        while let (Ok(tenant), Some(pool)) = (turns.recv(), pool.upgrade()) {
-            if let Some(Job { run, .. }) = pool.pop(tenant) {
-                // A decoder's panic on one odd input must not cost us the thread.
-                if catch_unwind(AssertUnwindSafe(|| pool.execute(run, index))).is_err() {
-                    tracing::error!(work = ?pool.work, "a worker panicked");
-                }
+        _ = rustix::process::nice(work.niceness());
+        while let Some(Job { run, .. }) = self.pop() {
+            // A decoder's panic on one odd input must not cost us the thread.
+            if catch_unwind(AssertUnwindSafe(run)).is_err() {
+                tracing::error!(?work, "a worker panicked");
             }
-            pool.end_turn(tenant);
+            self.state.lock().unwrap().running -= 1;
         }
     }
 
     /// The oldest job, or the newest once there is a backlog. Taken strictly in order, every job
-    /// in a backlog would start too late to be of use.
-    fn pop(&self, tenant: Tenant) -> Option<Job> {
-        let mut state = self.state.lock().unwrap();
-        let jobs = &mut state.queues.get_mut(&tenant)?.jobs;
-        let has_backlog = jobs.first_key_value()?.1.stale_at < Instant::now();
-        if has_backlog { jobs.pop_last() } else { jobs.pop_first() }.map(|(_, job)| job)
-    }
-
-    fn execute(&self, run: impl FnOnce() + Send, index: usize) {
-        match self.work {
-            Work::Tensor => run(),
-            Work::Photo => {
-                // Before every job, since a process can be given other cores while it runs.
-                _ = take_core(index, self.threads);
-                run();
-            }
-            Work::LargeTensor | Work::LargePhoto => in_background(run),
-        }
-    }
-
-    fn end_turn(&self, tenant: Tenant) {
-        let state = &mut *self.state.lock().unwrap();
-        let queue = state.queues.get_mut(&tenant).expect("it holds a turn");
-        if !queue.jobs.is_empty() {
-            _ = self.turns.send(tenant);
-            return;
-        }
-        queue.turns -= 1;
-        state.turns -= 1;
-        if queue.turns == 0 {
-            state.queues.remove(&tenant);
-        }
+    /// in a backlog would start too late to be of use. Without a job the calling thread must end.
+    fn pop(&self) -> Option<Job> {
+        let (state, is_idle) = (self.state.lock().unwrap(), |it: &mut State| it.jobs.is_empty());
+        let (mut state, _) = self.has_job.wait_timeout_while(state, LINGER, is_idle).unwrap();
+        let Some((_, oldest)) = state.jobs.first_key_value() else {
+            state.threads -= 1;
+            return None;
+        };
+        let has_backlog = oldest.stale_at < Instant::now();
+        state.running += 1;
+        if has_backlog { state.jobs.pop_last() } else { state.jobs.pop_first() }.map(|(_, job)| job)
     }
 }
 
 impl Place<'_> {
     /// Whether the job had yet to start.
     fn leave(&self) -> bool {
-        let mut state = self.pool.state.lock().unwrap();
-        let queue = state.queues.get_mut(&self.tenant);
-        queue.and_then(|queue| queue.jobs.remove(&self.number)).is_some()
+        self.queue.state.lock().unwrap().jobs.remove(&self.number).is_some()
     }
 }
 
@@ -215,33 +186,6 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         self.leave();
     }
-}
-
-/// Runs `job` well below the other workers. A thread cannot win its priority back, so this one lives
-/// only as long as the job.
-fn in_background(job: impl FnOnce() + Send) {
-    let lowered = || {
-        _ = rustix::process::nice(BACKGROUND_NICENESS);
-        job();
-    };
-    thread::scope(|scope| scope.spawn(lowered).join()).unwrap_or_else(|panic| resume_unwind(panic));
-}
-
-/// Moves the calling worker to a core of its own, if the process has exactly one for each, or else
-/// lets it use them all. Linux often wakes a second worker on the first one's core and leaves it
-/// there for milliseconds, while the other core is idle.
-fn take_core(worker: usize, workers: usize) -> io::Result<()> {
-    let mut cores = sched_getaffinity(Some(rustix::process::getpid()))?;
-    if cores.count() as usize == workers
-        && let Some(own) = (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).nth(worker)
-    {
-        cores = CpuSet::new();
-        cores.set(own);
-    }
-    if cores != sched_getaffinity(None)? {
-        sched_setaffinity(None, &cores)?;
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -315,14 +259,26 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_backlog_is_served_newest_first() {
+        let (queue, (ran, order)) = (Arc::new(Queue::default()), mpsc::channel());
+        let _places = [in_ms(0), in_ms(60_000), in_ms(60_000)].map(|stale_at| {
+            let (ran, number) = (ran.clone(), queue.state.lock().unwrap().jobs_seen);
+            let run = Box::new(move || ran.send(number).unwrap());
+            queue.push(Job { run, stale_at }, Work::Photo, 0)
+        });
+        (0..3).for_each(|_| (queue.pop().unwrap().run)());
+        assert_eq!(order.try_iter().collect::<Vec<_>>(), [2, 1, 0]);
+    }
+
     #[tokio::test]
-    async fn photo_workers_keep_to_one_core_only_if_there_is_one_for_each() {
-        let all = sched_getaffinity(None).unwrap().count();
-        for (threads, expected) in [(all, 1), (all + 1, all)] {
-            let count = || Ok(sched_getaffinity(None).unwrap().count());
-            let cores =
-                Workers::new(threads as usize).run(Work::Photo, ANN, in_ms(60_000), count).await;
-            assert_eq!(cores.ok(), Some(expected));
-        }
+    async fn a_job_is_refused_once_it_could_no_longer_finish() {
+        while_ann_is_busy(async |workers| {
+            let (takes, deadline) = (Duration::from_secs(599), in_ms(600_000));
+            let result = workers.run_taking(takes, Work::LargeTensor, ANN, deadline, || Ok(()));
+            assert_eq!(result.await.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
+            assert!(Instant::now() < deadline - takes / 2);
+        })
+        .await;
     }
 }

@@ -31,7 +31,7 @@ pub struct Args {
     /// if the model takes another size].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Sends the JPEG and PNG files of `--data` as they are, in place of tensors.
+    /// Sends the photos of `--data` as they are, in place of tensors.
     #[arg(long, requires = "data")]
     photos: bool,
     /// Whether an image is the same bytes each time, unlike real uploads. Photos always are

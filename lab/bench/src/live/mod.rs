@@ -49,7 +49,7 @@ pub struct Args {
     /// Serve this bundle behind the page. Its model really takes the time: no delay is injected.
     #[arg(long, value_name = "DIR", requires_all = ["live", "data"])]
     bundle: Option<PathBuf>,
-    /// The JPEG and PNG files to send to that bundle.
+    /// The photos to send to that bundle.
     #[arg(long, value_name = "DIR", requires = "bundle")]
     data: Option<PathBuf>,
 }

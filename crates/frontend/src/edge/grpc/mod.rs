@@ -26,6 +26,7 @@ use tonic_prost::ProstCodec;
 
 use self::health::Probe;
 pub use self::stream::StreamContext;
+use super::arrival::Arrival;
 use super::body::Encoding;
 use super::error::{Error, Reason};
 use super::settings::MAX_TIMEOUT;
@@ -56,8 +57,9 @@ pub async fn handle(
     edge: &Arc<Edge>,
     request: hyper::Request<impl RequestBody>,
     arrived: Instant,
+    arrival: &Arrival,
 ) -> Response {
-    respond(edge, request, arrived).await.unwrap_or_else(|error| {
+    respond(edge, request, arrived, arrival).await.unwrap_or_else(|error| {
         edge.dispatcher.meter.count_error(error.reason.word());
         describe(&error).into_http()
     })
@@ -85,18 +87,19 @@ async fn respond(
     edge: &Arc<Edge>,
     request: hyper::Request<impl RequestBody>,
     arrived: Instant,
+    arrival: &Arrival,
 ) -> Result<Response, Error> {
     let uri = request.uri().clone();
     let (service, method) = uri.path().trim_start_matches('/').split_once('/').unwrap_or_default();
     if let Some(probe) = Probe::at(service, method) {
         return Box::pin(probe.answer(edge, request.into_body())).await;
     }
-    let caller = Caller { tenant: edge.access.tenant(request.headers())?, arrived };
+    let mut caller = Caller::new(edge.access.tenant(request.headers())?, arrived);
     match (service, method) {
         (SERVICE, stream::METHOD) => Ok(stream::answer(edge.clone(), request)),
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
-            let framed = edge.read_body(body, caller).await?;
+            let framed = edge.read_body(body, &mut caller, arrival).await?;
             let call =
                 unpack(edge, &head.headers, framed, caller, call_timeout(&head.headers)?).await?;
             match method {

@@ -111,7 +111,7 @@ async fn respond(
     let mut id = infer::peek(&framed.slice(PREFIX_BYTES..)).id;
     let outcome = async {
         // The token may have been withdrawn since the stream began.
-        let caller = Caller { tenant: edge.access.tenant(headers)?, arrived };
+        let caller = Caller::new(edge.access.tenant(headers)?, arrived);
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
         let call = unpack(edge, headers, framed, caller, None).await?;
         id = infer::peek(&call.message).id;

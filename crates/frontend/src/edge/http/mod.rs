@@ -24,6 +24,7 @@ use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::trace::Parent;
 use tailcut_observe::web;
 
+use super::arrival::Arrival;
 use super::body::Encoding;
 use super::error::{Error, Reason};
 use super::request::Envelope;
@@ -129,9 +130,12 @@ pub async fn handle(
     edge: &Edge,
     request: hyper::Request<impl Body<Data = Bytes>>,
     arrived: Instant,
+    arrival: &Arrival,
     gone: impl Future<Output = ()>,
 ) -> Response {
-    respond(edge, request, arrived, gone).await.unwrap_or_else(|error| error_response(edge, &error))
+    respond(edge, request, arrived, arrival, gone)
+        .await
+        .unwrap_or_else(|error| error_response(edge, &error))
 }
 
 fn error_response(edge: &Edge, error: &Error) -> Response {
@@ -153,6 +157,7 @@ async fn respond(
     edge: &Edge,
     request: hyper::Request<impl Body<Data = Bytes>>,
     arrived: Instant,
+    arrival: &Arrival,
     gone: impl Future<Output = ()>,
 ) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
@@ -161,9 +166,9 @@ async fn respond(
         Ok(Route::Live | Route::Ready) if body.is_end_stream() => Ok(Tenant::default()),
         _ => Err(stranger),
     })?;
-    let caller = Caller { tenant, arrived };
+    let mut caller = Caller::new(tenant, arrived);
     // The body is read even if the path is wrong, so that the connection stays fit for reuse.
-    let body = match edge.read_body(body, caller).await {
+    let body = match edge.read_body(body, &mut caller, arrival).await {
         Ok(body) => body,
         Err(error) => {
             // Hyper closes a connection whose body is left unread. The client must not reuse it.

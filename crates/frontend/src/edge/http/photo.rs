@@ -1,4 +1,4 @@
-//! The simple endpoint: a JPEG or PNG in, labels out.
+//! The simple endpoint: a photo in, labels out.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -86,9 +86,10 @@ pub async fn classify(
         )));
     }
     let question = Question::new(bundle, id.as_deref(), options, Selection::nothing())?;
-    let decode_by = edge.decode_by(&question, caller);
-    let file = edge.decompress(body, encoding, caller.tenant, decode_by).await?;
-    let (batch, caller) = edge.decode_photos(question, vec![file], caller).await?;
+    let caller = caller.of_photo();
+    let deadline = edge.deadline(&question.bundle, caller.arrived, options.timeout);
+    let file = edge.decompress(body, encoding, caller.tenant, deadline).await?;
+    let batch = edge.decode_photos(question, vec![file], caller).await?;
     let write = move |reply: Reply| {
         let mut body = to_json(&Classified::new(&reply, top));
         body.push(b'\n');

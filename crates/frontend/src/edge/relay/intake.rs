@@ -30,7 +30,7 @@ impl Intake {
 
     /// The bytes count against the memory for as long as they live.
     pub async fn read(&self, body: impl Body<Data = Bytes>) -> Result<Bytes, Error> {
-        let reading = collect(body, self.max_body_bytes, self.memory.lease());
+        let reading = collect(body, self.max_body_bytes, self.memory.lease(), || ());
         tokio::time::timeout(READ_TIMEOUT, reading).await.unwrap_or_else(|_| {
             let advice = "the body stopped arriving; send as many bytes as you declared";
             Err(Error::new(Reason::Stalled, advice))

@@ -29,6 +29,7 @@ use tokio::time::timeout;
 
 use self::frames::{FromProxy, Headers, Reader, RequestHead, ResponseHead, ToProxy, malformed};
 pub(super) use self::receipt::ProxyCall;
+use super::arrival::Arrival;
 use super::{Edge, Protocol, grpc, http};
 
 /// Requests whose responses have not been written. Beyond this we stop reading.
@@ -143,12 +144,18 @@ impl Session<'_> {
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
         let call = tokio::spawn(proxy_call.scope(async move {
+            let arrival = &Arrival::at(arrived);
             let (response, body) = match head.protocol {
                 Protocol::Http => {
-                    take_apart(http::handle(&edge, request, arrived, std::future::pending()).await)
-                        .await
+                    take_apart(
+                        http::handle(&edge, request, arrived, arrival, std::future::pending())
+                            .await,
+                    )
+                    .await
                 }
-                Protocol::Grpc => take_apart(grpc::handle(&edge, request, arrived).await).await,
+                Protocol::Grpc => {
+                    take_apart(grpc::handle(&edge, request, arrived, arrival).await).await
+                }
             };
             calls.lock().unwrap().remove(&id);
             _ = outbox.send(Outgoing::Frame(ToProxy::Response { id, response }, body, place));

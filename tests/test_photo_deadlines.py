@@ -1,0 +1,72 @@
+"""A photo has one deadline, from its last byte, and its decoding comes out of it."""
+
+import io
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from PIL import Image
+
+from clients import connect, read_response, request
+from fleets import ROOT, frozen, running_fleet
+from monitoring import metric
+
+PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
+DEADLINE_S = 2
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    with running_fleet(tmp_path_factory.mktemp("fleet"), deadline_ms=1000 * DEADLINE_S) as fleet:
+        yield fleet
+
+
+def blank(side: int) -> bytes:
+    Image.new("L", (side, side)).save(file := io.BytesIO(), "PNG")
+    return file.getvalue()
+
+
+def upload(photo: bytes, path="/classify") -> bytes:
+    return f"POST {path} HTTP/1.1\r\ncontent-length: {len(photo)}\r\n\r\n".encode() + photo
+
+
+def test_a_slow_upload_does_not_spend_the_deadline(fleet):
+    whole = upload(PHOTO, f"/classify?timeout={DEADLINE_S}000000")
+    with connect(fleet.http) as connection:
+        connection.sendall(whole[:-100])
+        time.sleep(DEADLINE_S + 0.2)
+        connection.sendall(whole[-100:])
+        assert read_response(connection)[0] == 200
+
+
+@pytest.mark.parametrize("padding", [0, 15 << 20])
+def test_a_photo_that_waited_for_a_frozen_frontend_is_refused(fleet, padding):
+    # The padded one is too long for the sockets' buffers, so its last byte comes after the thaw.
+    with connect(fleet.http) as connection, ThreadPoolExecutor() as pool:
+        with frozen(*fleet.pids("frontends")):
+            pool.submit(connection.sendall, upload(PHOTO + bytes(padding)))
+            time.sleep(DEADLINE_S + 0.2)
+        assert read_response(connection)[0] == 504
+
+
+def test_a_photo_too_large_for_its_deadline_is_told_the_timeout_that_would_do(fleet):
+    def refused() -> float:
+        return metric(fleet.http, "tailcut_queries_total", kind="refused")
+
+    # Only its header can have been read, since the rest is missing.
+    photo, before = blank(7000), refused()
+    status, body = request(fleet, "/classify?timeout=50000", photo[:100])
+    assert (status, body["reason"], refused()) == (504, "deadline", before + 1)
+    [timeout] = re.findall(r"`(timeout=\d+)`", body["error"])
+    assert request(fleet, f"/classify?{timeout}", photo)[0] == 200
+
+
+def test_the_model_keeps_its_share_of_the_deadline(start_fleet):
+    fleet, photo = start_fleet(median_ms=500), blank(7000)[:100]
+    with ThreadPoolExecutor(32) as pool:
+        assert {*pool.map(lambda _: request(fleet, "/classify", PHOTO)[0], range(96))} == {200}
+    # There is time to decode it, or to run the model, but not for both.
+    assert "`timeout=" in request(fleet, "/classify?timeout=600000", photo)[1]["error"]
+    # A deadline that no photo could meet is not blamed on this one.
+    assert "decoded" not in request(fleet, "/classify?timeout=400000", PHOTO)[1]["error"]
