@@ -1,5 +1,7 @@
 # Catching a server that is sometimes wrong
 
+*Replaced by [150](150-a-server-judges-itself.md). This entry's `benchmarks/liar.py` is in commit `b62e2ee`.*
+
 **Problem.** An outside audit had a backend cross its responses, and another be wrong on 2% of requests.
 [Probes](056-trusting-a-backend.md) did not stop either: a backend that is out of service has no load, so it passes them, and
 comes back. With our own stand-in, release 0.1 gave 82 wrong `exact` answers of 200.

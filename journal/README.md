@@ -93,6 +93,7 @@ If you read only three, take 01, 72 and 81.
 - [80](080-rows-that-affect-each-other.md) Batching only what the graph shows to be safe
 - [81](081-poison.md) One input, two servers
 - [82](082-catching-a-liar.md) Catching a server that is sometimes wrong
+- [150](150-a-server-judges-itself.md) A server judges itself; it replaces 82
 - [83](083-a-trial-before-a-verdict.md) A trial before a verdict: good inputs were called poison
 
 ## Measuring

@@ -1,7 +1,6 @@
 """Models, backends and inputs that misbehave without looking broken."""
 
 import json
-import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -112,7 +111,8 @@ def test_a_backend_that_crosses_responses_is_never_believed_or_let_back_in(nodes
     backend.active = False
     time.sleep(2.5)
     in_service, warnings = status(nodes)
-    assert in_service == 1 and "s0 says: it answered the request with the id" in warnings
+    assert in_service == 1 and "out of service: s0;" in warnings
+    assert "it answered the request with the id" in warnings
 
 
 def test_a_backend_that_fails_a_probe_and_passes_it_next_stays_out(nodes, deploy):
@@ -128,32 +128,6 @@ def test_a_backend_that_fails_a_probe_and_passes_it_next_stays_out(nodes, deploy
     time.sleep(2.5)
     in_service, warnings = status(nodes)
     assert in_service == 0 and "right at times and wrong at others" in warnings
-
-
-def test_a_server_that_is_sometimes_wrong_is_ejected(nodes, deploy):
-    class Lying(StandIn):
-        """It knows the probes, which are all that it sees at first."""
-
-        probes, active, chance = set(), False, random.Random(1)
-
-        def scores(self, name, inputs):
-            scores, image = super().scores(name, inputs), next(iter(inputs.values())).tobytes()
-            if not self.active:
-                self.probes.add(image)
-            lies = image not in self.probes and self.chance.random() < 0.2
-            return np.roll(scores, 1) if lies else scores
-
-    bundle = deploy(Odd())
-    backends = [StandIn(bundle), StandIn(bundle), StandIn(bundle), liar := Lying(bundle)]
-    start_behind(nodes, backends)
-    # With every query run twice, it takes no spot check to find out.
-    fleet, other, liar.active = nodes.frontend(policy="replicate"), nodes.frontend(), True
-    rows = iter(np.split(random_pixels(20_000), 500))
-    wait_until(
-        lambda: wrong_answers(fleet, bundle, next(rows)) == 0 and status(nodes)[0] == 3, "it"
-    )
-    assert "s3 says: a frontend ejected it" in status(nodes)[1]
-    assert wrong_answers(other, bundle, next(rows)) == 0
 
 
 @pytest.mark.parametrize("policy", ["coded", "plain"])
@@ -184,47 +158,6 @@ def test_a_backend_that_gives_nan_for_everything_gets_no_input_blamed(nodes, dep
     wait_until(lambda: status(nodes)[0] == 1, "the sick server to withdraw")
     sick.error = 0
     wait_until(lambda: status(nodes)[0] == 2, "it to come back")
-
-
-@pytest.mark.parametrize(
-    "spoil", [lambda it: it * np.nan, lambda it: it[:, 1:]], ids=["nan", "short"]
-)
-def test_a_backend_that_fails_now_and_then_gets_no_input_blamed(nodes, deploy, spoil):
-    class Unsteady(StandIn):
-        victim = None
-
-        def scores(self, name, inputs):
-            scores = super().scores(name, inputs)
-            if name == "model" and np.array_equal(inputs["image"], self.victim):
-                self.victim = None
-                return spoil(scores)
-            return scores
-
-    start_behind(nodes, [backend := Unsteady(deploy(Odd()))])
-    backend.victim = row = random_pixels(1)
-    assert ask(nodes.frontend(), row)[0] in (200, 503)
-
-
-@pytest.mark.parametrize(("sick", "outcome"), [(1, (200, None)), (2, (422, "model_failed"))])
-def test_a_slow_backends_nan_needs_a_second(nodes, deploy, sick, outcome):
-    row, spoilt = random_pixels(1), []
-
-    class Slow(StandIn):
-        def scores(self, name, inputs):
-            time.sleep(0.01)
-            scores = super().scores(name, inputs)
-            if name == "model" and np.array_equal(inputs["image"], row) and len(spoilt) < sick:
-                spoilt.append(self)
-                return scores * np.nan
-            return scores
-
-    bundle = deploy(Odd())
-    start_behind(nodes, [Slow(bundle) for _ in range(3)])
-    fleet = nodes.frontend(policy="plain")
-    # The second time it would succeed, had it reached a third server.
-    for _ in range(2):
-        code, body = ask(fleet, row)
-        assert (code, body.get("reason")) == outcome
 
 
 @pytest.mark.parametrize("at_once", [1, 16])

@@ -1,8 +1,6 @@
 """An embedding or a bare label is guarded as class scores are."""
 
 import json
-import random
-from itertools import cycle
 
 import numpy as np
 import pytest
@@ -59,36 +57,3 @@ def test_a_backend_that_spoils_embeddings_withdraws(nodes, flaw):
     start_behind(nodes, [sick := Sick(deploy(nodes, UNIT_VECTOR))])
     sick.active = True
     wait_until(lambda: in_service(nodes) == 0, "the server to withdraw")
-
-
-def test_a_server_that_sometimes_gives_another_label_is_ejected(nodes, images):
-    class Lying(StandIn):
-        """It is right on the probes."""
-
-        queries, chance = {image.tobytes() for image in images}, random.Random(1)
-
-        def scores(self, name, inputs):
-            lies = inputs["image"].tobytes() in self.queries and self.chance.random() < 0.3
-            return super().scores(name, inputs) + lies
-
-    bundle = deploy(nodes, [node("ArgMax", ["raw"], ["scores"], axis=1)])
-    start_behind(nodes, [StandIn(bundle), StandIn(bundle), StandIn(bundle), Lying(bundle)])
-    fleet, batches = (
-        nodes.frontend(policy="replicate"),
-        cycle(np.array_split(images, len(images) // 8)),
-    )
-    wait_until(
-        lambda: request(fleet, INFER, json_request(next(batches))) and in_service(nodes) == 3, "it"
-    )
-    assert "s3 says: a frontend ejected it" in nodes.run("status").stdout
-
-
-@pytest.mark.parametrize("flaw", [{"model_name": "another"}, {"outputs": []}], ids=str)
-def test_no_input_is_blamed_for_an_answer_that_is_not_its_models(nodes, images, flaw):
-    class Confused(StandIn):
-        def respond(self, name, request):
-            is_hit = request["inputs"][0]["data"] == images[0].ravel().tolist()
-            return super().respond(name, request) | (flaw if is_hit else {})
-
-    start_behind(nodes, [Confused(deploy(nodes, UNIT_VECTOR))])
-    assert request(nodes.frontend(), INFER, json_request(images[:1]))[1]["reason"] == "unavailable"

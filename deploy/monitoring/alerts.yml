@@ -27,17 +27,17 @@ groups:
         annotations:
           summary: "A server was cut off for {{ $labels.reason }}; the frontends' logs name it"
 
-      - alert: TailcutServerOutvoted
-        expr: sum(increase(tailcut_cross_checks_total{result="convicted"}[1h])) > 0
+      - alert: TailcutServerWasWrong
+        expr: increase(tailcut_server_lapses_total[1h]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "A server gave wrong answers marked exact; `tailcut status` names it"
+          summary: "{{ $labels.instance }} went wrong, and may have given wrong answers marked exact"
 
       - alert: TailcutServersDisagree
-        expr: sum by (result) (increase(tailcut_cross_checks_total{result=~"differed|unsettled"}[1h])) > 0
+        expr: topk(1, increase(tailcut_server_disputes_total[1h])) > 0
         labels: { severity: warning }
         annotations:
-          summary: "Servers give different outputs for one input ({{ $labels.result }})"
+          summary: "Servers give different outputs for one input, and {{ $labels.instance }} most often"
 
       - alert: TailcutServerWithdrawn
         expr: tailcut_server_withdrawn > 0

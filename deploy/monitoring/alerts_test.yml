@@ -190,36 +190,36 @@ tests:
         eval_time: 10m
         exp_samples: [{ labels: "tailcut:servers_needed", value: 739 }]
 
-  - name: Checks that agree are quiet, and a conviction, a disagreement or a poison is not
+  - name: A server that was wrong, a disagreement and a poison each raise an alert
     interval: 1m
     input_series:
-      - series: tailcut_cross_checks_total{result="agreed"}
-        values: 0+30x20
-      - series: tailcut_cross_checks_total{result="convicted"}
+      - series: tailcut_server_lapses_total{instance="s"}
         values: 0x9 1x10
-      - series: tailcut_cross_checks_total{result="differed"}
+      - series: tailcut_server_disputes_total{instance="s"}
+        values: 0x9 2x10
+      - series: tailcut_server_disputes_total{instance="t"}
         values: 0x9 1x10
       - series: tailcut_server_withdrawn{instance="s"}
         values: 0x9 1x10
       - series: tailcut_poison_inputs
         values: 0x9 1x10
     alert_rule_test:
-      - { alertname: TailcutServerOutvoted, eval_time: 9m }
+      - { alertname: TailcutServerWasWrong, eval_time: 9m }
       - { alertname: TailcutServersDisagree, eval_time: 9m }
       - { alertname: TailcutPoisonInput, eval_time: 9m }
       - { alertname: TailcutServerWithdrawn, eval_time: 11m }
-      - alertname: TailcutServerOutvoted
+      - alertname: TailcutServerWasWrong
         eval_time: 11m
         exp_alerts:
-          - exp_labels: { severity: critical }
+          - exp_labels: { severity: critical, instance: s }
             exp_annotations:
-              summary: A server gave wrong answers marked exact; `tailcut status` names it
+              summary: s went wrong, and may have given wrong answers marked exact
       - alertname: TailcutServersDisagree
         eval_time: 11m
         exp_alerts:
-          - exp_labels: { severity: warning, result: differed }
+          - exp_labels: { severity: warning, instance: s }
             exp_annotations:
-              summary: Servers give different outputs for one input (differed)
+              summary: Servers give different outputs for one input, and s most often
       - alertname: TailcutPoisonInput
         eval_time: 11m
         exp_alerts:

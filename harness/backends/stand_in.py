@@ -13,6 +13,10 @@ import onnxruntime
 FLAGS = ["--backend-model=model", "--backend-parity=parity"]
 
 
+class Status(Exception):
+    """Raise it with a status code, to answer with that."""
+
+
 class StandIn(ThreadingHTTPServer):
     """Honest as it is. Override `scores` or `respond` to make it otherwise."""
 
@@ -76,11 +80,14 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.reply(self.server.respond(self.path.split("/")[3], request))
+        try:
+            self.reply(self.server.respond(self.path.split("/")[3], request))
+        except Status as status:
+            self.reply({"error": "it has a flaw"}, *status.args)
 
-    def reply(self, answer: dict):
+    def reply(self, answer: dict, status=200):
         body = json.dumps(answer).encode()
-        self.send_response_only(200)
+        self.send_response_only(status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

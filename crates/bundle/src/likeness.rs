@@ -14,6 +14,9 @@ const STRETCHES: usize = 16;
 const STRETCH: usize = 64;
 /// Between two labels: more than rounding, and no more than another processor can account for.
 const FLIPPED: f32 = 0.25;
+/// An output is measured against no less than this. One near zero, such as a rare flag's, still has
+/// the rounding errors of the larger numbers that it came from.
+const NEAR_ZERO: f64 = 0.01;
 
 pub fn sample(bundle: Digest, input: &[u8]) -> u64 {
     let mut hasher = FxHasher::default();
@@ -61,5 +64,5 @@ fn may_both_be(spec: &TensorSpec, a: &[usize], b: &[usize]) -> bool {
 fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> Option<f32> {
     let each = pairs.map(|(a, b)| ((a - b).abs(), a.abs().max(b.abs())));
     let (widest, largest) = each.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
-    Some((widest / largest.max(f64::MIN_POSITIVE)) as f32)
+    Some((widest / largest.max(NEAR_ZERO)) as f32)
 }

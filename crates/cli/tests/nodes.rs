@@ -71,13 +71,15 @@ impl Node {
     }
 
     /// The lines of each thread's status that contain `word`, but for the control plane's thread,
-    /// which has a lease to renew.
+    /// which has a lease to renew, and those that check the models.
     fn status(&self, word: &str) -> Vec<String> {
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.process.id())).unwrap();
         let read =
             |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("status"));
         let text: String = (threads.flatten().flat_map(read))
-            .filter(|status| !status.starts_with("Name:\tfleet\n"))
+            .filter(|status| {
+                !matches!(status.lines().next(), Some("Name:\tfleet" | "Name:\texaminer"))
+            })
             .collect();
         text.lines().filter(|line| line.contains(word)).map(String::from).collect()
     }

@@ -172,8 +172,8 @@ pub enum ToServer<I> {
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
-    /// Other servers have shown an output of this one to be wrong. It is to serve nobody any more.
-    Eject,
+    /// Another server's output differed from this one's, so it is to load its models again.
+    Reload,
 }
 
 /// Every message from a server carries its load, so that routing needs no traffic of its own.

@@ -19,7 +19,7 @@ pub mod store;
 mod trial;
 
 pub use commands::deploy::deploy;
-pub use member::{Kind, Member, Report, Withdrawn};
+pub use member::{Findings, Kind, Member, Report, Withdrawn};
 pub use model::{Model, Outcome, Version};
 pub use node::{Host, Node, NodeArgs, Served};
 pub use settings::{Defaults, Placement, Settings};

@@ -80,6 +80,8 @@ pub struct Report {
     pub problems: BTreeMap<String, Problem>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub withdrawn: Withdrawn,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was_wrong: Option<String>,
     /// A frontend's counts, for each model that has a canary or is mirrored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub trials: BTreeMap<String, Counts>,
@@ -97,6 +99,14 @@ pub struct Report {
     pub unreached: bool,
     #[serde(default)]
     pub release: Release,
+}
+
+/// What a server's checks of itself have found.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    pub withdrawn: Withdrawn,
+    /// How a model last went wrong, if one has since the server started.
+    pub was_wrong: Option<String>,
 }
 
 /// The bundles that a server has loaded and does not serve, each with the reason.
@@ -144,6 +154,7 @@ impl Report {
             loaded,
             problems,
             withdrawn: Withdrawn::new(),
+            was_wrong: None,
             trials,
             strays,
             withheld,

@@ -3,10 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use rand::{Rng, SeedableRng};
-use rand_pcg::Pcg32;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::Role;
+
+use crate::probes::stripes;
 
 /// Beyond this a row gets no cheaper.
 const MOST_ROWS: usize = 8;
@@ -19,7 +19,7 @@ pub fn most_rows(runtime: &mut Runtime, bundle: &Bundle, role: Role, limit: Dura
         tracing::debug!(bundle = %bundle.dir().display(), ?role, "rows run alone: {why}");
         return 1;
     }
-    let probes = probes(bundle, role);
+    let probes = Vec::from_iter((0..MOST_ROWS).map(|index| stripes(bundle, role, index)));
     let probes: Vec<&[u8]> = probes.iter().map(Vec::as_slice).collect();
     let alone = probes.iter().map(|probe| runtime.run(role, probe));
     let Ok(alone) = alone.collect::<Result<Vec<_>, _>>() else { return 1 };
@@ -36,22 +36,4 @@ pub fn most_rows(runtime: &mut Runtime, bundle: &Bundle, role: Role, limit: Dura
         agrees && fastest < limit
     };
     (2..=MOST_ROWS).take_while(is_fit).last().unwrap_or(1)
-}
-
-/// Noise, with each image brighter than the one before.
-pub fn probes(bundle: &Bundle, role: Role) -> Vec<Vec<u8>> {
-    let (spec, mut rng) = (&bundle.manifest().input, Pcg32::seed_from_u64(0));
-    let probe = |index: usize| {
-        let brightest = (255 * index / MOST_ROWS) as u8;
-        let noise = (0..spec.size().values()).map(|_| rng.random_range(0..=brightest));
-        let mut pixels: Vec<u8> = noise.collect();
-        match role {
-            Role::Model => spec.row_from_interleaved(&pixels).into(),
-            Role::Parity(_) => {
-                pixels.resize(bundle.input_bytes(role), 1);
-                pixels
-            }
-        }
-    };
-    (1..=MOST_ROWS).map(probe).collect()
 }

@@ -11,7 +11,7 @@ use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::Output;
 use tailcut_core::protocol::{DropReason, ToServer, Update};
 use tailcut_core::server::{Action, Event, PeerId, Server};
-use tailcut_fleet::Withdrawn;
+use tailcut_fleet::{Findings, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
@@ -24,9 +24,6 @@ use crate::model::{Inference, Model, Outcome};
 use crate::send_queue::SendQueue;
 use crate::settings::Settings;
 use crate::workers::Workers;
-
-const EJECTED: &str = "a frontend ejected it, when two other servers showed one of its outputs to \
-    be wrong; check its hardware and its backend, and restart it";
 
 /// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
 /// for exactly as long as queued jobs need it.
@@ -50,7 +47,7 @@ pub struct Driver {
     peers_seen: u64,
     /// Set once any frontend has greeted us.
     pub greeted: Arc<AtomicBool>,
-    pub withdrawn: watch::Sender<Withdrawn>,
+    pub findings: watch::Sender<Findings>,
     draining: bool,
     stopping: bool,
 }
@@ -79,7 +76,7 @@ impl Driver {
             meter: Meter::new(lanes),
             peers_seen: 0,
             greeted: Arc::default(),
-            withdrawn: watch::Sender::default(),
+            findings: watch::Sender::default(),
             draining: false,
             stopping: false,
         }
@@ -121,6 +118,11 @@ impl Driver {
                     self.greeted.store(true, Ordering::Relaxed);
                     Event::Connected(PeerId(peer))
                 }
+                Heard::Message(_, ToServer::Reload) => {
+                    self.meter.disputes += 1;
+                    self.models.iter().for_each(|model| model.doubt());
+                    continue;
+                }
                 Heard::Message(peer, message) => {
                     Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
                 }
@@ -131,12 +133,7 @@ impl Driver {
                     Event::Disconnected(PeerId(peer))
                 }
             };
-            let was_ejected = self.core.is_ejected();
             self.core.handle(event, now());
-            if self.core.is_ejected() && !was_ejected {
-                tracing::error!("out of service: {EJECTED}");
-                self.serve(self.models.clone());
-            }
         }
     }
 
@@ -149,10 +146,13 @@ impl Driver {
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
             Command::AvailabilityChanged => self.serve(self.models.clone()),
+            Command::WasWrong(how) => {
+                self.meter.lapses += 1;
+                self.findings.send_modify(|findings| findings.was_wrong = Some(how));
+            }
             Command::Ran(outcome) => self.gate.finish(outcome, now()),
             Command::Snapshot(reply) => {
-                let snapshot =
-                    self.meter.snapshot(&self.models, &self.withdrawn.borrow(), self.draining);
+                let snapshot = self.meter.snapshot(&self.models, self.draining);
                 let demand_s = self.core.demand().as_secs_f64();
                 _ = reply.send(ServerSnapshot { demand_s, ..snapshot });
             }
@@ -170,20 +170,20 @@ impl Driver {
     fn serve(&mut self, models: Vec<Arc<Model>>) {
         let (mut bundles, mut withdrawn) = (Vec::new(), Withdrawn::new());
         for model in &models {
-            match self.core.is_ejected().then(|| EJECTED.to_owned()).or_else(|| model.trouble()) {
+            match model.trouble() {
                 Some(why) => _ = withdrawn.insert(model.digest().to_string(), why),
                 None => bundles.push(model.digest()),
             }
         }
         self.core.handle(Event::Serving(bundles), now());
-        self.withdrawn.send_replace(withdrawn);
+        self.findings.send_modify(|findings| findings.withdrawn = withdrawn);
         self.models = models;
     }
 
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
-            ToServer::Eject => ToServer::Eject,
+            ToServer::Reload => ToServer::Reload,
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tailcut_bundle::Bundle;
-use tailcut_fleet::Withdrawn;
+use tailcut_fleet::Findings;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Acceptor;
 use tailcut_wire::{Links, prepare_socket};
@@ -20,6 +20,7 @@ use crate::embedded::{Embedded, Options};
 use crate::gate::Gate;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::{Engine, Model};
+use crate::priority::Priority;
 use crate::settings::Settings;
 use crate::workers::Workers;
 
@@ -39,7 +40,7 @@ pub fn start<G: Gate + 'static>(
     let workers = Workers::new(threads, mailbox.clone());
     let driver = Driver::new(lanes, settings, links, commands, workers, Box::new(gate));
     let greeted = Arc::clone(&driver.greeted);
-    let withdrawn = driver.withdrawn.subscribe();
+    let findings = driver.findings.subscribe();
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
@@ -52,7 +53,7 @@ pub fn start<G: Gate + 'static>(
         inline_below,
         timeout,
     };
-    let handle = Handle { mailbox, options, withdrawn, backend, greeted };
+    let handle = Handle { mailbox, options, findings, backend, greeted };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -60,26 +61,24 @@ pub fn start<G: Gate + 'static>(
 pub struct Handle {
     mailbox: Mailbox,
     options: Options,
-    withdrawn: watch::Receiver<Withdrawn>,
+    findings: watch::Receiver<Findings>,
     backend: Option<Arc<Backend>>,
     greeted: Arc<AtomicBool>,
 }
 
 impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
-    pub fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<Arc<Model>> {
-        let mailbox = self.mailbox.clone();
-        let changed = move || mailbox.post(Command::AvailabilityChanged);
-        let engine = match &self.backend {
-            Some(backend) => Engine::Remote(backend.load(bundle, changed)?),
-            None => Engine::Embedded(Embedded::load(bundle, self.options)?),
+    pub fn load(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
+        let engine: Arc<dyn Engine> = match &self.backend {
+            Some(backend) => Arc::new(backend.load(bundle, priority)?),
+            None => Arc::new(Embedded::load(bundle, self.options, priority)?),
         };
-        Ok(Arc::new(Model::new(bundle, engine)))
+        Ok(Arc::new(Model::new(bundle, engine, self.mailbox.clone())?))
     }
 
-    /// The bundles that are loaded, and out of service.
-    pub fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
-        self.withdrawn.clone()
+    /// What the server's checks of itself have found.
+    pub fn findings(&self) -> watch::Receiver<Findings> {
+        self.findings.clone()
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.

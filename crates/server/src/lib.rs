@@ -5,18 +5,21 @@
 //! `gate`. All that is slow or rare (accepting, loading, signals) happens elsewhere and reaches the
 //! loop through a [`Handle`]. The `manager` holds the bundles that the fleet wants.
 //! A model is `embedded`, under a `watchdog`, or else the workers pass each job to a `backend`.
+//! Either way its `examiner` keeps checking that it answers its `probes` as it did when it loaded.
 
 mod backend;
 mod batch;
 mod command;
 mod driver;
 mod embedded;
+mod examiner;
 mod gate;
 mod handle;
 mod mailbox;
 mod manager;
 mod meter;
 mod model;
+mod priority;
 mod probes;
 mod send_queue;
 mod settings;
@@ -28,4 +31,5 @@ pub use command::{Args, run, run_with};
 pub use gate::{Gate, Open};
 pub use handle::{Handle, start};
 pub use model::{Inference, Model, Outcome};
+pub use priority::Priority;
 pub use settings::Settings;

@@ -14,6 +14,8 @@ pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
     AvailabilityChanged,
+    /// A model has given a wrong answer to a probe, as this tells.
+    WasWrong(String),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),
     Drain,

@@ -8,11 +8,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tailcut_bundle::Bundle;
-use tailcut_fleet::{Host, Withdrawn};
+use tailcut_fleet::{Findings, Host};
 use tokio::sync::watch;
 
-use crate::Handle;
 use crate::model::Model;
+use crate::{Handle, Priority};
 
 const ROUND: Duration = Duration::from_secs(5);
 /// An unwanted bundle goes once it has had no job for this many rounds.
@@ -34,8 +34,6 @@ struct Held {
     elsewhere: BTreeSet<String>,
     /// Those that are held and not wanted.
     lingering: BTreeMap<String, Lingering>,
-    /// No longer offered. Freeing them falls to us, and not to the serving loop.
-    removed: Vec<Arc<Model>>,
 }
 
 /// In rounds: since the bundle was last wanted, and since its last job.
@@ -52,19 +50,15 @@ impl ModelManager {
 
     /// Runs until it is dropped.
     pub async fn unload_unused(&self) {
-        let mut removed = Vec::new();
         loop {
             tokio::time::sleep(ROUND).await;
-            // Freed a round later, when the serving loop has let go of them.
-            if !std::mem::replace(&mut removed, self.remove_unused()).is_empty() {
-                return_freed_memory();
-            }
+            self.remove_unused();
         }
     }
 
     /// Ends a round, and stops serving the unwanted bundles that have been idle for long enough.
     fn remove_unused(&self) -> Vec<Arc<Model>> {
-        let Held { models, wanted, lingering, removed, .. } = &mut *self.held.lock().unwrap();
+        let Held { models, wanted, lingering, .. } = &mut *self.held.lock().unwrap();
         let mut before = std::mem::take(lingering);
         let unused = |model: &mut Arc<Model>| {
             let (digest, used) = (model.digest().to_string(), model.take_used());
@@ -75,37 +69,24 @@ impl ModelManager {
             }
             !wanted.contains(&digest) && idle >= LINGER
         };
-        removed.extend(models.extract_if(.., unused));
+        let removed = Vec::from_iter(models.extract_if(.., unused));
         if !removed.is_empty() {
             self.server.offer(models.clone());
         }
-        std::mem::take(removed)
-    }
-}
-
-/// glibc keeps the pages that an unloaded model leaves between live ones, so that without this a
-/// server grows with every rollout.
-fn return_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
-    // SAFETY: it takes no pointers, and holds the allocator's own locks.
-    unsafe {
-        libc::malloc_trim(0);
+        removed
     }
 }
 
 impl Host for ModelManager {
-    fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
-        self.server.withdrawn()
+    fn findings(&self) -> watch::Receiver<Findings> {
+        self.server.findings()
     }
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
         let has_moved = |model: &mut Arc<Model>| elsewhere.contains(&model.digest().to_string());
-        let moved = Vec::from_iter(held.models.extract_if(.., has_moved));
-        if !moved.is_empty() {
+        if held.models.extract_if(.., has_moved).count() > 0 {
             self.server.offer(held.models.clone());
-            held.removed.extend(moved);
         }
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
     }
@@ -123,7 +104,9 @@ impl Host for ModelManager {
     fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
         let lacks = |held: &Held| held.models.iter().all(|model| model.digest() != bundle.digest());
         if lacks(&self.held.lock().unwrap()) {
-            let model = self.server.load(bundle)?;
+            let is_serving = !self.held.lock().unwrap().models.is_empty();
+            let priority = if is_serving { Priority::low() } else { Priority::normal() };
+            let model = self.server.load(bundle, priority)?;
             let mut held = self.held.lock().unwrap();
             if lacks(&held) && !held.elsewhere.contains(bundle.digest_hex()) {
                 held.models.push(model);
@@ -157,7 +140,7 @@ mod tests {
         let model = manager.held.lock().unwrap().models[0].clone();
         for round in 1..2 * LINGER {
             let (model, input) = (model.clone(), vec![0; old.input_bytes(Role::Model)].into());
-            Inference { lane: 0, model, role: Role::Model, input }.run(0, drop);
+            Inference { lane: 0, model, role: Role::Model, input }.run(0);
             assert!(manager.remove_unused().is_empty());
             assert_eq!(manager.strays().contains(old.digest_hex()), round > STRAY_AFTER);
         }

@@ -6,7 +6,6 @@ use std::time::Instant;
 use tailcut_core::Role;
 use tailcut_core::protocol::{DropReason, Update};
 use tailcut_core::server::Action;
-use tailcut_fleet::Withdrawn;
 use tailcut_observe::metrics::{JobCounts, ServerSnapshot};
 
 use crate::Model;
@@ -15,11 +14,13 @@ pub struct Meter {
     started: Instant,
     lanes: u16,
     jobs: JobCounts,
+    pub lapses: u64,
+    pub disputes: u64,
 }
 
 impl Meter {
     pub fn new(lanes: u16) -> Self {
-        Self { started: Instant::now(), lanes, jobs: JobCounts::default() }
+        Self { started: Instant::now(), lanes, jobs: JobCounts::default(), lapses: 0, disputes: 0 }
     }
 
     pub fn count<I, O>(&mut self, action: &Action<I, O>) {
@@ -44,16 +45,9 @@ impl Meter {
         }
     }
 
-    pub fn snapshot(
-        &self,
-        models: &[Arc<Model>],
-        withdrawn: &Withdrawn,
-        draining: bool,
-    ) -> ServerSnapshot {
+    pub fn snapshot(&self, models: &[Arc<Model>], draining: bool) -> ServerSnapshot {
         let versions = |are_withdrawn| {
-            let models = models
-                .iter()
-                .filter(|it| withdrawn.contains_key(it.bundle().digest_hex()) == are_withdrawn);
+            let models = models.iter().filter(|it| it.trouble().is_some() == are_withdrawn);
             models.map(|it| (it.manifest().model.clone(), it.manifest().version.clone())).collect()
         };
         ServerSnapshot {
@@ -63,6 +57,8 @@ impl Meter {
             versions: versions(false),
             withdrawn: versions(true),
             jobs: self.jobs.clone(),
+            lapses: self.lapses,
+            disputes: self.disputes,
             ..ServerSnapshot::default()
         }
     }

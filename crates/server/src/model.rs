@@ -1,6 +1,7 @@
 //! A bundle that is loaded and warm, and inferences on it.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,31 +11,59 @@ use tailcut_bundle::{Bundle, Manifest};
 use tailcut_core::protocol::{DropReason, Job};
 use tailcut_core::{Digest, Output, Role};
 
-use crate::backend::Remote;
-use crate::embedded::Embedded;
+use crate::examiner::Examiner;
+use crate::mailbox::Mailbox;
+use crate::priority::Priority;
+use crate::probes::Probe;
+
+/// What runs a bundle: the embedded runtime, or a backend.
+pub(crate) trait Engine: Send + Sync {
+    /// `thread` is the worker's number, or 0 on the serving loop.
+    fn run(&self, thread: usize, role: Role, inputs: &[&[u8]]) -> Result<Vec<Output>, DropReason>;
+
+    /// The largest batch, if it is cheap enough to run on the serving loop.
+    fn most_rows_inline(&self, _: Role) -> Option<usize> {
+        None
+    }
+
+    fn probes(&self) -> &[Probe];
+
+    /// Puts these probes to whatever has been running the jobs.
+    fn check(&self, probes: &[&Probe]) -> anyhow::Result<()>;
+
+    /// Loads the bundle's files again, and checks the result. Jobs can run meanwhile.
+    fn reload(&self, probes: &[&Probe], priority: Priority) -> anyhow::Result<()>;
+
+    /// It was wrong, and a reload has not mended it.
+    fn give_up(&self, why: &anyhow::Error);
+}
 
 pub struct Model {
     bundle: Arc<Bundle>,
     used: AtomicBool,
-    engine: Engine,
-}
-
-pub(crate) enum Engine {
-    Embedded(Embedded),
-    Remote(Remote),
+    /// It is let go of before the examiner, so that freeing it never falls to the serving loop.
+    engine: Arc<dyn Engine>,
+    examiner: Examiner,
 }
 
 impl Model {
-    pub(crate) fn new(bundle: &Arc<Bundle>, engine: Engine) -> Self {
-        Self { bundle: Arc::clone(bundle), used: false.into(), engine }
+    pub(crate) fn new(
+        bundle: &Arc<Bundle>,
+        engine: Arc<dyn Engine>,
+        mailbox: Mailbox,
+    ) -> io::Result<Self> {
+        let examiner = Examiner::start(bundle, engine.clone(), mailbox)?;
+        Ok(Self { bundle: Arc::clone(bundle), used: false.into(), engine, examiner })
     }
 
-    /// Why its backend is out of service, if it is.
+    /// Why it is out of service, if it is.
     pub fn trouble(&self) -> Option<String> {
-        match &self.engine {
-            Engine::Embedded(_) => None,
-            Engine::Remote(remote) => remote.trouble(),
-        }
+        self.examiner.trouble()
+    }
+
+    /// A frontend has seen another server's output differ from one of ours.
+    pub fn doubt(&self) {
+        self.examiner.doubt();
     }
 
     pub fn digest(&self) -> Digest {
@@ -56,10 +85,7 @@ impl Model {
 
     /// The largest batch, if it is cheap enough to run on the serving loop.
     pub fn most_rows_inline(&self, role: Role) -> Option<usize> {
-        match &self.engine {
-            Engine::Embedded(embedded) => embedded.most_rows_inline(role),
-            Engine::Remote(_) => None,
-        }
+        self.engine.most_rows_inline(role)
     }
 
     /// Whether it has run a job since the last call.
@@ -69,10 +95,11 @@ impl Model {
 
     fn run(&self, thread: usize, role: Role, inputs: &[&[u8]]) -> Result<Vec<Output>, DropReason> {
         self.used.store(true, Relaxed);
-        match &self.engine {
-            Engine::Embedded(embedded) => embedded.run(thread, role, inputs),
-            Engine::Remote(remote) => inputs.iter().map(|input| remote.run(role, input)).collect(),
-        }
+        let in_service = || self.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing));
+        in_service()?;
+        let outputs =
+            self.engine.run(thread, role, inputs).inspect_err(|_| self.examiner.check_soon())?;
+        in_service().map(|()| outputs)
     }
 }
 
@@ -92,15 +119,10 @@ pub struct Outcome {
 
 impl Inference {
     /// `thread` is the worker's number, or 0 on the serving loop.
-    pub fn run(self, thread: usize, report: impl FnOnce(Outcome)) {
+    pub fn run(self, thread: usize) -> Outcome {
         let Self { lane, model, role, input } = self;
-        let output = model.run(thread, role, &[&input]).map(|mut outputs| outputs.remove(0));
-        let failed = output == Err(DropReason::Failed);
-        // First, because until the frontend hears of a failure it may rebuild the query.
-        report(Outcome { lane, result: output.map(|output| (model.digest(), output)) });
-        if let (Engine::Embedded(embedded), true) = (&model.engine, failed) {
-            embedded.check_itself(thread);
-        }
+        let outputs = model.run(thread, role, &[&input]);
+        Outcome { lane, result: outputs.map(|mut outputs| (model.digest(), outputs.remove(0))) }
     }
 
     /// Takes the oldest inference, and those behind it that can run with it.
@@ -124,6 +146,6 @@ impl Inference {
             }
         }
         // Alone, a bad input fails no job but its own.
-        batch.into_iter().for_each(|inference| inference.run(0, &mut report));
+        batch.into_iter().for_each(|inference| report(inference.run(0)));
     }
 }

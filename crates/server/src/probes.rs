@@ -1,76 +1,94 @@
-//! Questions to which we know the answers, because we ran the bundle's own files on them.
+//! Inputs whose outputs we know, because we ran the bundle's own files on them as they loaded.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use tailcut_bundle::{Bundle, Datatype, Runtime};
+use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Code, Output, Role};
 
-const ROUNDS: u64 = 8;
+/// Of each of the two models. It is a prime, so that copies which take turns all meet every probe.
+const COUNT: usize = 7;
 
 pub struct Probe {
     pub role: Role,
     pub input: Vec<u8>,
-    expected: Output,
+    /// `None` if the model draws random numbers, so that any sound output will do.
+    expected: Option<Output>,
 }
 
+/// The model answered a probe, and not as it should.
 #[derive(Debug, thiserror::Error)]
-#[error("its output is off by {0} of the largest value that the bundle's file gives")]
-pub struct Wrong(f32);
-
-/// Each round has a probe for the model, and one for a size of the parity model.
-pub fn rounds(bundle: &Bundle) -> Result<Vec<Vec<Probe>>> {
-    let mut runtime = Runtime::load(bundle)?;
-    let mut sizes =
-        bundle.roles().filter(|role| role.is_parity()).collect::<Vec<_>>().into_iter().cycle();
-    let mut rounds = Vec::new();
-    for round in 0..ROUNDS {
-        let mut probes = Vec::new();
-        for role in [Role::Model].into_iter().chain(sizes.next()) {
-            let input = input(bundle, role, round);
-            // Stripes may be just what the model cannot bear.
-            if let Ok(expected) = runtime.run(role, &input)
-                && bundle.is_plausible(role, &expected)
-            {
-                probes.push(Probe { role, input, expected });
-            }
-        }
-        rounds.push(probes);
-    }
-    ensure!(rounds.iter().any(|probes| !probes.is_empty()), "its model fails on every probe");
-    Ok(rounds)
+#[error("{}{how}", if *is_steady { "" } else { "it is right at times and wrong at others: " })]
+pub struct Wrong {
+    pub how: String,
+    /// Whether it was wrong when asked again, as changed weights would be.
+    pub is_steady: bool,
 }
 
-/// Stripes whose width doubles each round: pure noise looks alike to most models.
-fn input(bundle: &Bundle, role: Role, round: u64) -> Vec<u8> {
-    let manifest = bundle.manifest();
-    let mut random = Pcg64::seed_from_u64(round);
-    let stripes = std::iter::repeat_with(|| std::iter::repeat_n(random.random::<u8>(), 1 << round));
-    let pixels = stripes.flatten().take(match role {
-        Role::Model => manifest.input.size().values(),
-        Role::Parity(size) => bundle.parity_inputs(size)[0].bytes(),
-    });
-    match (role, manifest.input.datatype) {
+/// The model's probes, and then the parity model's, at one size after another.
+pub fn record(bundle: &Bundle, runtime: &mut Runtime, tolerance: f32) -> Vec<Probe> {
+    let sizes: Vec<_> = bundle.roles().filter(|role| role.is_parity()).collect();
+    let roles = [Role::Model; COUNT].into_iter().chain(sizes.into_iter().cycle().take(COUNT));
+    let (mut probes, mut is_random) = (Vec::new(), false);
+    for (index, role) in roles.enumerate() {
+        let input = stripes(bundle, role, index % COUNT);
+        // Stripes may be just what the model cannot bear.
+        if let Ok(output) = runtime.run(role, &input)
+            && bundle.is_plausible(role, &output)
+        {
+            if probes.last().is_none_or(|last: &Probe| last.role.is_parity() != role.is_parity()) {
+                // The graph shows only the operators that we know to be random.
+                let repeats = |again| distance(bundle, &again, &output) <= tolerance;
+                is_random = bundle.is_random(role) || !runtime.run(role, &input).is_ok_and(repeats);
+            }
+            probes.push(Probe { role, input, expected: (!is_random).then_some(output) });
+        }
+    }
+    probes
+}
+
+/// Stripes of `2^index` pixels: pure noise looks alike to most models.
+pub fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
+    let (spec, mut random) = (&bundle.manifest().input, Pcg64::seed_from_u64(index as u64));
+    let stripe = || std::iter::repeat_n(random.random::<u8>(), 1 << index);
+    let pixels = std::iter::repeat_with(stripe).flatten();
+    match role {
+        Role::Model => {
+            spec.row_from_interleaved(&Vec::from_iter(pixels.take(spec.size().values()))).into()
+        }
         // Where flags follow the pixels, they say that every slot is filled.
-        (Role::Parity(_), _) => {
-            pixels.chain(std::iter::repeat(1)).take(bundle.input_bytes(role)).collect()
-        }
-        (Role::Model, Datatype::Uint8) => pixels.collect(),
-        (Role::Model, Datatype::Fp32) => {
-            let (mean, std) = (manifest.input.mean[0], manifest.input.std[0]);
-            pixels.flat_map(|pixel| ((f32::from(pixel) - mean) / std).to_le_bytes()).collect()
-        }
+        Role::Parity(size) => (pixels.take(bundle.parity_inputs(size)[0].bytes()))
+            .chain(std::iter::repeat(1))
+            .take(bundle.input_bytes(role))
+            .collect(),
     }
 }
 
 impl Probe {
-    pub fn check(&self, bundle: &Bundle, output: &Output, tolerance: f32) -> Result<(), Wrong> {
-        // Without a fraction to compare, other weights would pass unless labels must be equal.
-        let has_floats = bundle.manifest().outputs().any(|spec| spec.datatype.is_float());
-        let off = match has_floats {
-            true => bundle.distance(output, &self.expected),
-            false => f32::from(*output != self.expected),
+    /// Has `run` answer this. The error is [`Wrong`], or else the one that `run` gave.
+    pub fn check(
+        &self,
+        bundle: &Bundle,
+        tolerance: f32,
+        mut run: impl FnMut() -> Result<Output>,
+    ) -> Result<()> {
+        let mut error = || {
+            let output = run()?;
+            ensure!(bundle.is_plausible(self.role, &output), "its output is NaN or infinite");
+            Ok(self.expected.as_ref().map_or(0.0, |it| distance(bundle, &output, it)))
         };
-        if off <= tolerance { Ok(()) } else { Err(Wrong(off)) }
+        let off = error()?;
+        if off > tolerance {
+            let how =
+                format!("its output for a known input is off by {off:.1e} of the largest value");
+            bail!(Wrong { how, is_steady: !error().is_ok_and(|off| off <= tolerance) });
+        }
+        Ok(())
     }
+}
+
+fn distance(bundle: &Bundle, a: &Output, b: &Output) -> f32 {
+    // Without a fraction to compare, other weights would pass unless labels must be equal.
+    let has_floats = bundle.manifest().outputs().any(|spec| spec.datatype.is_float());
+    if has_floats { bundle.distance(a, b) } else { f32::from(a != b) }
 }

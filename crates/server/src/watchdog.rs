@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
-use tailcut_bundle::Interrupter;
+use tailcut_bundle::{Interrupter, Runtime};
 
 /// Time is counted in the watchdog's own ticks, so that a freeze of the whole process is no hang.
 const TICKS_TO_LIMIT: u32 = 4;
@@ -16,19 +16,16 @@ pub struct Watchdog {
     started: SyncSender<()>,
 }
 
-struct Watch {
-    interrupter: Interrupter,
-    /// The ticks that the inference under way has seen.
-    ticks: Mutex<Option<u32>>,
-}
+/// The inference that a thread has under way, and the ticks that it has seen.
+#[derive(Default)]
+struct Watch(Mutex<Option<(Interrupter, u32)>>);
 
 /// The inference was interrupted.
 pub struct Hung;
 
 impl Watchdog {
-    pub fn start(runtimes: Vec<Interrupter>, limit: Duration) -> io::Result<Self> {
-        let watch = |interrupter| Watch { interrupter, ticks: Mutex::new(None) };
-        let watches: Arc<[Watch]> = runtimes.into_iter().map(watch).collect();
+    pub fn start(threads: usize, limit: Duration) -> io::Result<Self> {
+        let watches: Arc<[Watch]> = (0..threads).map(|_| Watch::default()).collect();
         let ((started, starts), watched) = (mpsc::sync_channel(1), watches.clone());
         thread::Builder::new()
             .name("watchdog".into())
@@ -36,16 +33,23 @@ impl Watchdog {
         Ok(Self { watches, started })
     }
 
-    pub fn over<T>(&self, runtime: usize, inference: impl FnOnce() -> T) -> Result<T, Hung> {
-        let watch = &self.watches[runtime];
-        *watch.ticks.lock().unwrap() = Some(0);
+    pub fn over<T>(
+        &self,
+        thread: usize,
+        runtime: &mut Runtime,
+        inference: impl FnOnce(&mut Runtime) -> T,
+    ) -> Result<T, Hung> {
+        let Watch(watch) = &self.watches[thread];
+        *watch.lock().unwrap() = Some((runtime.interrupter(), 0));
         let _ = self.started.try_send(());
-        let result = inference();
-        if watch.ticks.lock().unwrap().take() <= Some(TICKS_TO_LIMIT) {
-            return Ok(result);
+        let result = inference(runtime);
+        match watch.lock().unwrap().take() {
+            Some((interrupter, ticks)) if ticks > TICKS_TO_LIMIT => {
+                interrupter.reset();
+                Err(Hung)
+            }
+            _ => Ok(result),
         }
-        watch.interrupter.reset();
-        Err(Hung)
     }
 }
 
@@ -60,12 +64,12 @@ fn enforce(watches: &[Watch], starts: &Receiver<()>, limit: Duration) {
 impl Watch {
     /// Returns whether an inference is under way.
     fn tick(&self) -> bool {
-        let Some(ticks) = &mut *self.ticks.lock().unwrap() else { return false };
+        let Some((interrupter, ticks)) = &mut *self.0.lock().unwrap() else { return false };
         *ticks += 1;
         if *ticks > 2 * TICKS_TO_LIMIT {
             give_up("an inference hangs inside one operator, where it cannot be interrupted");
         } else if *ticks > TICKS_TO_LIMIT {
-            self.interrupter.interrupt();
+            interrupter.interrupt();
         }
         true
     }

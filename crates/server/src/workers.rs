@@ -36,7 +36,7 @@ impl Workers {
             let (queue, mailbox) = (Arc::clone(&queue), self.mailbox.clone());
             thread::Builder::new().name(format!("worker-{number}")).spawn(move || {
                 while let Some(inference) = take(&queue) {
-                    inference.run(number, |outcome| mailbox.post(Command::Ran(outcome)));
+                    mailbox.post(Command::Ran(inference.run(number)));
                 }
             })?;
         }

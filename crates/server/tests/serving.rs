@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Output, Role, Time};
-use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Settings};
+use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Priority, Settings};
 use tailcut_wire::{Link, now};
 
 type Scores = Output;
@@ -80,7 +80,7 @@ impl Server {
             .build()
             .unwrap();
         let (handle, stopped) = tailcut_server::start(settings, gate).unwrap();
-        handle.offer(vec![handle.load(&bundle(1)).unwrap()]);
+        handle.offer(vec![handle.load(&bundle(1), Priority::normal()).unwrap()]);
         let listener = tokio.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
         let acceptor = handle.clone();
@@ -230,13 +230,13 @@ fn the_queue_is_bounded_in_bytes_too() {
 }
 
 #[test]
-fn an_ejected_server_serves_nobody() {
+fn a_server_that_is_told_to_reload_serves_on() {
     let (server, bundle) = (Server::start(&one_lane()), bundle(1));
-    let (mut accuser, mut other) = (server.connect(), server.connect());
-    accuser.send([ToServer::Eject]);
-    assert_eq!(other.hear_bundles(), []);
-    other.run([job(1, &bundle, Role::Model)]);
-    while other.hear() != dropped(1, DropReason::NotServing) {}
+    let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
+    for job in (0..2000).map(|id| job(id, &bundle, Role::Model)) {
+        frontend.send([ToServer::Reload, ToServer::Run(job.clone())]);
+        frontend.hear_done(&job, &mut direct);
+    }
 }
 
 #[test]
@@ -297,7 +297,7 @@ fn held_jobs_keep_their_bundle_when_it_is_replaced() {
     let (server, old, new) = (Server::slow(Duration::from_millis(500)), bundle(1), bundle(2));
     let mut frontend = server.connect();
     let held = fill(&mut frontend, &old);
-    server.handle.offer(vec![server.handle.load(&new).unwrap()]);
+    server.handle.offer(vec![server.handle.load(&new, Priority::normal()).unwrap()]);
     hear_change(&mut frontend, &held, &[new.digest()]);
 
     let fresh = job(4, &new, Role::Model);

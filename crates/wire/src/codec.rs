@@ -42,7 +42,7 @@ const DROPPED: u8 = 5;
 const HEARTBEAT: u8 = 6;
 const COLLECT: u8 = 20;
 const COLLECTED: u8 = 21;
-const EJECT: u8 = 14;
+const RELOAD: u8 = 14;
 /// Only bundles of format 2 have other outputs, so a peer that predates this is never sent one.
 const DONE_WITH_OTHERS: u8 = 15;
 
@@ -50,7 +50,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Run(_) | Self::Cancel(_) => Version::OLDEST,
-            Self::Collect(_) | Self::Eject => Version::V3,
+            Self::Collect(_) | Self::Reload => Version::V3,
         }
     }
 
@@ -92,7 +92,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(CANCEL);
                 out.put_u64_le(job.0);
             }
-            Self::Eject => out.put_u8(EJECT),
+            Self::Reload => out.put_u8(RELOAD),
         }
     }
 }
@@ -127,7 +127,7 @@ impl Decode for ToServer<Bytes> {
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             COLLECT if version >= Version::V3 => Self::Collect(get_tag(rest)?),
-            EJECT if version >= Version::V3 => Self::Eject,
+            RELOAD if version >= Version::V3 => Self::Reload,
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };

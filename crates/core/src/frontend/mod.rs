@@ -927,7 +927,7 @@ impl<C: Code, T> Frontend<C, T> {
         let Some(server) = self.servers.info(link).cloned() else { return };
         let ejected = self.servers.eject(link);
         if ejected {
-            self.actions.push_back(Action::Send { link, message: ToServer::Eject });
+            self.actions.push_back(Action::Send { link, message: ToServer::Reload });
         }
         self.actions.push_back(Action::Convicted { server, code, ejected });
     }

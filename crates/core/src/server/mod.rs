@@ -30,7 +30,6 @@ const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 /// [`next_tick`](Self::next_tick).
 pub struct Server<I, O> {
     bundles: Vec<Digest>,
-    is_ejected: bool,
     peers: Vec<Peer>,
     queue: VecDeque<Queued<I>>,
     /// The most that queued inputs may weigh, and how to weigh one.
@@ -102,7 +101,6 @@ impl<I, O: Clone> Server<I, O> {
     fn on(lanes: Lanes) -> Self {
         Self {
             bundles: Vec::new(),
-            is_ejected: false,
             peers: Vec::new(),
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
@@ -146,13 +144,10 @@ impl<I, O: Clone> Server<I, O> {
                 self.collect(peer, tag, now)
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
-            Event::Message { message: ToServer::Eject, .. } => {
-                self.is_ejected = true;
-                self.drop_queued(|_| true, DropReason::NotServing, now);
-                self.handle(Event::Serving(Vec::new()), now);
-            }
+            // The models are the driver's.
+            Event::Message { message: ToServer::Reload, .. } => {}
             Event::Serving(bundles) => {
-                self.bundles = if self.is_ejected { Vec::new() } else { bundles };
+                self.bundles = bundles;
                 for index in 0..self.peers.len() {
                     self.announce(self.peers[index].id, now);
                 }
@@ -174,10 +169,6 @@ impl<I, O: Clone> Server<I, O> {
         let heartbeats = self.peers.iter().filter_map(|peer| Some(peer.heartbeat?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
         heartbeats.chain(expiries).chain(self.retained.next_sweep()).min()
-    }
-
-    pub fn is_ejected(&self) -> bool {
-        self.is_ejected
     }
 
     /// Whether it holds no job and has nothing left to say.
@@ -275,7 +266,6 @@ impl<I, O: Clone> Server<I, O> {
         if result.is_ok() {
             self.lanes.learn(&running, now);
         }
-        let result = if self.is_ejected { Err(DropReason::NotServing) } else { result };
         self.pass_on(&running.job, result.as_ref().ok(), now);
         let job = running.job.id;
         let update = match result {

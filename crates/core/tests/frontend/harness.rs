@@ -289,7 +289,7 @@ impl Harness {
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }
-                Action::Send { link, message: ToServer::Eject } => {
+                Action::Send { link, message: ToServer::Reload } => {
                     self.ejected.push(self.servers[&link])
                 }
                 Action::Share(suspects) => self.shared = suspects,

@@ -27,7 +27,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::rollout::Trial;
 use crate::store::StoreArgs;
-use crate::{Defaults, Kind, Member, Withdrawn};
+use crate::{Defaults, Findings, Kind, Member};
 use cache::Cache;
 use contact::{Contact, Standing};
 use follower::Follower;
@@ -78,7 +78,7 @@ pub trait Host: Send + Sync + 'static {
         BTreeSet::new()
     }
 
-    fn withdrawn(&self) -> watch::Receiver<Withdrawn> {
+    fn findings(&self) -> watch::Receiver<Findings> {
         watch::Sender::default().subscribe()
     }
 
@@ -159,7 +159,7 @@ impl Node {
                 contact_sender,
             ));
             let (follower, states) = Follower::new(me.clone(), loader);
-            let findings = (host.withdrawn(), host.suspects());
+            let findings = (host.findings(), host.suspects());
             if me.kind == Kind::Frontend {
                 tokio::spawn(suspects::follow(store.clone(), me.key(), host.clone()));
                 tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states.clone()));

@@ -12,7 +12,7 @@ use super::contact::{Contact, Standing};
 use super::follower::State;
 use crate::backoff::{Backoff, jittered};
 use crate::store::{Lease, Section, Store};
-use crate::{Report, Withdrawn};
+use crate::{Findings, Report};
 
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
 const LEASE: Duration = Duration::from_secs(12);
@@ -39,7 +39,7 @@ pub async fn keep(
     store: Arc<dyn Store>,
     mut states: watch::Receiver<State>,
     mut contact: watch::Receiver<Contact>,
-    (mut withdrawn, mut suspects): (watch::Receiver<Withdrawn>, watch::Receiver<Vec<Suspect>>),
+    (mut findings, mut suspects): (watch::Receiver<Findings>, watch::Receiver<Vec<Suspect>>),
     mut leaving: watch::Receiver<bool>,
     standing: watch::Sender<Standing>,
 ) {
@@ -53,7 +53,8 @@ pub async fn keep(
         }
         report.unreached = *contact.borrow_and_update() == Contact::Overdue;
         report.member.leaving = *leaving.borrow_and_update();
-        report.withdrawn = withdrawn.borrow_and_update().clone();
+        Findings { withdrawn: report.withdrawn, was_wrong: report.was_wrong } =
+            findings.borrow_and_update().clone();
         let suspected = suspects.borrow_and_update().clone();
         let renew_at = match write(&*store, &mut registration, &report, &suspected).await {
             Ok(renew_at) => renew_at,
@@ -79,7 +80,7 @@ pub async fn keep(
             () = sleep_until(renew_at) => {}
             Ok(()) = states.changed() => {}
             Ok(()) = contact.changed() => {}
-            Ok(()) = withdrawn.changed() => {}
+            Ok(()) = findings.changed() => {}
             Ok(()) = suspects.changed() => {}
             Ok(()) = leaving.changed() => {}
         }

@@ -70,6 +70,7 @@ impl Status {
             warnings.extend(warnings::below_floor(model, &nodes));
         }
         warnings.extend(warnings::withdrawn(&nodes));
+        warnings.extend(warnings::was_wrong(&nodes));
         warnings.extend(warnings::joining(&nodes));
         warnings.extend(warnings::unreached(&nodes));
         warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));

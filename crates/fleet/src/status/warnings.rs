@@ -125,6 +125,17 @@ pub fn withdrawn(nodes: &[Report]) -> Option<String> {
     Some(format!("out of service: {names}; {} says: {why}", first.member.name))
 }
 
+pub fn was_wrong(nodes: &[Report]) -> Option<String> {
+    let mut wrong = nodes.iter().filter(|node| node.was_wrong.is_some());
+    let (names, first) = (names(wrong.clone())?, wrong.next()?);
+    Some(format!(
+        "found wrong by their own checks, and may have given wrong answers: {names}; check their \
+         hardware and backends, and restart them to clear this; {} says of {}",
+        first.member.name,
+        first.was_wrong.as_ref()?
+    ))
+}
+
 pub fn joining(nodes: &[Report]) -> Option<String> {
     let names = names(nodes.iter().filter(|node| node.joining))?;
     Some(format!("still loading, and taking no queries: {names}"))

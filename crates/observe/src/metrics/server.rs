@@ -17,6 +17,12 @@ pub struct ServerSnapshot {
     /// Likewise for those that are out of service.
     #[serde(default)]
     pub withdrawn: Vec<(String, String)>,
+    /// How often a model has gone wrong on its probes.
+    #[serde(default)]
+    pub lapses: u64,
+    /// How often a frontend has said that another server's output differed from ours.
+    #[serde(default)]
+    pub disputes: u64,
     pub jobs: JobCounts,
     /// Lane time spent on jobs that were not redundant, over the number of lanes.
     #[serde(default)]
@@ -69,6 +75,16 @@ impl Snapshot for ServerSnapshot {
             .value(u32::from(self.draining));
         text.gauge("tailcut_server_withdrawn", "Versions that are loaded, and out of service.")
             .value(self.withdrawn.len());
+        text.counter(
+            "tailcut_server_lapses_total",
+            "Times that a model went wrong on known inputs.",
+        )
+        .value(self.lapses);
+        text.counter(
+            "tailcut_server_disputes_total",
+            "Outputs that differed from another server's.",
+        )
+        .value(self.disputes);
         let mut loaded = text.gauge("tailcut_server_loaded", "1 for each version that is loaded.");
         for (model, version) in &self.versions {
             loaded.with(&[("model", model), ("version", version)], 1);

@@ -13,11 +13,6 @@ pub struct Wanted<'a> {
     others: &'a [TensorSpec],
 }
 
-/// No input could have caused such an answer, so it is the backend's own fault.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Malformed(pub String);
-
 #[derive(Deserialize)]
 struct Described {
     name: String,
@@ -42,14 +37,14 @@ impl<'a> Wanted<'a> {
     /// `binary` is what followed the JSON. The outputs may come in any order.
     pub fn read(&self, mut answer: Value, mut binary: &[u8]) -> Result<Output> {
         let described: Vec<Described> = serde_json::from_value(answer["outputs"].take())
-            .with_context(|| Malformed("its answer does not describe its outputs".into()))?;
+            .context("its answer does not describe its outputs")?;
         let tensors = described.iter().map(|output| output.tensor(&mut binary));
         let tensors = tensors.collect::<Result<Vec<_>>>()?;
         let find = |name: &str, datatype| {
             let place = described.iter().position(|it| it.name == name && it.datatype == datatype);
-            place.map(|place| &tensors[place]).with_context(|| {
-                Malformed(format!("its answer has no {datatype} tensor named `{name}`"))
-            })
+            place
+                .map(|place| &tensors[place])
+                .with_context(|| format!("its answer has no {datatype} tensor named `{name}`"))
         };
         let scores = self.scores.map(|name| find(name, Element::Fp32)).transpose()?;
         let scores = scores.map_or(&[][..], |tensor| tensor.data.as_chunks().0);

@@ -14,8 +14,9 @@ use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
-use super::answer::{Malformed, Wanted};
+use super::answer::Wanted;
 use super::tensors::{self, Encoding, Tensor};
+use crate::probes::Wrong;
 
 /// Says where the JSON ends and the binary tensors begin.
 const JSON_LENGTH: &str = "inference-header-content-length";
@@ -33,6 +34,10 @@ pub struct Unreachable {
 }
 
 impl Unreachable {
+    pub fn is_timeout(&self) -> bool {
+        matches!(self.error, ureq::Error::Timeout(_))
+    }
+
     /// Whether the backend may have had the request.
     pub fn was_sent(&self) -> bool {
         match &self.error {
@@ -49,17 +54,9 @@ impl Unreachable {
 pub struct Status(StatusCode, String);
 
 impl Status {
-    pub fn code(&self) -> StatusCode {
-        self.0
+    pub fn code(&self) -> u16 {
+        self.0.as_u16()
     }
-}
-
-/// The answer may be another request's, and so another tenant's.
-#[derive(Debug, thiserror::Error)]
-#[error("it answered the request with the id \"{asked}\" under the id {answered}")]
-pub struct Crossed {
-    asked: String,
-    answered: Value,
 }
 
 /// A model, as the backend knows it.
@@ -146,13 +143,16 @@ impl Client {
             Encoding::Json => request.content_type("application/json"),
         };
         let (answer, binary) = self.read(request.send(&body))?;
-        ensure!(answer["id"] == id, Crossed { answered: answer["id"].clone(), asked: id });
+        // It may be another request's answer, and so another tenant's.
+        let how = || {
+            format!("it answered the request with the id \"{id}\" under the id {}", answer["id"])
+        };
+        ensure!(answer["id"] == id, Wrong { how: how(), is_steady: false });
         ensure!(
             name.is_in(&answer),
-            Malformed(format!(
-                "it answered as version {} of {}",
-                answer["model_version"], answer["model_name"]
-            ))
+            "it answered as version {} of {}",
+            answer["model_version"],
+            answer["model_name"]
         );
         wanted.read(answer, &binary)
     }

@@ -11,16 +11,19 @@ mod tensors;
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value};
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::Role;
 
+use crate::model::Engine;
+use crate::priority::Priority;
+use crate::probes;
 use client::{Client, Name, Unreachable};
-pub use remote::Remote;
+use remote::Remote;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Backend (see docs/backends.md)")]
@@ -49,8 +52,8 @@ pub struct BackendArgs {
     /// How far the backend's scores may be from the bundle's own, as a share of the largest score.
     #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
     backend_tolerance: f32,
-    /// A backend that takes longer than this over one inference is taken out of service until it
-    /// answers again.
+    /// An inference that takes the backend longer than this is lost. If a probe does, the backend is
+    /// out of service until it answers again.
     #[arg(long, value_name = "MS", default_value_t = 5000)]
     backend_timeout_ms: u64,
 }
@@ -61,8 +64,6 @@ pub struct Backend {
     /// Triton's configuration for each model, if we upload them.
     upload: Option<String>,
     lanes: u16,
-    /// Why it will not be trusted again.
-    barred: OnceLock<String>,
 }
 
 impl Backend {
@@ -76,39 +77,24 @@ impl Backend {
         );
         let client = Client::new(url, lanes, Duration::from_millis(args.backend_timeout_ms))?;
         let upload = args.backend_upload.then(|| triton_config(args)).transpose()?;
-        Ok(Some(Arc::new(Self {
-            args: args.clone(),
-            client,
-            upload,
-            lanes,
-            barred: OnceLock::new(),
-        })))
+        Ok(Some(Arc::new(Self { args: args.clone(), client, upload, lanes })))
     }
 
-    /// Waits for a backend that is down, and passes over one that is barred: an error here would
-    /// stop the whole fleet's rollout.
-    /// `changed` is called whenever the bundle goes out of service or comes back.
-    pub fn load(
-        self: &Arc<Self>,
-        bundle: &Arc<Bundle>,
-        changed: impl Fn() + Send + 'static,
-    ) -> Result<Remote> {
-        let models = remote::Models::new(self.clone(), bundle.clone())?;
-        let warned = Once::new();
-        while let Err(error) = models.admit() {
-            if self.barred.get().is_some() {
-                break;
-            } else if !error.is::<Unreachable>() {
+    /// Waits for a backend that is down: an error here would stop the whole fleet's rollout.
+    pub fn load(self: &Arc<Self>, bundle: &Arc<Bundle>, priority: Priority) -> Result<Remote> {
+        let mut runtime = priority.run(|| Runtime::load(bundle))?;
+        let probes = priority.run(move || probes::record(bundle, &mut runtime, 0.0));
+        ensure!(!probes.is_empty(), "its model fails on every probe");
+        let (remote, warned) = (Remote::new(self.clone(), bundle.clone(), probes), Once::new());
+        // That also warms it up.
+        while let Err(error) = remote.check(&Vec::from_iter(remote.probes())) {
+            if !error.is::<Unreachable>() {
                 return Err(error);
             }
             warned.call_once(|| tracing::warn!("waiting for the backend: {error:#}"));
             std::thread::sleep(Duration::from_millis(250));
         }
-        Remote::watch(models, changed)
-    }
-
-    fn bar(&self, error: &anyhow::Error) {
-        self.barred.get_or_init(|| format!("{error:#}; mend the backend, and restart this server"));
+        Ok(remote)
     }
 
     fn name(&self, bundle: &Bundle, role: Role) -> Name {

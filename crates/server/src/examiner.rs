@@ -1,0 +1,219 @@
+//! A server judges itself: each model has a thread that keeps putting its `probes` to it.
+//!
+//! Nothing else takes a model out of service. A job that fails only brings the next check forward,
+//! and a frontend's doubt only costs a reload, so no client and no peer can empty the fleet.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use anyhow::{Error, Result};
+use tailcut_bundle::Bundle;
+
+use crate::mailbox::{Command, Mailbox};
+use crate::model::Engine;
+use crate::priority::Priority;
+use crate::probes::{Probe, Wrong};
+
+/// From one check to the next is this many times what a check takes, within the two bounds.
+const PERIOD_IN_CHECKS: u32 = 200;
+const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
+const LONGEST_PERIOD: Duration = Duration::from_secs(4);
+/// Where checks are dear, only one in this many takes in the parity model, which gives no exact answer.
+const ROUNDS_PER_PARITY: usize = 5;
+
+/// The model's end. Dropping it ends the thread, which then frees the engine.
+pub struct Examiner {
+    shared: Arc<Shared>,
+    wake: SyncSender<()>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Why the model is out of service.
+    trouble: Mutex<Option<String>>,
+    is_doubted: AtomicBool,
+}
+
+impl Examiner {
+    pub fn start(bundle: &Bundle, engine: Arc<dyn Engine>, mailbox: Mailbox) -> io::Result<Self> {
+        let (shared, (wake, woken)) = (Arc::<Shared>::default(), mpsc::sync_channel(1));
+        let manifest = bundle.manifest();
+        let exam = Exam {
+            name: format!("version {} of {}", manifest.version, manifest.model),
+            engine,
+            shared: shared.clone(),
+            mailbox,
+            period: SHORTEST_PERIOD,
+            is_wrong: false,
+            lapses: Pause::of(&[0, 1, 4, 16, 64]),
+            reloads: Pause::of(&[1, 4, 16, 64, 256]),
+        };
+        thread::Builder::new().name("examiner".into()).spawn(move || {
+            exam.run(&woken);
+            return_freed_memory();
+        })?;
+        Ok(Self { shared, wake })
+    }
+
+    /// Why the model is out of service, if it is.
+    pub fn trouble(&self) -> Option<String> {
+        self.shared.trouble.lock().unwrap().clone()
+    }
+
+    pub fn check_soon(&self) {
+        let _ = self.wake.try_send(());
+    }
+
+    /// Asks for a reload, while serving goes on.
+    pub fn doubt(&self) {
+        self.shared.is_doubted.store(true, Relaxed);
+        self.check_soon();
+    }
+}
+
+struct Exam {
+    name: String,
+    engine: Arc<dyn Engine>,
+    shared: Arc<Shared>,
+    mailbox: Mailbox,
+    period: Duration,
+    /// It has been wrong, and has not passed a check since.
+    is_wrong: bool,
+    /// For how long it must be right before it serves again.
+    lapses: Pause,
+    /// Two sound processors can differ for ever, so most doubts are not acted on.
+    reloads: Pause,
+}
+
+impl Exam {
+    fn run(mut self, woken: &Receiver<()>) {
+        let (engine, mut due) = (self.engine.clone(), Instant::now() + self.period);
+        let all = Vec::from_iter(engine.probes());
+        let (parity, model): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.role.is_parity());
+        for round in 0.. {
+            let rest = due.saturating_duration_since(Instant::now());
+            if woken.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
+                return;
+            }
+            let takes_parity = self.period < LONGEST_PERIOD || round % ROUNDS_PER_PARITY == 0;
+            let mut probes = Vec::from_iter(in_turn(&model, round));
+            probes.extend(in_turn(&parity, round).filter(|_| takes_parity));
+
+            let began = Instant::now();
+            let result = engine.check(if self.is_in_service() { &probes } else { &all });
+            self.period =
+                (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+            due = began + self.period;
+            self.judge(result);
+            if self.shared.is_doubted.swap(false, Relaxed) && self.is_in_service() {
+                self.reload_in_service(&probes);
+            }
+            // However many jobs fail, checks must not take their lanes.
+            thread::sleep(self.period / 10);
+        }
+    }
+
+    fn is_in_service(&self) -> bool {
+        self.shared.trouble.lock().unwrap().is_none()
+    }
+
+    fn judge(&mut self, result: Result<()>) {
+        let Err(error) = result else {
+            self.is_wrong = false;
+            if self.lapses.is_over() && self.shared.trouble.lock().unwrap().take().is_some() {
+                tracing::info!("{} has passed its checks, and serves again", self.name);
+                self.mailbox.post(Command::AvailabilityChanged);
+            }
+            return;
+        };
+        self.withdraw(&error);
+        let Some(Wrong { is_steady, .. }) = error.downcast_ref() else { return };
+        if std::mem::replace(&mut self.is_wrong, true) {
+            return self.lapses.start_again();
+        }
+        self.mailbox.post(Command::WasWrong(format!("{}: {error:#}", self.name)));
+        // What comes and goes is no reload's to mend, so it has no second chance for free.
+        (0..if *is_steady { 1 } else { 2 }).for_each(|_| self.lapses.begin());
+        let reloaded =
+            self.engine.reload(&Vec::from_iter(self.engine.probes()), Priority::normal());
+        return_freed_memory();
+        if let Err(error) = &reloaded {
+            self.engine.give_up(error);
+        }
+        self.judge(reloaded);
+    }
+
+    fn withdraw(&self, error: &Error) {
+        let why = format!("{error:#}");
+        if self.shared.trouble.lock().unwrap().replace(why.clone()).is_none() {
+            tracing::error!("{} is out of service: {why}", self.name);
+            self.mailbox.post(Command::AvailabilityChanged);
+        }
+    }
+
+    fn reload_in_service(&mut self, probes: &[&Probe]) {
+        if !self.reloads.is_over() {
+            return;
+        }
+        self.reloads.begin();
+        tracing::warn!(
+            "reloading {}, as a frontend saw another server differ from this one",
+            self.name
+        );
+        match self.engine.reload(probes, Priority::low()) {
+            Ok(()) => tracing::info!("reloaded {}", self.name),
+            // Either the new copy is wrong, or the old ones have been from the start.
+            Err(error) if error.is::<Wrong>() => self.judge(Err(error)),
+            Err(error) => tracing::warn!("cannot reload {}: {error:#}", self.name),
+        }
+        return_freed_memory();
+    }
+}
+
+fn in_turn<'a>(probes: &[&'a Probe], round: usize) -> Option<&'a Probe> {
+    Some(probes[round.checked_rem(probes.len())?])
+}
+
+/// A pause that is longer each time, until a day has passed without one.
+struct Pause {
+    /// The length of the first, the second and so on. The last is repeated.
+    minutes: &'static [u64],
+    count: usize,
+    began: Instant,
+}
+
+impl Pause {
+    fn of(minutes: &'static [u64]) -> Self {
+        Self { minutes, count: 0, began: Instant::now() }
+    }
+
+    fn begin(&mut self) {
+        let is_forgotten = self.began.elapsed() > Duration::from_hours(24);
+        self.count = if is_forgotten { 1 } else { self.minutes.len().min(self.count + 1) };
+        self.start_again();
+    }
+
+    fn start_again(&mut self) {
+        self.began = Instant::now();
+    }
+
+    fn is_over(&self) -> bool {
+        let minutes = self.minutes[..self.count].last();
+        minutes.is_none_or(|&minutes| self.began.elapsed() >= Duration::from_mins(minutes))
+    }
+}
+
+/// glibc keeps the pages that an unloaded model leaves between live ones, so that without this a
+/// server grows with every rollout.
+fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
+    // SAFETY: it takes no pointers, and holds the allocator's own locks.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
