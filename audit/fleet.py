@@ -24,7 +24,6 @@ from .plan import (
     DEADLINE_MS,
     DRAIN_MS,
     FIXED_SHARE,
-    GATHER_US,
     MARGINS_MS,
     MEDIAN_MS,
     PATIENCE_S,
@@ -130,16 +129,15 @@ class Frontend(Proxy):
     def __init__(self, door: Door, fleet: "Fleet", index: int, policies, metrics: str):
         super().__init__(door, fleet, [fleet.tailcut, "frontend", f"--metrics={metrics}"])
         self.metrics, self.policies = metrics, itertools.cycle(policies)
-        self.gathers_us = itertools.islice(itertools.cycle(GATHER_US), index, None)
         self.margins_ms = itertools.islice(itertools.cycle(MARGINS_MS), index, None)
 
     def start(self):
         log = self.fleet.folder / "audit-logs" / f"{self.name}-{len(self.lives)}"
-        policy, gather_us, margin_ms = map(next, (self.policies, self.gathers_us, self.margins_ms))
+        policy, margin_ms = next(self.policies), next(self.margins_ms)
         self.policy = policy
-        self.history.counts[f"frontends started with --gather-us {gather_us}"] += 1
-        flags = _flags(policy=policy, gather_us=gather_us, margin_ms=margin_ms, audit_log=log)
-        super().start(*flags, margin_s=margin_ms / 1e3 + 2 * gather_us / 1e6)
+        self.history.counts[f"frontends started with --margin-ms {margin_ms}"] += 1
+        flags = _flags(policy=policy, margin_ms=margin_ms, audit_log=log)
+        super().start(*flags, margin_s=margin_ms / 1e3)
 
     def stalls_noticed(self) -> int:
         with urllib.request.urlopen(f"http://{self.metrics}/metrics") as page:

@@ -10,9 +10,7 @@ DRAIN_MS = 3000
 # The part of the injected delay that a small parity query does not save. This low, it is sent late.
 FIXED_SHARE = 0.25
 TENANTS = ("north", "south")
-# A frontend takes the next at each restart, and they begin at different ones.
-GATHER_US = (0, 500, 2000)
-# The same. 2.5 is the default.
+# A frontend takes the next at each restart, and they begin at different ones. 2.5 is the default.
 MARGINS_MS = (12.5, 2.5)
 # How long anything may take that has no deadline of its own, such as a node's start.
 PATIENCE_S = 90

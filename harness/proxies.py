@@ -58,7 +58,7 @@ def split_varint(data: bytes) -> tuple[int, bytes]:
 
 
 class Relay:
-    """A proxy's connection to one frontend. See `crates/frontend/src/edge/relay/frames.rs`."""
+    """A proxy's connection to one frontend. See `crates/transport/src/relay.rs`."""
 
     def __init__(self, address: str):
         host, port = address.split(":")

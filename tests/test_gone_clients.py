@@ -11,6 +11,7 @@ from tritonclient.grpc import service_pb2
 from clients import INFER, TRANSPORTS, connect, json_request, post_head, read_response, request
 from fleets import DEMO_BUNDLE, Fleet, frozen, wait_until
 from nodes import ANY_PORT
+from proxies import running_proxy
 
 MIB = 1 << 20
 
@@ -30,10 +31,25 @@ def post(body: dict) -> bytes:
     return post_head(len(text)) + text
 
 
+@pytest.fixture(params=["frontend", "proxy"])
+def door_to(request):
+    """Gives a fleet itself, or a proxy before it."""
+    with ExitStack() as stack:
+        if request.param == "frontend":
+            yield lambda fleet: fleet
+        else:
+            yield lambda fleet: stack.enter_context(running_proxy([fleet.http]))
+
+
 @pytest.mark.parametrize("transport", TRANSPORTS)
-def test_the_jobs_of_a_client_that_has_gone_are_not_run(nodes, images, transport):
+def test_the_jobs_of_a_client_that_has_gone_are_not_run(nodes, images, transport, door_to):
     work, batch = nodes.folder / "work", images[:20]
     _, fleet = start(nodes, "--inject-median-ms=400", f"--work-log={work}")
+    fleet = door_to(fleet)
+
+    def jobs_run() -> int:
+        return int.from_bytes(work.read_bytes()[:8], "little")
+
     with ExitStack() as client:
         if transport == "http":
             client.enter_context(connect(fleet.http)).sendall(post(json_request(batch)))
@@ -45,10 +61,10 @@ def test_the_jobs_of_a_client_that_has_gone_are_not_run(nodes, images, transport
             channel = client.enter_context(grpc.insecure_channel(fleet.grpc))
             infer = channel.unary_unary("/inference.GRPCInferenceService/ModelInfer")
             client.callback(infer.future(message.SerializeToString()).cancel)
-        one_job = wait_until(lambda: work.stat().st_size, "the first job to start")
+        wait_until(jobs_run, "the first job to start")
     # This one queues behind whatever is left of them.
     assert request(fleet, INFER, json_request(images[:1]))[0] == 200
-    assert work.stat().st_size < one_job * len(batch) / 2
+    assert jobs_run() < len(batch) / 2
 
 
 def test_the_body_of_a_client_that_has_gone_is_freed(nodes, images):
@@ -75,9 +91,11 @@ def test_the_body_of_a_client_that_has_gone_is_freed(nodes, images):
 
 
 @pytest.mark.parametrize("requests", [1, 3])
-def test_a_client_that_has_only_stopped_sending_is_answered(nodes, images, oracle, requests):
+def test_a_client_that_has_only_stopped_sending_is_answered(
+    nodes, images, oracle, requests, door_to
+):
     _, fleet = start(nodes, "--inject-median-ms=50")
-    with connect(fleet.http) as connection:
+    with connect(door_to(fleet).http) as connection:
         connection.sendall(post(json_request(images[:1])) * requests)
         connection.shutdown(socket.SHUT_WR)
         before, *responses = connection.makefile("rb").read().split(b"HTTP/1.1 200 OK\r\n")

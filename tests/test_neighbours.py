@@ -96,6 +96,14 @@ def test_a_tenant_with_a_share_has_its_flood_refused_and_leaves_room(start_fleet
     assert flood.result()["parameters"]["row_kinds"].count("exact") == 10
 
 
+def test_a_tenants_own_rows_do_not_get_its_request_refused(start_fleet, images, tokens):
+    # Five servers of eight lanes, of which her share is ten.
+    fleet = start_fleet(tokens=tokens, tenant_share="ann=0.25", median_ms=300, lanes=8)
+    headers = {"Authorization": f"Bearer {TOKENS['ann']}"}
+    status, answer = request(fleet, INFER, json_request(images[:24]), headers)
+    assert status == 200, answer
+
+
 @pytest.mark.parametrize(
     ("share", "fix"), [("cy=0.5", "add one to `--tokens`"), ("ann=25", "at most 1")]
 )

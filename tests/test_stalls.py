@@ -90,12 +90,6 @@ def test_a_frozen_server_gives_a_marked_reconstruction(
     assert answer.scores[row].argmax() == oracle.scores(batch)[row].argmax()
 
 
-def test_a_frontend_that_gathers_still_rebuilds_in_time(start_fleet, images, oracle):
-    fleet = start_fleet(**SLOW_MODEL, gather_us=10_000)
-    _, kinds = first_disturbed(fleet, "http", images[:4], oracle)
-    assert sorted(kinds) == ["exact", "exact", "exact", "reconstructed"]
-
-
 def test_a_reconstructed_photo_is_marked(start_fleet, images):
     fleet, photo = start_fleet(**SLOW_MODEL), io.BytesIO()
     Image.fromarray(images[0, 0]).save(photo, "PNG")

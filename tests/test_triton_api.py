@@ -5,6 +5,7 @@ import io
 import os
 import queue
 import signal
+import time
 from contextlib import contextmanager
 
 import grpc
@@ -177,6 +178,29 @@ def test_each_request_in_a_stream_keeps_its_own_deadline(start_fleet, images):
             send(images[:1], request_id="hasty", timeout=50_000)
             assert receive()[1].message().startswith("deadline")
         assert receive()[0].get_response().id == "patient"
+
+
+@pytest.mark.parametrize("through_proxy", [False, True], ids=["frontend", "proxy"])
+@pytest.mark.parametrize("followed", [False, True], ids=["alone", "followed"])
+def test_a_message_that_waited_out_its_time_in_the_socket_is_refused(
+    fleet, images, through_proxy, followed
+):
+    with running_proxy([fleet.http]) as proxy:
+        door = proxy if through_proxy else fleet
+        pid = proxy.process.pid if through_proxy else fleet.pids("frontends")[0]
+        with stream(door) as (send, receive):
+            send(images[:1])
+            assert receive()[1] is None
+            with frozen(pid):
+                time.sleep(0.2)
+                send(images[:1], timeout=500_000)
+                time.sleep(0.7)
+                # The kernel keeps only this one's timestamp.
+                if followed:
+                    send(images[:1])
+                    time.sleep(0.1)
+            assert receive()[1].message().startswith("deadline")
+            assert not followed or receive()[1] is None
 
 
 def test_a_frontend_that_stops_answers_a_stream_and_then_ends_it(start_fleet, images):

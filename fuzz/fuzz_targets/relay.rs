@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use tailcut_frontend::edge::relay::frames::PROTOCOL;
+use tailcut_transport::relay::PROTOCOL;
 use tailcut_fuzz::{Port, connect};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

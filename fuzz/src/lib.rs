@@ -12,6 +12,7 @@ use tailcut_fleet::Served;
 use tailcut_frontend::catalog::Catalog;
 use tailcut_frontend::dispatch::Dispatcher;
 use tailcut_frontend::edge;
+use tailcut_transport::Listener;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
@@ -41,9 +42,8 @@ thread_local!(static EDGE: LazyCell<(Runtime, [SocketAddr; 2])> = LazyCell::new(
 fn start() -> (Runtime, [SocketAddr; 2]) {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let addresses = runtime.block_on(async {
-        let [http, grpc] =
-            ["127.0.0.1:0"; 2].map(|any| edge::listen(any.parse().unwrap()).unwrap());
-        let addresses = [&http, &grpc].map(|listener| listener.local_addr().unwrap());
+        let [(http, for_http), (grpc, for_grpc)] =
+            ["127.0.0.1:0"; 2].map(|any| Listener::tcp(any.parse().unwrap()).unwrap());
         let catalog = Catalog::default();
         catalog.replace(&[Served::only(demo_bundle())], &[]);
         let (dispatcher, _) = Dispatcher::start(config(), Default::default(), None).unwrap();
@@ -51,7 +51,7 @@ fn start() -> (Runtime, [SocketAddr; 2]) {
         let Flags { settings } = Flags::parse_from(["fuzz", "--read-timeout-ms=600000"]);
         let (open, forever) = (edge::Access::default(), std::future::pending());
         tokio::spawn(edge::serve(http, grpc, catalog, dispatcher, settings, open, forever));
-        addresses
+        [for_http, for_grpc]
     });
     (runtime, addresses)
 }

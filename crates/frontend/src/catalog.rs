@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
+use tailcut_core::frontend::Refusal;
 use tailcut_fleet::{Defaults, Served};
+use tailcut_transport::error::{Error, Reason};
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
 /// request never sees half of a change.
@@ -45,6 +47,17 @@ pub enum NotFound {
         "`{model}` has no version `{version:.64}`; leave the version out, or use one of: {known}"
     )]
     Version { model: String, version: String, known: String },
+}
+
+impl From<NotFound> for Error {
+    fn from(missing: NotFound) -> Self {
+        let reason = match missing {
+            NotFound::Empty | NotFound::Unloaded { .. } => Reason::Refused(Refusal::Unavailable),
+            NotFound::Model { .. } => Reason::UnknownModel,
+            NotFound::Version { .. } => Reason::UnknownVersion,
+        };
+        Self::new(reason, missing.to_string())
+    }
 }
 
 impl Model {

@@ -14,11 +14,12 @@ use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
+use tailcut_transport::{Listener, runtime};
 use tokio::sync::watch;
 
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
-use crate::{edge, runtime};
+use crate::edge;
 
 /// How long the ready line waits for a server.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -54,10 +55,6 @@ pub struct Args {
     /// back. Raise it if clients see late responses.
     #[arg(long, value_name = "MS", default_value_t = Config::DEFAULT_MARGIN.as_secs_f64() * 1e3)]
     margin_ms: f64,
-    /// Wake no more often than this, to save CPU. Answers take about twice this much longer, and
-    /// the margin grows to match. Try 500 for a frontend that fills its core.
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
-    gather_us: u32,
     /// Serve exact answers only, and spend nothing on parity, for a version whose agreement with the
     /// model is below this share, held out or live. 0 turns it off [default: 0.6, or four fifths of
     /// the held-out agreement if that is more].
@@ -88,22 +85,11 @@ impl Args {
         ]
     }
 
-    fn gather(&self) -> Duration {
-        Duration::from_micros(self.gather_us.into())
-    }
-
     fn config(&self, name: &str) -> anyhow::Result<Config> {
         let Self { spare, margin_ms, .. } = *self;
         ensure!(spare.is_finite() && spare >= 0.0, "`--spare` is {spare}; pass 0 or more");
         let margin = Duration::try_from_secs_f64(margin_ms / 1e3)
             .map_err(|_| anyhow!("`--margin-ms` is {margin_ms}; pass 0 or more"))?;
-        // A request may wait that long to be read, and its response as long again to leave.
-        let margin = margin.saturating_add(2 * self.gather());
-        ensure!(
-            self.gather_us == 0 || margin <= self.edge.deadline() / 4,
-            "`--gather-us` makes the margin {margin:?}, which is over a quarter of the deadline; \
-             pass less"
-        );
         let floor_is_a_share =
             self.agreement_floor.is_none_or(|floor| (0.0..=1.0).contains(&floor));
         ensure!(floor_is_a_share, "`--agreement-floor` is a share; pass 0 to 1");
@@ -122,22 +108,22 @@ impl Args {
 /// Serves until SIGTERM or SIGINT, then answers the queries that it has accepted.
 pub fn run(args: Args) -> anyhow::Result<()> {
     tailcut_wire::raise_open_file_limit();
-    runtime::build(args.gather())?.block_on(serve(args))
+    runtime::build()?.block_on(serve(args))
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let listen = |address, flag| {
         args.exposure.check(address, &args.guards())?;
-        edge::listen(address).with_context(|| {
+        Listener::tcp(address).with_context(|| {
             format!("cannot listen on {address}; pass another address to `{flag}`")
         })
     };
-    let (http, grpc) = (listen(args.http, "--http")?, listen(args.grpc, "--grpc")?);
+    let (http, address) = listen(args.http, "--http")?;
+    let (grpc, grpc_address) = listen(args.grpc, "--grpc")?;
     let metrics = MetricsPort::open(&args.metrics, &args.exposure).await?;
-    let address = http.local_addr()?;
     let ready = serde_json::json!({
         "http": address,
-        "grpc": grpc.local_addr()?,
+        "grpc": grpc_address,
         "metrics": metrics.address,
     });
     let name = args.name.clone().unwrap_or_else(|| {
@@ -170,7 +156,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
     let View { catalog, dispatcher, .. } = view.clone();
     tokio::select! {
-        served = edge::serve(http, grpc, catalog, dispatcher, args.edge, access, signalled) => served?,
+        () = edge::serve(http, grpc, catalog, dispatcher, args.edge, access, signalled) => {}
         dispatched = dispatching => dispatched?.context("dispatching failed")?,
         () = announce => {}
         () = view.follow_agreement() => {}
@@ -237,28 +223,5 @@ impl View {
                  see `tailcut status`"
             );
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::Parser;
-
-    use super::*;
-
-    #[derive(Parser)]
-    struct Line {
-        #[command(flatten)]
-        args: Args,
-    }
-
-    #[test]
-    fn gathering_widens_the_margin_or_is_refused() {
-        let margin = |gather| {
-            let line = Line::parse_from(["frontend", "--store=s", "--deadline-ms=60", gather]);
-            line.args.config("name").map(|config| config.margin.as_micros())
-        };
-        assert_eq!(margin("--gather-us=500").unwrap(), 3500);
-        assert!(margin("--gather-us=6500").is_err());
     }
 }

@@ -8,6 +8,5 @@ pub mod catalog;
 mod command;
 pub mod dispatch;
 pub mod edge;
-pub mod runtime;
 
 pub use command::{Args, run};

@@ -166,6 +166,7 @@ impl Frontend {
             min_confidence: 0.0,
             trace_parent: None,
             tracking: None,
+            opens_batch: None,
         }
     }
 }

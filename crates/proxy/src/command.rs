@@ -5,22 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::value_parser;
-use hyper_util::server::graceful::GracefulShutdown;
 use tailcut_core::client::Config;
-use tailcut_frontend::edge::relay::intake::Intake;
 use tailcut_secure::{CallerTls, EdgeTls, Exposure};
+use tailcut_transport::gate::Gate;
+use tailcut_transport::memory::Memory;
+use tailcut_transport::{Door, Limits, Port, Protocol, runtime};
 use tokio::time::{sleep, timeout};
 
+use crate::address::Address;
 use crate::driver::Driver;
-use crate::listener::{Address, Listener};
 use crate::names::{Name, Names, resolve};
 use crate::requests::Proxy;
 
 /// How long the ready line waits for frontends that neither answer nor refuse.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(250);
-/// Calls end by their deadlines, but a stream could keep us for ever.
-const DRAIN_LIMIT: Duration = Duration::from_secs(60);
+/// Stands in for the frontends' usual deadline until one of them has spoken.
+const GUESSED_DEADLINE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -47,12 +47,8 @@ pub struct Args {
     tls: Option<PathBuf>,
     #[command(flatten)]
     exposure: Exposure,
-    /// The largest request body in MiB.
-    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
-    max_body_mb: u32,
-    /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused.
-    #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
-    max_buffered_mb: u32,
+    #[command(flatten)]
+    limits: Limits,
     /// Also stop when stdin ends, so as not to outlive a parent that holds its other end.
     #[arg(long)]
     until_stdin_ends: bool,
@@ -61,7 +57,7 @@ pub struct Args {
 /// Serves until SIGTERM or SIGINT, then finishes the requests that it has accepted.
 pub fn run(args: Args) -> Result<()> {
     tailcut_wire::raise_open_file_limit();
-    let runtime = tailcut_frontend::runtime::build(Duration::ZERO)?;
+    let runtime = runtime::build()?;
     let served = runtime.block_on(serve(args));
     // A read of stdin or a name's look-up may never end.
     runtime.shutdown_background();
@@ -69,29 +65,34 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn serve(args: Args) -> Result<()> {
-    let Args { patience, max_body_mb, max_buffered_mb, .. } = args;
+    let Args { patience, limits, .. } = args;
     ensure!((0.0..1.0).contains(&patience), "`--patience` is {patience}; pass 0 or more, below 1");
-    let listen = |address: &Address, flag, protocol| {
-        if let Address::Tcp(address) = address {
-            args.exposure.check(*address, &[("--tls", args.tls.is_some())])?;
+    let mut ports = Vec::new();
+    let mut listen = |address: &Address, flag, protocol: Protocol| {
+        match address {
+            Address::Tcp(it) => args.exposure.check(*it, &[("--tls", args.tls.is_some())])?,
+            Address::Unix(_) => ensure!(args.tls.is_none(), "`--tls` is not for a Unix socket"),
         }
-        let tls = args.tls.as_ref().map(|dir| EdgeTls::new(dir, protocol)).transpose()?;
-        Listener::bind(address, tls).with_context(|| {
+        let tls = args.tls.as_ref().map(|dir| EdgeTls::new(dir, protocol.alpn())).transpose()?;
+        let (listener, address) = address.listen().with_context(|| {
             format!("cannot listen on {address}; pass another address to `{flag}`")
-        })
+        })?;
+        ports.push(Port { listener, protocol, tls });
+        Ok(address.to_string())
     };
-    let http = listen(&args.http, "--http", "http/1.1")?;
-    let grpc = args.grpc.as_ref().map(|address| listen(address, "--grpc", "h2")).transpose()?;
+    let http = listen(&args.http, "--http", Protocol::Http)?;
+    let grpc = args.grpc.as_ref().map(|it| listen(it, "--grpc", Protocol::Grpc)).transpose()?;
     let is_encrypted = args.frontends.iter().any(|name| name.tls);
     ensure!(
         is_encrypted || args.frontends_ca.is_none(),
         "`--frontends-ca` is for TLS; write the frontends as `https://HOST:PORT`"
     );
     let tls = is_encrypted.then(|| CallerTls::new(args.frontends_ca.as_deref())).transpose()?;
-    let signalled = tailcut_frontend::runtime::shutdown_signal()?;
+    let signalled = runtime::shutdown_signal()?;
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
-    let client = Driver::start(config, tls)?;
+    let gate = Arc::new(Gate::new(GUESSED_DEADLINE));
+    let client = Driver::start(config, tls, gate.clone())?;
     let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
     client.set_frontends(names.found());
     tokio::spawn(names.follow(move |found| follower.set_frontends(found)));
@@ -101,19 +102,17 @@ async fn serve(args: Args) -> Result<()> {
         }
     };
     _ = timeout(CONNECT_PATIENCE, connected).await;
-    let grpc_address = grpc.as_ref().map(|listener| listener.address.to_string());
-    let ready = serde_json::json!({ "http": http.address.to_string(), "grpc": grpc_address });
-    tailcut_observe::log::announce(ready);
+    tailcut_observe::log::announce(serde_json::json!({ "http": http, "grpc": grpc }));
 
-    let intake = Intake::new((max_body_mb as usize) << 20, (max_buffered_mb as usize) << 20);
-    let (proxy, connections) = (Arc::new(Proxy { intake, client }), GracefulShutdown::new());
-    let accepting = grpc.into_iter().chain([http]).map(|it| it.accept(&proxy, &connections));
     let (mut stdin, mut nowhere) = (tokio::io::stdin(), tokio::io::sink());
-    tokio::select! {
-        _ = futures::future::join_all(accepting) => {}
-        () = signalled => {}
-        _ = tokio::io::copy(&mut stdin, &mut nowhere), if args.until_stdin_ends => {}
-    }
-    _ = timeout(DRAIN_LIMIT, connections.shutdown()).await;
+    let shutdown = async {
+        tokio::select! {
+            () = signalled => {}
+            _ = tokio::io::copy(&mut stdin, &mut nowhere), if args.until_stdin_ends => {}
+        }
+    };
+    let memory = Memory::new(limits.max_buffered_bytes());
+    let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client });
+    Door::serve(ports, proxy, gate, limits, shutdown).await;
     Ok(())
 }

@@ -13,8 +13,9 @@ use tailcut_core::client::{
     Action, CallId, Client, Config, Event, FromClient, FromFrontend, Status,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
-use tailcut_frontend::edge::relay::intake::{Error, Reason};
 use tailcut_secure::CallerTls;
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::gate::Gate;
 use tailcut_wire::{Timer, now};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
@@ -23,7 +24,6 @@ use tokio::task::AbortHandle;
 use crate::link;
 use crate::names::Found;
 use crate::payload::{Outcome, Relayed, Request};
-use crate::target::Target;
 
 const COMMANDS_PER_TURN: usize = 128;
 
@@ -97,6 +97,8 @@ pub struct Driver {
     core: Client<Relayed>,
     handle: Handle,
     tls: Option<CallerTls>,
+    /// It must be told the usual deadline, which only frontends know.
+    gate: Arc<Gate>,
     frontends: Found,
     links: HashMap<LinkId, Link>,
     /// Why each frontend that is out of reach is so. Only a change is logged.
@@ -105,15 +107,16 @@ pub struct Driver {
 
 impl Driver {
     /// Spawns the task, with no frontends until [`Handle::set_frontends`].
-    pub fn start(config: Config, tls: Option<CallerTls>) -> io::Result<Handle> {
+    pub fn start(config: Config, tls: Option<CallerTls>, gate: Arc<Gate>) -> io::Result<Handle> {
         let timer = Timer::new()?;
-        let alarm = tailcut_frontend::runtime::watch(&timer)?;
+        let alarm = tailcut_transport::runtime::watch(&timer)?;
         let (commands, inbox) = mpsc::unbounded_channel();
         let handle = Handle { commands, last_call: Arc::default() };
         let driver = Self {
             core: Client::new(config),
             handle: handle.clone(),
             tls,
+            gate,
             frontends: Found::new(),
             links: HashMap::new(),
             troubles: HashMap::new(),
@@ -154,11 +157,14 @@ impl Driver {
     fn apply(&mut self, command: Command) {
         match command {
             Command::Event(event) => {
-                if let Event::Message { link, message: FromFrontend::Alive { .. } } = &event
+                if let Event::Message { link, message } = &event
+                    && let FromFrontend::Alive { usual_timeout, .. } = message
                     && let Some(Link { address, .. }) = self.links.get(link)
-                    && self.troubles.remove(address).is_some()
                 {
-                    tracing::info!("frontend {address} is in reach");
+                    usual_timeout.inspect(|&it| self.gate.set_deadline(it));
+                    if self.troubles.remove(address).is_some() {
+                        tracing::info!("frontend {address} is in reach");
+                    }
                 }
                 self.tell(event);
             }
@@ -200,10 +206,10 @@ impl Driver {
         let name = self.frontends.get(&address).filter(|name| name.tls);
         let tls = self.tls.clone().zip(name.map(|name| name.host.clone()));
         let ((outbox, outgoing), handle) = (mpsc::unbounded_channel(), self.handle.clone());
-        let target = Target { address: address.clone(), tls };
+        let target = address.clone();
         let task = tokio::spawn(async move {
             let hear = |message| handle.send(Command::Event(Event::Message { link: id, message }));
-            if let Err(error) = link::run(target, outgoing, hear).await {
+            if let Err(error) = link::run(target, tls, outgoing, hear).await {
                 handle.send(Command::LinkEnded(id, error));
             }
         });

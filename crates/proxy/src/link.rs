@@ -1,33 +1,39 @@
 //! One connection to a frontend: the core's messages as frames, both ways.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tailcut_core::Point;
 use tailcut_core::client::{CallId, FromClient, FromFrontend};
-use tailcut_frontend::edge::relay::frames::{
+use tailcut_core::frontend::Refusal;
+use tailcut_secure::CallerTls;
+use tailcut_transport::Io;
+use tailcut_transport::relay::{
     self, FromProxy, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::payload::{Relayed, Response};
-use crate::plain;
-use crate::target::{Socket, Target};
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
 
-/// Runs until the connection fails.
+/// Runs until the connection fails. `tls` comes with the name that the certificate must have.
 pub async fn run(
-    target: Target,
+    address: Arc<str>,
+    tls: Option<(CallerTls, String)>,
     outgoing: UnboundedReceiver<FromClient<Relayed>>,
     hear: impl Fn(FromFrontend<Relayed>),
 ) -> io::Result<()> {
-    let mut socket = target.dial().await?;
-    if !upgrade(&mut socket, &target.address).await? {
-        drop(socket);
-        return plain::run(&target, outgoing, hear).await;
-    }
+    let socket = TcpStream::connect(&*address).await?;
+    socket.set_nodelay(true)?;
+    let mut socket: Box<dyn Io> = match tls {
+        None => Box::new(socket),
+        Some((tls, host)) => Box::new(tls.connect(&host, socket).await?),
+    };
+    upgrade(&mut socket, &address).await?;
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
         let mut reader = Reader::new(reader);
@@ -38,12 +44,12 @@ pub async fn run(
     tokio::select! {
         biased;
         read = reading => read,
-        written = frames::write_all(writer, outgoing, encode) => written,
+        written = relay::write_all(writer, outgoing, encode) => written,
     }
 }
 
-/// Returns whether the frontend agrees. It then says nothing until we speak, so we read no further.
-async fn upgrade(socket: &mut impl Socket, host: &str) -> io::Result<bool> {
+/// Once the frontend has agreed it says nothing until we speak, so we read no further.
+async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<()> {
     let request = format!(
         "GET /v2/health/live HTTP/1.1\r\nhost: {host}\r\nconnection: upgrade\r\n\
          upgrade: {PROTOCOL}\r\n\r\n"
@@ -53,9 +59,11 @@ async fn upgrade(socket: &mut impl Socket, host: &str) -> io::Result<bool> {
     let mut response = Vec::with_capacity(512);
     while response.len() < MOST_GREETING_BYTES && socket.read_buf(&mut response).await? > 0 {
         match response.get(.."HTTP/1.1 101".len()) {
-            Some(b"HTTP/1.1 101") if response.ends_with(b"\r\n\r\n") => return Ok(true),
+            Some(b"HTTP/1.1 101") if response.ends_with(b"\r\n\r\n") => return Ok(()),
             Some(b"HTTP/1.1 101") | None => {}
-            Some(b"HTTP/1.1 200") => return Ok(false),
+            Some(b"HTTP/1.1 200") => {
+                return Err(malformed("it is older than release 0.2; upgrade it"));
+            }
             Some(_) => {
                 return Err(malformed(
                     "it does not answer as a frontend does; name the HTTP ports, with `https://` \
@@ -93,7 +101,12 @@ fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
         ToProxy::Response { id, response: ResponseHead { status, headers, trailers } } => {
             let (status, headers) = (status.try_into().map_err(malformed)?, headers.parse()?);
             let trailers = trailers.map(|trailers| trailers.parse()).transpose()?;
-            Response { status, headers, body, trailers }.answering(CallId(id))
+            // Those that are no fault of the request's, so that another frontend might do better.
+            let refusal = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline]
+                .into_iter()
+                .find(|refusal| headers.get("reason").is_some_and(|it| it == refusal.reason()));
+            let response = Response { status, headers, body, trailers };
+            FromFrontend::Response { id: CallId(id), refusal, response }
         }
     })
 }

@@ -4,9 +4,9 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
-use tailcut_core::client::{CallId, FromFrontend, Payload, Reply};
-use tailcut_frontend::edge::relay::frames::RequestHead;
-use tailcut_frontend::edge::relay::intake::{Error, refusal_in};
+use tailcut_core::client::{Payload, Reply};
+use tailcut_transport::error::Error;
+use tailcut_transport::relay::RequestHead;
 use tokio::sync::oneshot;
 
 pub struct Relayed;
@@ -31,14 +31,4 @@ pub struct Response {
     pub headers: HeaderMap,
     pub body: Bytes,
     pub trailers: Option<HeaderMap>,
-}
-
-impl Response {
-    pub fn answering(self, id: CallId) -> FromFrontend<Relayed> {
-        FromFrontend::Response {
-            id,
-            refusal: refusal_in(self.status, &self.headers),
-            response: self,
-        }
-    }
 }

@@ -11,6 +11,7 @@
 //! All along, the [`quarantine`] keeps a harmful input from spreading, and the [`crosscheck`] looks
 //! for a server whose outputs are wrong.
 
+mod admission;
 mod agreement;
 mod api;
 mod attempt;
@@ -35,6 +36,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use admission::{Admitted, Shares};
 pub use api::{Action, Answer, Disconnect, Event, LinkId, Query, Reconstruction, Refusal};
 use attempt::Attempt;
 use budget::Budget;

@@ -39,6 +39,8 @@ pub struct Stats {
 pub struct Room {
     /// This frontend's part of them, if all frontends had equal parts.
     pub lanes: f32,
+    /// Those of the servers that we use, which other frontends may use too.
+    pub reached: f32,
     /// Everyone's jobs for each lane, at the servers that we use.
     pub in_use: f32,
 }

@@ -7,25 +7,24 @@ use std::time::Duration;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId, Suspect,
+    Action, Admitted, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId,
+    Shares, Suspect,
 };
 use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer, Version};
 use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
 use tailcut_secure::{Dialer, Stream};
+use tailcut_transport::runtime;
 use tailcut_wire::{Heard, Link, LinkError, Links, now, prepare_socket};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
 use super::encoder::Encoder;
-use super::lag::Lag;
 use super::report::Reporter;
-use super::shares::{Counted, Shares};
 use super::tracer::{Ticket, Tracer};
 use super::{Prediction, Reconstructed};
-use crate::runtime;
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
 const COMMANDS_PER_TURN: usize = 128;
@@ -34,8 +33,9 @@ const CATCH_UP_ROUNDS: usize = 3;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is a query")]
 pub enum Command {
-    /// And when it was submitted.
-    Query(Query<Bundle, Client>, Time),
+    /// And, for a request's first row, how many it has.
+    Query(Query<Bundle, Client>, Option<usize>),
+    Echo(oneshot::Sender<()>),
     /// Some client has closed its end of [`Client::reply`].
     ClientGone,
     CanServe(Digest, oneshot::Sender<bool>),
@@ -55,7 +55,7 @@ pub struct Client {
     pub reply: oneshot::Sender<Response>,
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
-    pub counted: Option<Counted>,
+    pub counted: Option<Admitted>,
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
 
@@ -81,7 +81,6 @@ pub struct Driver {
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
-    lag: Lag,
     shares: Shares,
     encoder: Encoder,
     audit: Audit,
@@ -109,7 +108,6 @@ impl Driver {
             dialer,
             dials: JoinSet::new(),
             tracked: Vec::new(),
-            lag: Lag::default(),
             shares: Shares::default(),
             encoder: Encoder::default(),
             audit,
@@ -127,7 +125,7 @@ impl Driver {
 
     /// Runs until it is done, or `stop` says so between two turns. It can go on in any runtime.
     pub async fn run_until(&mut self, mut stop: impl FnMut() -> bool) -> io::Result<()> {
-        let readiness = crate::runtime::watch(&self.links)?;
+        let readiness = runtime::watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
         while !self.is_done() && !stop() {
             tokio::select! {
@@ -139,9 +137,6 @@ impl Driver {
                 count = self.inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if self.is_open => {
                     self.is_open = count > 0;
                     commands.drain(..).try_for_each(|command| self.execute(command))?;
-                    if count < COMMANDS_PER_TURN {
-                        self.lag.end_round();
-                    }
                 }
                 Some(encoded) = self.encoder.release() => {
                     let (link, messages) = encoded?;
@@ -162,11 +157,11 @@ impl Driver {
     fn execute(&mut self, command: Command) -> io::Result<()> {
         match command {
             Command::Query(query, _) if query.client.reply.is_closed() => {}
-            Command::Query(query, submitted) => {
+            Command::Query(query, opens_batch) => {
                 let now = self.catch_up()?;
-                self.lag.record(now - submitted);
-                self.admit(query, now);
+                self.admit(query, opens_batch, now);
             }
+            Command::Echo(reply) => _ = reply.send(()),
             Command::ClientGone => self.clients_have_gone = true,
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
             Command::ServiceTime(bundle, reply) => _ = reply.send(self.core.service_time(bundle)),
@@ -183,27 +178,17 @@ impl Driver {
         Ok(())
     }
 
-    fn admit(&mut self, mut query: Query<Bundle, Client>, now: Time) {
+    fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
         let bundle = query.code.digest();
-        let service_time = || self.core.service_time(bundle).unwrap_or_default();
-        let admitted = if self.lag.sheds(query.deadline - now, service_time) {
-            self.reporter.shed();
-            Err(Refusal::Overloaded)
-        } else {
-            self.shares.admit(
-                query.tenant,
-                || (self.core.room(bundle, now), now + service_time()),
-                now,
-            )
-        };
-        match admitted {
+        let done_at = || now + self.core.service_time(bundle).unwrap_or_default();
+        let outlook = || (self.core.room(bundle, now), done_at());
+        match self.shares.admit(query.tenant, opens_batch, outlook, now) {
             Ok(counted) => query.client.counted = counted,
             Err(refusal) => return drop(query.client.reply.send((Err(refusal), None))),
         }
         if let Some(tracer) = &mut self.tracer {
             tracer.admitted(&mut query.client.ticket, now);
         }
-        query.deadline = query.deadline - self.lag.way_back();
         self.handle(Event::Query(query), now);
     }
 

@@ -32,11 +32,15 @@ const ERRORS: [&str; 14] = [
     "other",
 ];
 
+/// A few queries may be shed in any hiccup of the machine.
+const WORTH_A_WARNING: u64 = 64;
+
 /// Only a version's first query allocates, and none takes a lock.
 #[derive(Default)]
 pub struct Meter {
     versions: ArcSwap<Vec<Arc<Version>>>,
     errors: [AtomicU64; ERRORS.len()],
+    shed: AtomicU64,
 }
 
 struct Version {
@@ -107,6 +111,24 @@ impl Meter {
         total_us.fetch_add(took_us, Relaxed);
         let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         version.counts.last_unix_ms.store(unix_ms as u64, Relaxed);
+    }
+
+    /// Counts the rows of a request that was refused because this frontend is short of CPU.
+    pub fn count_shed(&self, bundle: &Arc<Bundle>, rows: usize, took: Duration) {
+        self.count(bundle, &vec![Err(Refusal::Overloaded); rows], took);
+        let before = self.shed.fetch_add(rows as u64, Relaxed);
+        let queries = before + rows as u64;
+        if queries >= WORTH_A_WARNING && queries.checked_ilog2() > before.checked_ilog2() {
+            tracing::warn!(
+                queries,
+                "this frontend has had to refuse queries for want of CPU; give it a core of its \
+                 own, or spread its clients over more frontends"
+            );
+        }
+    }
+
+    pub fn shed(&self) -> u64 {
+        self.shed.load(Relaxed)
     }
 
     pub fn usage(&self, bundle: &Bundle) -> Usage {

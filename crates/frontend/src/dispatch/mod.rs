@@ -6,11 +6,9 @@
 mod audit;
 mod driver;
 mod encoder;
-mod lag;
 mod meter;
 mod placement;
 mod report;
-mod shares;
 mod tracer;
 
 use std::io;
@@ -21,7 +19,7 @@ use std::time::{Duration, Instant};
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
 pub use tailcut_core::frontend::Refusal;
-use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Suspect, Tenant};
+use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Shares, Suspect, Tenant};
 use tailcut_core::{Digest, Output};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -33,13 +31,14 @@ use tokio::time::timeout_at;
 use self::audit::Audit;
 use self::driver::{Client, Command, Driver, Response};
 pub use self::meter::{Meter, Requests, Usage};
-use self::shares::Shares;
 use self::tracer::Ticket;
 
 pub struct Request {
     /// The version that must answer.
     pub bundle: Arc<Bundle>,
     pub input: Input,
+    /// For a request's first row, how many it has.
+    pub opens_batch: Option<usize>,
     pub tenant: Tenant,
     /// When the client needs the response in hand.
     pub deadline: Instant,
@@ -106,6 +105,7 @@ impl Dispatcher {
         let Request {
             bundle,
             input,
+            opens_batch,
             tenant,
             deadline,
             exact_only,
@@ -131,7 +131,7 @@ impl Dispatcher {
             min_confidence,
             claim,
         };
-        self.send(Command::Query(query, tailcut_wire::now()));
+        self.send(Command::Query(query, opens_batch));
         let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {
             let (outcome, written) = awaited.response().await?;
@@ -148,6 +148,13 @@ impl Dispatcher {
             // The core released it in time, but we may have been paused since.
             if Instant::now() < deadline { Ok(prediction) } else { Err(Refusal::Deadline) }
         }
+    }
+
+    /// Ends once the task has seen all that was submitted before.
+    pub async fn catch_up(&self) {
+        let (reply, response) = oneshot::channel();
+        self.send(Command::Echo(reply));
+        _ = response.await;
     }
 
     /// Whether a server that holds this bundle is reachable.
@@ -172,6 +179,7 @@ impl Dispatcher {
         Some(FrontendSnapshot {
             outcomes: self.meter.outcomes(),
             errors: self.meter.errors(),
+            shed: self.meter.shed(),
             ..rest
         })
     }

@@ -6,21 +6,25 @@
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::sync::LazyLock;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
 use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_core::Time;
+use tailcut_transport::runtime::on_one_thread;
 use tailcut_wire::now;
+use tokio::runtime::Runtime;
 
 use super::driver::Driver;
-use crate::runtime;
 
 /// It leaves a thread that has been this busy for this long. Beyond a half, bursts begin to queue.
 const LEAVE: (f32, Duration) = (0.5, Duration::from_millis(100));
 /// It comes back once its own thread has been this quiet for this long.
 const RETURN: (f32, Duration) = (0.15, Duration::from_secs(1));
+
+static APART: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
 
 pub async fn run(mut driver: Driver) -> io::Result<()> {
     // The first knows of quotas but reads files, and the second follows `taskset`.
@@ -33,7 +37,7 @@ pub async fn run(mut driver: Driver) -> io::Result<()> {
             break;
         }
         tracing::debug!("this frontend is busy, and takes a second thread");
-        let apart = runtime::dispatch().spawn(async move {
+        let apart = APART.spawn(async move {
             let mut busy = Busy::over(RETURN.1);
             driver.run_until(|| busy.share().is_some_and(|it| it < RETURN.0)).await.map(|()| driver)
         });

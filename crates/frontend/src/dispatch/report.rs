@@ -8,20 +8,16 @@ use tailcut_core::frontend::{Disconnect, ServerInfo, Status, VersionStatus};
 use tailcut_observe::metrics::{Agreement, FrontendSnapshot, ServerHealth};
 use tailcut_wire::LinkError;
 
-/// A few queries may be shed in any hiccup of the machine.
-const WORTH_A_WARNING: u64 = 64;
-
 pub struct Reporter {
     started: Instant,
     cut_offs: [(Disconnect, u64); 4],
-    shed: u64,
 }
 
 impl Reporter {
     pub fn new() -> Self {
         use Disconnect::{Garbage, NoGreeting, Stuck, WrongBundle};
         let cut_offs = [NoGreeting, Stuck, WrongBundle, Garbage].map(|why| (why, 0));
-        Self { started: Instant::now(), cut_offs, shed: 0 }
+        Self { started: Instant::now(), cut_offs }
     }
 
     pub fn disconnected(&mut self, server: &str, why: Disconnect) {
@@ -45,18 +41,6 @@ impl Reporter {
     fn count(&mut self, why: Disconnect) {
         if let Some((_, count)) = self.cut_offs.iter_mut().find(|(known, _)| *known == why) {
             *count += 1;
-        }
-    }
-
-    /// For a query that was refused because this frontend's own thread is behind.
-    pub fn shed(&mut self) {
-        self.shed += 1;
-        if self.shed.is_power_of_two() && self.shed >= WORTH_A_WARNING {
-            tracing::warn!(
-                queries = self.shed,
-                "this frontend has had to refuse queries for want of CPU; give it a core of its \
-                 own, or spread its clients over more frontends"
-            );
         }
     }
 
@@ -106,7 +90,6 @@ impl Reporter {
             stats,
             cut_offs: self.cut_offs.map(|(why, count)| (why.reason().into(), count)).into(),
             cover,
-            shed: self.shed,
             servers: servers.collect(),
             ..FrontendSnapshot::default()
         }

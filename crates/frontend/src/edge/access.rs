@@ -8,8 +8,8 @@ use hyper::header::AUTHORIZATION;
 use tailcut_core::frontend::{Refusal, Tenant};
 use tailcut_secure::{EdgeTls, Tokens};
 
-use super::Protocol;
-use super::error::{Error, Reason};
+use tailcut_transport::Protocol;
+use tailcut_transport::error::{Error, Reason};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Clients")]
@@ -40,7 +40,8 @@ pub struct Access {
 
 impl Access {
     pub fn new(args: &AccessArgs) -> anyhow::Result<Self> {
-        let tls = |protocol| args.tls.as_ref().map(|dir| EdgeTls::new(dir, protocol)).transpose();
+        let tls =
+            |it: Protocol| args.tls.as_ref().map(|dir| EdgeTls::new(dir, it.alpn())).transpose();
         let tokens = args.tokens.as_deref().map(Tokens::new).transpose()?;
         let shares = args.tenant_share.iter().map(|(name, share)| {
             let tenant =
@@ -52,13 +53,13 @@ impl Access {
             Ok((tenant, *share))
         });
         let shares = shares.collect::<anyhow::Result<_>>()?;
-        Ok(Self { http: tls("http/1.1")?, grpc: tls("h2")?, tokens, shares })
+        Ok(Self { http: tls(Protocol::Http)?, grpc: tls(Protocol::Grpc)?, tokens, shares })
     }
 
-    pub(super) fn tls(&self, protocol: Protocol) -> Option<&EdgeTls> {
+    pub(super) fn tls(&self, protocol: Protocol) -> Option<EdgeTls> {
         match protocol {
-            Protocol::Http => self.http.as_ref(),
-            Protocol::Grpc => self.grpc.as_ref(),
+            Protocol::Http => self.http.clone(),
+            Protocol::Grpc => self.grpc.clone(),
         }
     }
 
@@ -66,10 +67,14 @@ impl Access {
         self.tokens.is_some()
     }
 
+    pub(super) fn share_of(&self, tenant: Tenant) -> Option<f32> {
+        self.shares.iter().find(|(limited, _)| *limited == tenant).map(|&(_, share)| share)
+    }
+
     /// Adding servers is the wrong advice for a tenant that is held to its share.
     pub(super) fn explain(&self, tenant: Tenant, error: Error) -> Error {
-        match self.shares.iter().find(|(limited, _)| *limited == tenant) {
-            Some((_, share)) if error.reason == Reason::Refused(Refusal::Overloaded) => {
+        match self.share_of(tenant) {
+            Some(share) if error.reason == Reason::Refused(Refusal::Overloaded) => {
                 Error::overloaded(format!(
                     "the model servers are busy, and this tenant's share of them is {share}; \
                      send less, or raise its `--tenant-share`"

@@ -8,9 +8,9 @@ use tailcut_bundle::manifest::InputSpec;
 use tailcut_bundle::others::Element;
 use tailcut_bundle::{Datatype, Input};
 
-use super::error::{Error, Reason};
-use super::memory::Memory;
 use super::question::Question;
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::memory::Memory;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;

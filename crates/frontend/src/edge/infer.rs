@@ -3,19 +3,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tailcut_bundle::Bundle;
-use tailcut_core::frontend::{Refusal, Tenant};
+use tailcut_bundle::{Bundle, Input};
+use tailcut_core::frontend::Refusal;
 use tailcut_fleet::Defaults;
 
 use super::batch::Batch;
-use super::error::Error;
 use super::question::Question;
-use super::relay::ProxyCall;
 use super::reply::Reply;
 use super::selection::reserve;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
 use crate::dispatch::{Prediction, Request};
+use tailcut_transport::error::Error;
 
 /// A response that takes longer than this to write is large work.
 const SMALL_WRITING: Duration = Duration::from_millis(5);
@@ -25,7 +24,7 @@ impl Edge {
     pub(super) async fn infer<T: Send + 'static>(
         &self,
         batch: Batch,
-        caller: Caller,
+        caller: &Caller,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let Question { bundle, options, selection, .. } = &batch.question;
@@ -33,12 +32,13 @@ impl Edge {
         let deadline = self.deadline(bundle, caller.arrived, options.timeout);
         let writing = selection.time_to_write(bundle.manifest(), batch.rows());
         let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
+        self.shed(bundle, batch.rows(), caller, deadline)?;
         if due <= Instant::now() {
             self.count_late(bundle, batch.rows(), caller);
             return Err(Error::too_late("read"));
         }
-        ProxyCall::current().inspect(|proxy_call| proxy_call.set_deadline(deadline));
-        let rows = self.ask(&batch, caller.tenant, due).await;
+        caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
+        let rows = self.ask(&batch, caller, due).await;
         self.compare_versions(&batch, &rows, due - caller.arrived);
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
@@ -65,27 +65,29 @@ impl Edge {
     async fn ask(
         &self,
         batch: &Batch,
-        tenant: Tenant,
+        caller: &Caller,
         deadline: Instant,
     ) -> Vec<Result<Prediction, Refusal>> {
         let Question { bundle, options, .. } = &batch.question;
         let min_confidence =
             options.min_confidence.unwrap_or_else(|| self.defaults(bundle).min_confidence);
-        // Every row is queued before the first is awaited.
-        let proxy_call = ProxyCall::current();
-        let submit = |input| {
-            let track = |proxy_call: &Arc<ProxyCall>| proxy_call.track(bundle, tenant, &input);
+        let submit = |input: Input| {
             self.dispatcher.submit(Request {
                 bundle: bundle.clone(),
-                tracking: proxy_call.as_ref().map(track),
+                tracking: caller
+                    .proxy_call
+                    .as_ref()
+                    .map(|it| it.track(bundle, caller.tenant, &input)),
+                opens_batch: (input.row == 0).then(|| batch.rows()),
                 input,
-                tenant,
+                tenant: caller.tenant,
                 deadline,
                 exact_only: options.exact_only,
                 min_confidence,
                 trace_parent: options.trace_parent,
             })
         };
+        // Every row is queued before the first is awaited.
         let pending: Vec<_> = batch.inputs().map(submit).collect();
         let mut rows = Vec::with_capacity(pending.len());
         for row in pending {
@@ -94,8 +96,23 @@ impl Edge {
         rows
     }
 
+    /// Refuses a request that was passed over for too long while this frontend was short of CPU.
+    pub(super) fn shed(
+        &self,
+        bundle: &Arc<Bundle>,
+        rows: usize,
+        caller: &Caller,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if !caller.turn.is_shed(deadline - caller.arrived) {
+            return Ok(());
+        }
+        self.dispatcher.meter.count_shed(bundle, rows, caller.arrived.elapsed());
+        Err(Error::shed("frontend"))
+    }
+
     /// Counts rows whose time ran out here, and not among the servers.
-    fn count_late(&self, bundle: &Arc<Bundle>, rows: usize, caller: Caller) {
+    fn count_late(&self, bundle: &Arc<Bundle>, rows: usize, caller: &Caller) {
         let rows = vec![Err(Refusal::Deadline); rows];
         self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
     }
@@ -121,7 +138,7 @@ impl Edge {
     pub(super) async fn parse<T: Send + 'static>(
         &self,
         work: Option<Work>,
-        caller: Caller,
+        caller: &Caller,
         peek: impl FnOnce() -> Option<Duration>,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
@@ -130,7 +147,7 @@ impl Edge {
         let mut deadline = caller.uploaded + peek().unwrap_or_else(|| self.settings.deadline());
         // One that is too late already is still worth a few milliseconds, to count its rows.
         if work == Work::Tensor && deadline <= Instant::now() + TIMER_SLACK {
-            deadline += self.settings.read_timeout();
+            deadline += self.settings.limits.read_timeout();
         }
         Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await
     }

@@ -8,8 +8,8 @@ use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
 use tailcut_bundle::{Bundle, Layout, Manifest};
 
 use super::Edge;
-use super::grpc::proto::model_input::Format;
-use super::grpc::proto::{
+use tailcut_transport::grpc::proto::model_input::Format;
+use tailcut_transport::grpc::proto::{
     DataType, ModelConfig, ModelIndex, ModelInput, ModelMetadataResponse, ModelOutput,
     ServerMetadataResponse, TensorMetadata,
 };

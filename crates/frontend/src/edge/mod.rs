@@ -2,10 +2,9 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. [`connection`] accepts its socket, and closes it if the client stalls. Its time counts from its
-//!    [`arrival`]. [`access`] holds the keys for TLS, and checks its token. A proxy's connection goes
-//!    on to [`relay`].
-//! 2. [`body`] reads its bytes, within bounds of size, time and [`memory`].
+//! 1. It comes in by `tailcut_transport`'s door, or by a proxy's [`relay`] with a [`receipt`].
+//!    [`access`] holds the keys for TLS, and checks its token.
+//! 2. [`body`] reads its bytes, within its tenant's memory.
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
 //!    would take long.
 //! 4. [`batch`], [`options`] and [`selection`] check the [`request`] against the model. Bad input
@@ -14,26 +13,20 @@
 //!    During a rollout, [`trial`] compares the two versions on them.
 //!
 //! When a client goes, its request's future is dropped, which cancels its work wherever it has got
-//! to. Hyper does that for gRPC, and [`hangup`] for HTTP.
+//! to.
 
 mod access;
-mod activity;
-pub mod arrival;
 mod batch;
 mod body;
-mod connection;
-mod error;
 mod grpc;
-mod hangup;
 mod http;
 mod infer;
-mod memory;
 mod metadata;
 mod options;
 mod photo;
-mod protocol;
 mod question;
-pub mod relay;
+mod receipt;
+mod relay;
 mod reply;
 mod request;
 mod selection;
@@ -45,29 +38,27 @@ mod unsupported;
 mod workers;
 
 use std::collections::HashMap;
-use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
-pub use connection::listen;
-pub use protocol::Protocol;
+use hyper::Request;
+use hyper::body::Incoming;
 pub use settings::Settings;
 use tailcut_core::Digest;
 use tailcut_core::frontend::Tenant;
-use tokio::net::TcpListener;
+use tailcut_transport::gate::{Gate, Turn};
+use tailcut_transport::http::closing;
+use tailcut_transport::memory::Memory;
+use tailcut_transport::{Door, Io, Listener, Origin, Port, Protocol, Service};
 use tokio::sync::watch;
 
-use self::connection::Acceptor;
-use self::memory::Memory;
+use self::receipt::ProxyCall;
 use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::Dispatcher;
-
-/// How long open connections still take requests once the listeners have closed.
-const LAST_REQUESTS: Duration = Duration::from_millis(100);
 
 /// What every connection shares.
 struct Edge {
@@ -75,6 +66,7 @@ struct Edge {
     dispatcher: Dispatcher,
     settings: Settings,
     access: Access,
+    gate: Arc<Gate>,
     /// Still answering, but telling everyone to go elsewhere.
     draining: AtomicBool,
     /// For those who watch gRPC's health service.
@@ -91,19 +83,21 @@ struct Edge {
     model_times: Mutex<HashMap<Digest, Duration>>,
 }
 
-/// Whose request it is, and when it came.
-#[derive(Clone, Copy)]
+/// Whose request it is, and how it came.
+#[derive(Clone)]
 struct Caller {
     tenant: Tenant,
-    /// The deadline counts from this, which is when the head arrived.
+    /// The deadline counts from this.
     arrived: Instant,
-    /// When the last byte did, or would have if we had kept none of the body waiting.
     uploaded: Instant,
+    turn: Turn,
+    proxy_call: Option<Arc<ProxyCall>>,
 }
 
 impl Caller {
-    fn new(tenant: Tenant, arrived: Instant) -> Self {
-        Self { tenant, arrived, uploaded: arrived }
+    fn new(tenant: Tenant, origin: &Origin, proxy_call: Option<Arc<ProxyCall>>) -> Self {
+        let Origin { arrived, uploaded, turn, .. } = *origin;
+        Self { tenant, arrived, uploaded, turn, proxy_call }
     }
 
     /// A photo may take longer to upload than the whole deadline, so that does not count.
@@ -113,35 +107,69 @@ impl Caller {
 }
 
 impl Edge {
-    /// The models as the request in hand should see them: one that has been to another frontend
-    /// keeps its version, or its output could not be collected.
-    fn catalog(&self) -> Catalog {
-        self.catalog.preferring(
-            relay::ProxyCall::current().and_then(|proxy_call| proxy_call.earlier_bundle()),
-        )
+    /// The models as this caller should see them: a request that has been to another frontend keeps
+    /// its version, or its output could not be collected.
+    fn catalog_for(&self, caller: &Caller) -> Catalog {
+        self.catalog.preferring(caller.proxy_call.as_ref().and_then(|it| it.earlier_bundle()))
+    }
+}
+
+impl Service for Edge {
+    async fn http(
+        &self,
+        request: Request<Incoming>,
+        origin: Origin,
+        gone: impl Future<Output = ()> + Send,
+    ) -> tailcut_transport::http::Response {
+        if let Some(response) = relay::upgrade(&request) {
+            return response;
+        }
+        let response = http::handle(self, request, origin, None, gone).await;
+        if self.draining.load(Relaxed) { closing(response) } else { response }
+    }
+
+    async fn grpc(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        origin: Origin,
+    ) -> tailcut_transport::grpc::Response {
+        grpc::handle(&self, request, origin, None).await
+    }
+
+    async fn upgraded(self: &Arc<Self>, socket: impl Io, stop: impl Future<Output = ()> + Send) {
+        relay::serve(self, socket, stop).await;
+    }
+
+    async fn catch_up(&self) {
+        self.dispatcher.catch_up().await;
     }
 }
 
 /// Serves until `shutdown` and through the drain after it. Then it stops accepting, and returns
 /// once all that was accepted has had its response. The dispatcher must keep running until then.
 pub async fn serve(
-    http: TcpListener,
-    grpc: TcpListener,
+    http: Listener,
+    grpc: Listener,
     catalog: Catalog,
     dispatcher: Dispatcher,
     settings: Settings,
     access: Access,
     shutdown: impl Future<Output = ()>,
-) -> io::Result<()> {
-    let connections = connection::reserve_descriptors(&http, settings.max_connections as usize);
+) {
+    let ports = [(http, Protocol::Http), (grpc, Protocol::Grpc)].map(|(listener, protocol)| Port {
+        listener,
+        protocol,
+        tls: access.tls(protocol),
+    });
     dispatcher.set_shares(&access.shares);
-    let memory = Memory::new(settings.max_buffered_bytes());
+    let memory = Memory::new(settings.limits.max_buffered_bytes());
     let part = |&(tenant, share): &(Tenant, f32)| {
         (tenant, memory.part(settings.buffered_bytes_for(share)))
     };
     let edge = Arc::new(Edge {
         catalog,
         dispatcher,
+        gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
         watched: Default::default(),
@@ -153,8 +181,6 @@ pub async fn serve(
         settings,
         access,
     });
-    let (stop, stopping) = watch::channel(false);
-    let acceptor = Acceptor::new(edge.clone(), connections, stopping);
     // Closing an idle connection at once would break a request that is already on its way.
     let drain = async {
         shutdown.await;
@@ -162,24 +188,7 @@ pub async fn serve(
         tokio::time::sleep(Duration::from_millis(edge.settings.drain_ms.into())).await;
     };
     tokio::select! {
-        () = acceptor.run(&http, Protocol::Http) => {}
-        () = acceptor.run(&grpc, Protocol::Grpc) => {}
+        () = Door::serve(ports.into(), edge.clone(), edge.gate.clone(), edge.settings.limits, drain) => {}
         () = edge.tell_watchers() => {}
-        () = drain => {}
     }
-    acceptor.close(http, Protocol::Http);
-    acceptor.close(grpc, Protocol::Grpc);
-    drop(acceptor);
-    wait_for_requests(Instant::now() + LAST_REQUESTS).await;
-    stop.send_replace(true);
-    // Each connection holds a receiver.
-    stop.closed().await;
-    Ok(())
-}
-
-/// A connection looks idle until its request has been read. After a pause of ours timers fire
-/// before sockets are polled, so this yields as well: that polls them.
-async fn wait_for_requests(until: Instant) {
-    tokio::time::sleep_until(until.into()).await;
-    tokio::task::yield_now().await;
 }

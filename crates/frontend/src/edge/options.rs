@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tailcut_observe::trace::Parent;
 
-use super::error::Error;
-use super::settings::MAX_TIMEOUT;
 use super::unsupported::Extension;
+use tailcut_transport::MAX_TIMEOUT;
+use tailcut_transport::error::Error;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {

@@ -11,10 +11,10 @@ use tailcut_bundle::{Bundle, PhotoError};
 use tailcut_core::frontend::Refusal;
 
 use super::batch::Batch;
-use super::error::{Error, Reason};
 use super::question::Question;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
+use tailcut_transport::error::{Error, Reason};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p
 /// JPEG's time, and the second above a phone camera's.
@@ -29,10 +29,10 @@ impl Edge {
         &self,
         question: Question,
         files: Vec<Bytes>,
-        caller: Caller,
+        caller: &Caller,
     ) -> Result<Batch, Error> {
         let (bundle, count) = (&question.bundle, files.len());
-        let in_row = move |index: usize, error: PhotoError| match Error::from(error) {
+        let in_row = move |index: usize, error: PhotoError| match describe(error) {
             Error { reason, message } if count > 1 => {
                 Error::new(reason, format!("in row {index}, {message}"))
             }
@@ -48,6 +48,7 @@ impl Edge {
         let decoding = times.iter().copied().fold(shared, Duration::max);
 
         let deadline = self.deadline(bundle, caller.arrived, question.options.timeout);
+        self.shed(bundle, count, caller, deadline)?;
         let (timeout, model) = (deadline - caller.arrived, self.model_time(bundle).await);
         // A model that is too slow by itself is no fault of the photo's. The core will say so.
         let kept = if model + 2 * TIMER_SLACK < timeout { model } else { Duration::ZERO };
@@ -95,6 +96,14 @@ impl Edge {
         let Some(median) = median else { return Duration::ZERO };
         let mut times = self.model_times.lock().unwrap();
         *times.entry(bundle.digest()).and_modify(|best| *best = median.min(*best)).or_insert(median)
+    }
+}
+
+fn describe(error: PhotoError) -> Error {
+    match error {
+        PhotoError::TooLarge { .. } => Error::new(Reason::TooLarge, error.to_string()),
+        PhotoError::Damaged(_) => Error::bad_input(format!("{error}; send the whole file")),
+        _ => Error::bad_input(error.to_string()),
     }
 }
 

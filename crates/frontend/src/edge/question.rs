@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
 
-use super::error::Error;
 use super::options::Options;
 use super::selection::Selection;
+use tailcut_transport::error::Error;
 
 /// An id is kept while its query lives, and is written to the audit log.
 const MAX_ID_BYTES: usize = 256;

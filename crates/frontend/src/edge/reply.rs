@@ -6,12 +6,12 @@ use std::sync::Arc;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Refusal;
 
-use super::error::{Error, Reason};
-use super::memory::Lease;
 use super::question::Question;
 use super::selection::Source;
 use super::tensors::Tensor;
 use crate::dispatch::{Prediction, Reconstructed};
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::memory::Lease;
 
 type Row = Result<Prediction, Refusal>;
 

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use tailcut_observe::trace::Parent;
 
 use super::batch::Batch;
-use super::error::Error;
 use super::options::Options;
 use super::question::Question;
 use super::reply::Reply;
 use super::{Caller, Edge};
+use tailcut_transport::error::Error;
 
 pub enum Request {
     Rows(Batch),
@@ -53,11 +53,11 @@ impl Edge {
             Request::Photos(question, files) => {
                 // A call's own deadline counts from its start, as its client counts it.
                 let caller = if timeout.is_some() { caller } else { caller.of_photo() };
-                let batch = Box::pin(self.decode_photos(question, files, caller)).await?;
+                let batch = Box::pin(self.decode_photos(question, files, &caller)).await?;
                 drop(body);
                 (batch, caller)
             }
         };
-        self.infer(batch, caller, write).await
+        self.infer(batch, &caller, write).await
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tailcut_bundle::Manifest;
 use tailcut_bundle::others::{ANY_SIZE, Element, MAX_OUTPUT_BYTES};
 
-use super::error::{Error, Reason};
-use super::memory::{Lease, Memory, SMALL_BYTES};
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::memory::{Lease, Memory, SMALL_BYTES};
 
 /// Up to this long, a response is written on the runtime's thread.
 const LIGHT_WRITING: Duration = Duration::from_micros(400);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::value_parser;
+use tailcut_transport::{Limits, MAX_TIMEOUT};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Requests")]
@@ -17,25 +18,8 @@ pub struct Settings {
     #[arg(default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
     pub max_batch: u32,
 
-    /// The largest request body in MiB, before and after decompression
-    #[arg(long, env = "TAILCUT_MAX_BODY_MB")]
-    #[arg(default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
-    pub max_body_mb: u32,
-
-    /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused
-    #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
-    #[arg(default_value_t = 80, value_parser = value_parser!(u32).range(1..))]
-    pub max_buffered_mb: u32,
-
-    /// The most client connections, HTTP and gRPC together; `ulimit -Hn` may lower it
-    #[arg(long, env = "TAILCUT_MAX_CONNECTIONS")]
-    #[arg(default_value_t = 16384, value_parser = value_parser!(u32).range(1..))]
-    pub max_connections: u32,
-
-    /// How long a client may take to send a request's head, and again its body
-    #[arg(long, env = "TAILCUT_READ_TIMEOUT_MS")]
-    #[arg(default_value_t = 10_000, value_parser = value_parser!(u32).range(10..))]
-    pub read_timeout_ms: u32,
+    #[command(flatten)]
+    pub limits: Limits,
 
     /// After SIGTERM, how long to keep answering while clients and load balancers move elsewhere
     #[arg(long, env = "TAILCUT_DRAIN_MS", default_value_t = 1000)]
@@ -47,31 +31,15 @@ pub struct Settings {
     pub decode_threads: u16,
 }
 
-/// No query may hold its place for longer than this.
-pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(60);
-
-const MIB: usize = 1 << 20;
-
 impl Settings {
     pub(crate) fn deadline(&self) -> Duration {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
-    pub(super) fn read_timeout(&self) -> Duration {
-        Duration::from_millis(self.read_timeout_ms.into())
-    }
-
-    pub(super) fn max_body_bytes(&self) -> usize {
-        self.max_body_mb as usize * MIB
-    }
-
-    pub(super) fn max_buffered_bytes(&self) -> usize {
-        self.max_buffered_mb as usize * MIB
-    }
-
     /// However small a tenant's share, it has room for the largest body.
     pub(super) fn buffered_bytes_for(&self, share: f32) -> usize {
-        ((self.max_buffered_bytes() as f32 * share) as usize).max(2 * self.max_body_bytes())
+        ((self.limits.max_buffered_bytes() as f32 * share) as usize)
+            .max(2 * self.limits.max_body_bytes())
     }
 }
 

@@ -3,12 +3,12 @@
 use tailcut_bundle::Bundle;
 
 use super::Edge;
-use super::error::Error;
-use super::grpc::proto::{
-    InferStatistics, ModelStatistics, ModelStatisticsResponse, StatisticDuration,
-};
 use super::unsupported::Extension;
 use crate::dispatch::{Requests, Usage};
+use tailcut_transport::error::Error;
+use tailcut_transport::grpc::proto::{
+    InferStatistics, ModelStatistics, ModelStatisticsResponse, StatisticDuration,
+};
 
 impl Edge {
     /// Of one version, of all of a model's, or of every model's.

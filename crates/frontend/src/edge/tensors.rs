@@ -3,8 +3,8 @@
 use tailcut_bundle::others::{self, Element};
 use tailcut_bundle::{Bundle, Output};
 
-use super::error::Error;
 use super::selection::{Source, Wanted};
+use tailcut_transport::error::Error;
 
 pub struct Tensor {
     pub source: Source,

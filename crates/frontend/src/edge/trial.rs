@@ -65,6 +65,7 @@ impl Edge {
                 min_confidence: 0.0,
                 trace_parent: None,
                 tracking: None,
+                opens_batch: None,
             });
             let (old, served) = (batch.question.bundle.clone(), served.clone());
             let (new, trial) = (new.clone(), trial.clone());

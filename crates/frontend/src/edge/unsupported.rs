@@ -1,7 +1,7 @@
 //! Triton's extensions that we do not offer. A client that uses one is told so, since ignoring it
 //! would look like success.
 
-use super::error::{Error, Reason};
+use tailcut_transport::error::{Error, Reason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Extension {

@@ -13,7 +13,7 @@ use tailcut_core::frontend::Tenant;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
-use super::error::Error;
+use tailcut_transport::error::Error;
 
 /// An idle thread ends this soon, because a killed process keeps its sockets open until its last
 /// thread has had a core to exit on, and one of low priority may wait long for that.
@@ -195,7 +195,7 @@ mod tests {
     use tailcut_core::frontend::Refusal;
 
     use super::*;
-    use crate::edge::error::Reason;
+    use tailcut_transport::error::Reason;
 
     const ANN: Tenant = Tenant(1);
     const BO: Tenant = Tenant(2);

@@ -434,7 +434,7 @@ impl Servers {
         }
         // Our servers are a sample of the fleet's.
         let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
-        (lanes > 0.0).then(|| Room { lanes: lanes * ours, in_use: jobs / lanes })
+        (lanes > 0.0).then(|| Room { lanes: lanes * ours, reached: lanes, in_use: jobs / lanes })
     }
 
     /// Whether the fleet has other frontends.

@@ -3,7 +3,7 @@
 
 use prost::encoding::{self, DecodeContext, WireType};
 
-use crate::edge::error::Error;
+use tailcut_transport::error::Error;
 
 /// Far more parameters and tensors than any honest request has.
 const MAX_PARTS: usize = 256;

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use futures::stream;
 use http_body_util::{BodyExt, Limited};
 use hyper::HeaderMap;
+use tailcut_transport::grpc::{RequestBody, Response, frame, proto, respond, unframe};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
-use super::{RequestBody, Response, SERVICE, decode, many, ok, proto, unframe};
+use super::{SERVICE, decode, ok};
 use crate::edge::Edge;
-use crate::edge::error::{Error, Reason};
+use tailcut_transport::error::{Error, Reason};
 
 /// A probe's message is empty, or holds a service's name.
 const MOST_BYTES: usize = 256;
@@ -40,7 +41,7 @@ impl Probe {
     pub async fn answer(self, edge: &Edge, body: impl RequestBody) -> Result<Response, Error> {
         // Even if its message is of no use, answering before the call has ended would reset it.
         let reading = Limited::new(body, MOST_BYTES).collect();
-        let body = tokio::time::timeout(edge.settings.read_timeout(), reading).await;
+        let body = tokio::time::timeout(edge.settings.limits.read_timeout(), reading).await;
         let body = body.ok().and_then(Result::ok).unwrap_or_default().to_bytes();
         Ok(match self {
             Self::Live => ok(proto::ServerLiveResponse { live: true }),
@@ -74,11 +75,11 @@ async fn watch(edge: &Edge, is_about_us: bool) -> Response {
     edge.note_readiness().await;
     let changes = edge.readiness.subscribe();
     edge.watched.notify_one();
-    many(stream::unfold((changes, None), move |(mut changes, said)| async move {
+    respond(stream::unfold((changes, None), move |(mut changes, said)| async move {
         loop {
             let now = health(is_about_us, *changes.borrow_and_update());
             if said != Some(now) {
-                return Some((Ok(now), (changes, Some(now))));
+                return Some((frame(&now), (changes, Some(now))));
             }
             changes.changed().await.ok()?;
         }

@@ -1,48 +1,26 @@
 //! Converts `ModelInfer`'s messages to a batch and from a reply.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use hyper::HeaderMap;
-use prost::Message;
 use tailcut_bundle::Datatype;
 use tailcut_observe::trace::Parent;
+use tailcut_transport::grpc::{Peeked, peek};
 
-use super::proto::infer_parameter::Choice;
-use super::proto::{
-    InferParameter, ModelInferRequest, ModelInferResponse, RequestedOutput, Tensor,
-};
 use super::{Call, census, decode, given};
 use crate::catalog::Catalog;
 use crate::edge::Edge;
 use crate::edge::batch::{self, Batch, Declared};
-use crate::edge::error::Error;
 use crate::edge::options::Options;
 use crate::edge::question::Question;
 use crate::edge::reply::{Parameter, Reply};
 use crate::edge::request::{Envelope, Request};
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported::Extension;
-
-/// Encoders put the parameters before the tensors, and so within this much of the start.
-const PEEK_BYTES: usize = 1 << 10;
-
-/// What the start of a request says, for one that is too large to parse here.
-pub struct Peeked {
-    model: String,
-    pub id: String,
-    pub timeout: Option<Duration>,
-}
-
-pub fn peek(message: &Bytes) -> Peeked {
-    let (mut start, mut options) = (ModelInferRequest::default(), Options::default());
-    // This fails at the cut, and keeps the fields before it.
-    _ = start.merge(message.slice(..message.len().min(PEEK_BYTES)));
-    if let Some(timeout) = start.parameters.get("timeout") {
-        _ = options.set("timeout", &text(timeout));
-    }
-    Peeked { model: start.model_name, id: start.id, timeout: options.timeout }
-}
+use tailcut_transport::error::Error;
+use tailcut_transport::grpc::proto::infer_parameter::Choice;
+use tailcut_transport::grpc::proto::{
+    InferParameter, ModelInferRequest, ModelInferResponse, RequestedOutput, Tensor,
+};
 
 /// Gives the response that `write` makes of the request's reply.
 pub(super) async fn answer<T: Send + 'static>(
@@ -52,13 +30,14 @@ pub(super) async fn answer<T: Send + 'static>(
     write: impl FnOnce(Reply) -> T + Send + 'static,
 ) -> Result<T, Error> {
     let (work, Call { message, caller, timeout }) = (call.work(), call);
-    let (catalog, whole, max_batch) = (edge.catalog(), message.clone(), edge.settings.max_batch);
+    let (catalog, whole, max_batch) =
+        (edge.catalog_for(&caller), message.clone(), edge.settings.max_batch);
     let sooner = || {
         let Peeked { model, timeout: own, .. } = peek(&message);
         own.into_iter().chain(timeout).min().or(edge.catalog.defaults_of(&model).deadline())
     };
     let request =
-        edge.parse(work, caller, sooner, move || request(&catalog, whole, max_batch)).await?;
+        edge.parse(work, &caller, sooner, move || request(&catalog, whole, max_batch)).await?;
     let envelope = Envelope { body: message, caller, timeout, trace_parent: Parent::of(headers) };
     edge.answer(request, envelope, write).await
 }
@@ -71,7 +50,7 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
 
     let mut options = Options { pinned: !request.model_version.is_empty(), ..Options::default() };
     for (name, value) in &request.parameters {
-        options.set(name, &text(value))?;
+        options.set(name, &value.text())?;
     }
     let tensor = batch::only_input(&manifest.input, &request.inputs)?;
     let mut parameters =
@@ -95,7 +74,7 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
 }
 
 fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {
-    let classes = output.parameters.get("classification").map_or(Ok(0), |it| text(it).parse());
+    let classes = output.parameters.get("classification").map_or(Ok(0), |it| it.text().parse());
     let classes = classes.map_err(|_| {
         Error::bad_input("`classification` is how many classes you want; give a whole number")
     })?;
@@ -111,17 +90,6 @@ fn files(rows: usize, tensor: &Tensor, raw: &[Bytes]) -> Result<Vec<Bytes>, Erro
             "give `{}` either one entry in `raw_input_contents`, or {rows} in `bytes_contents`",
             tensor.name
         ))),
-    }
-}
-
-fn text(parameter: &InferParameter) -> String {
-    match &parameter.choice {
-        Some(Choice::BoolParam(value)) => value.to_string(),
-        Some(Choice::Int64Param(value)) => value.to_string(),
-        Some(Choice::Uint64Param(value)) => value.to_string(),
-        Some(Choice::DoubleParam(value)) => value.to_string(),
-        Some(Choice::StringParam(value)) => value.clone(),
-        None => String::new(),
     }
 }
 

@@ -1,44 +1,28 @@
 //! The gRPC methods.
-//!
-//! Tonic writes the responses. Requests are read like any other body and not by tonic's server,
-//! which would decompress and parse them on the runtime's thread, outside our memory bound.
 
 mod census;
 mod health;
 mod infer;
-pub mod proto;
 mod reflection;
-mod stream;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use futures::Stream;
+use bytes::Bytes;
 use hyper::HeaderMap;
-use hyper::body::Body;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
-use hyper::http::request::Parts;
 use prost::Message;
-use tonic::codec::{Codec, EncodeBody};
-use tonic::metadata::MetadataValue;
-use tonic_prost::ProstCodec;
+use tailcut_transport::Origin;
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::grpc::stream::{self, Reader, Responded};
+use tailcut_transport::grpc::{
+    self, RequestBody, Response, call_timeout, describe, ending, frame, peek, proto, unframe,
+};
 
 use self::health::Probe;
-pub use self::stream::StreamContext;
-use super::arrival::Arrival;
-use super::body::Encoding;
-use super::error::{Error, Reason};
-use super::settings::MAX_TIMEOUT;
+use super::receipt::ProxyCall;
 use super::unsupported::Extension;
 use super::workers::Work;
 use super::{Caller, Edge};
-
-type Response = hyper::Response<tonic::body::Body>;
-type BoxError = Box<dyn std::error::Error + Send + Sync>;
-
-pub trait RequestBody: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static {}
-impl<B: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static> RequestBody for B {}
 
 const SERVICE: &str = "inference.GRPCInferenceService";
 /// Up to this size, parsing takes tens of microseconds and stays on the runtime's thread.
@@ -56,55 +40,49 @@ struct Call {
 pub async fn handle(
     edge: &Arc<Edge>,
     request: hyper::Request<impl RequestBody>,
-    arrived: Instant,
-    arrival: &Arrival,
+    origin: Origin,
+    proxy_call: Option<Arc<ProxyCall>>,
 ) -> Response {
-    respond(edge, request, arrived, arrival).await.unwrap_or_else(|error| {
+    respond(edge, request, origin, proxy_call).await.unwrap_or_else(|error| {
         edge.dispatcher.meter.count_error(error.reason.word());
-        describe(&error).into_http()
+        describe(&error)
     })
-}
-
-pub fn describe(error: &Error) -> tonic::Status {
-    let (_, code) = error.reason.statuses();
-    let mut status = tonic::Status::new(code, error.to_string());
-    status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
-    status
-}
-
-/// The sooner of a call's deadline and its request's `timeout`, without parsing all of it.
-pub fn peek_timeout(head: &Parts, message: &Bytes) -> Option<Duration> {
-    let named = head.uri.path().ends_with("Infer").then(|| infer::peek(message).timeout);
-    named.flatten().into_iter().chain(call_timeout(&head.headers).ok()?).min()
-}
-
-/// Whether the call needs a [`StreamContext`].
-pub fn is_stream<B>(request: &hyper::Request<B>) -> bool {
-    request.uri().path().ends_with(stream::METHOD)
 }
 
 async fn respond(
     edge: &Arc<Edge>,
     request: hyper::Request<impl RequestBody>,
-    arrived: Instant,
-    arrival: &Arrival,
+    mut origin: Origin,
+    proxy_call: Option<Arc<ProxyCall>>,
 ) -> Result<Response, Error> {
     let uri = request.uri().clone();
     let (service, method) = uri.path().trim_start_matches('/').split_once('/').unwrap_or_default();
     if let Some(probe) = Probe::at(service, method) {
         return Box::pin(probe.answer(edge, request.into_body())).await;
     }
-    let mut caller = Caller::new(edge.access.tenant(request.headers())?, arrived);
+    let tenant = edge.access.tenant(request.headers())?;
     match (service, method) {
-        (SERVICE, stream::METHOD) => Ok(stream::answer(edge.clone(), request)),
+        (SERVICE, stream::METHOD) => {
+            let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant).clone());
+            let reader = Reader::new(body, origin, edge.settings.limits, memory);
+            let (edge, meter, headers) =
+                (edge.clone(), edge.dispatcher.meter.clone(), Arc::new(head.headers));
+            let answer = move |framed, origin| {
+                answer_message(edge.clone(), headers.clone(), framed, origin, proxy_call.clone())
+            };
+            Ok(stream::serve(reader, answer, move |error| meter.count_error(error.reason.word())))
+        }
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
-            let framed = edge.read_body(body, &mut caller, arrival).await?;
-            let call =
-                unpack(edge, &head.headers, framed, caller, call_timeout(&head.headers)?).await?;
+            let (framed, timeout) =
+                (edge.read_body(body, tenant, &mut origin).await?, call_timeout(&head.headers)?);
+            origin.take_turn().await;
+            let caller = Caller::new(tenant, &origin, proxy_call);
+            let call = unpack(edge, &head.headers, framed, caller, timeout).await?;
             match method {
                 "ModelInfer" => {
-                    infer::answer(edge, &head.headers, call, |it| ok(infer::response(it))).await
+                    let write = |reply| ok(infer::response(reply));
+                    Box::pin(infer::answer(edge, &head.headers, call, write)).await
                 }
                 _ => Box::pin(inform(edge, method, call)).await,
             }
@@ -115,6 +93,28 @@ async fn respond(
         // It may be a stream, so its end is not waited for.
         _ => Err(no_method(uri.path())),
     }
+}
+
+/// One message of a `ModelStreamInfer`.
+async fn answer_message(
+    edge: Arc<Edge>,
+    headers: Arc<HeaderMap>,
+    framed: Bytes,
+    origin: Origin,
+    proxy_call: Option<Arc<ProxyCall>>,
+) -> Responded {
+    let mut id = stream::id_of(&framed);
+    let outcome = async {
+        // The token may have been withdrawn since the stream began.
+        let caller = Caller::new(edge.access.tenant(&headers)?, &origin, proxy_call);
+        // The call's own deadline is for the whole stream, so it is no request's `timeout`.
+        let call = unpack(&edge, &headers, framed, caller, None).await?;
+        id = peek(&call.message).id;
+        infer::answer(&edge, &headers, call, infer::response).await
+    };
+    let outcome =
+        outcome.await.inspect_err(|it| edge.dispatcher.meter.count_error(it.reason.word()));
+    Responded::new(id, outcome)
 }
 
 /// The methods that run no model.
@@ -165,7 +165,7 @@ async fn unpack(
     timeout: Option<Duration>,
 ) -> Result<Call, Error> {
     let (message, encoding) = unframe(headers, framed)?;
-    let read_by = caller.arrived + timeout.unwrap_or_else(|| edge.settings.read_timeout());
+    let read_by = caller.arrived + timeout.unwrap_or_else(|| edge.settings.limits.read_timeout());
     let message = edge.decompress(message, encoding, caller.tenant, read_by).await?;
     Ok(Call { message, caller, timeout })
 }
@@ -180,20 +180,8 @@ impl Call {
     }
 
     async fn parse<M: Message + Default + 'static>(self, edge: &Edge) -> Result<M, Error> {
-        edge.parse(self.work(), self.caller, || self.timeout, move || decode(self.message)).await
+        edge.parse(self.work(), &self.caller, || self.timeout, move || decode(self.message)).await
     }
-}
-
-/// One message, still encoded.
-pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding), Error> {
-    let encoding = match (body.try_get_u8(), body.try_get_u32()) {
-        (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
-        (Ok(1), Ok(length)) if length as usize == body.len() => {
-            Encoding::from_header(headers.get("grpc-encoding"))?
-        }
-        _ => return Err(Error::bad_input("the call is cut short or padded; send one message")),
-    };
-    Ok((body, encoding))
 }
 
 fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {
@@ -202,59 +190,11 @@ fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {
     })
 }
 
-fn ok<M: Message + Send + 'static>(message: M) -> Response {
-    many(futures::stream::iter([Ok(message)]))
-}
-
-fn many<M: Message + Send + 'static>(
-    messages: impl Stream<Item = tonic::Result<M>> + Send + 'static,
-) -> Response {
-    let encoder = ProstCodec::<M, ()>::default().encoder();
-    let body = EncodeBody::new_server(encoder, messages, None, Default::default(), None);
-    let mut response = Response::new(tonic::body::Body::new(body));
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-    response
+fn ok(message: impl Message) -> Response {
+    grpc::respond(futures::stream::iter([frame(&message), ending(Ok(()))]))
 }
 
 /// Protobuf has no way to tell a string that was left out from an empty one.
 fn given(field: &str) -> Option<&str> {
     (!field.is_empty()).then_some(field)
-}
-
-/// The call's deadline. A very long one is cut short and not refused, since libraries set them
-/// without being asked.
-fn call_timeout(headers: &HeaderMap) -> Result<Option<Duration>, Error> {
-    let Some(header) = headers.get("grpc-timeout") else { return Ok(None) };
-    let timeout = header.to_str().ok().and_then(parse_timeout).ok_or_else(|| {
-        Error::bad_input("`grpc-timeout` is malformed; give digits and a unit, as in `60m`")
-    })?;
-    Ok(Some(timeout.min(MAX_TIMEOUT)))
-}
-
-fn parse_timeout(text: &str) -> Option<Duration> {
-    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
-    let unit = match unit {
-        "H" => Duration::from_secs(3600),
-        "M" => Duration::from_secs(60),
-        "S" => Duration::from_secs(1),
-        "m" => Duration::from_millis(1),
-        "u" => Duration::from_micros(1),
-        "n" => Duration::from_nanos(1),
-        _ => return None,
-    };
-    Some(unit * count.parse::<u32>().ok()?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn timeouts_are_digits_and_a_unit() {
-        assert_eq!(parse_timeout("60m"), Some(Duration::from_millis(60)));
-        assert_eq!(parse_timeout("99999999H"), Some(Duration::from_secs(99_999_999 * 3600)));
-        for text in ["", "m", "60", "-1S", "99999999999999999999S"] {
-            assert_eq!(parse_timeout(text), None, "{text}");
-        }
-    }
 }

@@ -1,15 +1,14 @@
 //! gRPC's standard reflection, by which tools such as `grpcurl` find the methods.
 
+use tailcut_transport::grpc::proto::DESCRIPTORS;
+use tailcut_transport::grpc::{RequestBody, Response};
 use tonic::codegen::Service;
 use tonic_reflection::server::Builder;
-
-use super::{RequestBody, Response};
 
 pub const SERVICE: &str = "grpc.reflection.v1.ServerReflection";
 /// Most clients still ask for this one.
 pub const OLD_SERVICE: &str = "grpc.reflection.v1alpha.ServerReflection";
 
-const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/inference.descriptors"));
 /// A question is the name of a file or a symbol.
 const MOST_BYTES: usize = 1 << 10;
 

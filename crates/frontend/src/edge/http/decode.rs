@@ -13,11 +13,11 @@ use tailcut_bundle::Bundle;
 use super::parameters::Parameters;
 use super::values;
 use crate::edge::batch::{self, Batch, Declared};
-use crate::edge::error::Error;
 use crate::edge::question::Question;
 use crate::edge::request::Request;
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported::Extension;
+use tailcut_transport::error::Error;
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object with `inputs`")]

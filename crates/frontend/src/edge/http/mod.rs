@@ -7,14 +7,10 @@ mod photo;
 mod values;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http_body_util::Full;
 use hyper::body::Body;
-use hyper::header::{
-    CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE,
-};
+use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use serde_json::json;
@@ -23,19 +19,18 @@ use tailcut_core::frontend::{Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::trace::Parent;
 use tailcut_observe::web;
+use tailcut_transport::Origin;
+use tailcut_transport::http::{
+    JSON_LENGTH, Response, closing, describe, json_response, peek_timeout,
+};
 
-use super::arrival::Arrival;
-use super::body::Encoding;
-use super::error::{Error, Reason};
+use super::receipt::ProxyCall;
 use super::request::Envelope;
 use super::unsupported::Extension;
 use super::workers::Work;
 use super::{Caller, Edge};
-
-type Response = hyper::Response<Full<Bytes>>;
-
-/// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
-static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
+use tailcut_transport::body::Encoding;
+use tailcut_transport::error::{Error, Reason};
 
 /// Up to these sizes, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_JSON_BYTES: usize = 8 << 10;
@@ -129,64 +124,40 @@ impl<'a> Route<'a> {
 pub async fn handle(
     edge: &Edge,
     request: hyper::Request<impl Body<Data = Bytes>>,
-    arrived: Instant,
-    arrival: &Arrival,
+    mut origin: Origin,
+    proxy_call: Option<Arc<ProxyCall>>,
     gone: impl Future<Output = ()>,
 ) -> Response {
-    respond(edge, request, arrived, arrival, gone)
-        .await
-        .unwrap_or_else(|error| error_response(edge, &error))
-}
-
-fn error_response(edge: &Edge, error: &Error) -> Response {
-    edge.dispatcher.meter.count_error(error.reason.word());
-    describe(error)
-}
-
-pub fn describe(error: &Error) -> Response {
-    let (status, _) = error.reason.statuses();
-    let mut response = json_response(status, error.to_json().into());
-    response.headers_mut().insert("reason", HeaderValue::from_static(error.reason.word()));
-    if error.reason == Reason::Unauthenticated {
-        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-    }
-    response
-}
-
-async fn respond(
-    edge: &Edge,
-    request: hyper::Request<impl Body<Data = Bytes>>,
-    arrived: Instant,
-    arrival: &Arrival,
-    gone: impl Future<Output = ()>,
-) -> Result<Response, Error> {
-    let (head, body) = request.into_parts();
-    let tenant = edge.access.tenant(&head.headers).or_else(|stranger| match route(&head) {
-        // Load balancers and kubelets probe without a token.
-        Ok(Route::Live | Route::Ready) if body.is_end_stream() => Ok(Tenant::default()),
-        _ => Err(stranger),
-    })?;
-    let mut caller = Caller::new(tenant, arrived);
-    // The body is read even if the path is wrong, so that the connection stays fit for reuse.
-    let body = match edge.read_body(body, &mut caller, arrival).await {
-        Ok(body) => body,
-        Err(error) => {
-            // Hyper closes a connection whose body is left unread. The client must not reuse it.
-            let mut response = error_response(edge, &error);
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            return Ok(response);
-        }
+    let fail = |error: Error| {
+        edge.dispatcher.meter.count_error(error.reason.word());
+        describe(&error)
     };
-    let request = Received { head, body, caller };
+    let (head, body) = request.into_parts();
+    let tenant = match edge.access.tenant(&head.headers) {
+        Ok(tenant) => tenant,
+        // Load balancers and kubelets probe without a token.
+        Err(_)
+            if matches!(route(&head), Ok(Route::Live | Route::Ready)) && body.is_end_stream() =>
+        {
+            Tenant::default()
+        }
+        Err(stranger) => return fail(stranger),
+    };
+    // The body is read even if the path is wrong, so that the connection stays fit for reuse.
+    let body = match edge.read_body(body, tenant, &mut origin).await {
+        Ok(body) => body,
+        Err(error) => return closing(fail(error)),
+    };
+    let request = Received { head, body, caller: Caller::new(tenant, &origin, proxy_call) };
     tokio::select! {
         biased;
-        response = answer(edge, request) => response,
-        () = gone => Err(Error::new(Reason::Gone, "the client closed its connection")),
+        response = answer(edge, request) => response.unwrap_or_else(fail),
+        () = gone => fail(Error::gone()),
     }
 }
 
 async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
-    let route = route(&request.head)?;
+    let (route, catalog) = (route(&request.head)?, edge.catalog_for(&request.caller));
     let pinned = matches!(route, Route::Model { version: Some(_), .. });
     let (action, bundle) = match route {
         Route::Live => return Ok(ok(&json!({ "live": true }))),
@@ -200,8 +171,8 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
         Route::Metrics => return Box::pin(metrics(edge)).await,
         Route::Index => return Ok(ok(&Box::pin(edge.index(asks_for_ready(&request.body))).await)),
         Route::Statistics { name, version } => return Ok(ok(&edge.statistics(name, version)?)),
-        Route::Classify => (Action::Classify, photo::only_model(edge)?),
-        Route::Model { name, version, action } => (action, edge.catalog().resolve(name, version)?),
+        Route::Classify => (Action::Classify, photo::only_model(&catalog)?),
+        Route::Model { name, version, action } => (action, catalog.resolve(name, version)?),
     };
     match action {
         Action::Infer => infer(edge, bundle, pinned, request).await,
@@ -209,17 +180,6 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
         Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
         Action::Config => Ok(ok(&edge.model_config(&bundle))),
         Action::Ready => Ok(readiness(edge.can_serve(&bundle).await)),
-    }
-}
-
-/// The `timeout` of a request, without parsing all of it.
-pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
-    match route(head).ok()? {
-        Route::Model { action: Action::Infer, .. } => {
-            let length = head.headers.get(&JSON_LENGTH).and_then(|it| decode::json_length(it).ok());
-            parameters::peek_timeout(length.and_then(|it| body.get(..it)).unwrap_or(body))
-        }
-        _ => photo::timeout_in(head.uri.query()?),
     }
 }
 
@@ -252,7 +212,7 @@ async fn infer(
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
     // Nobody can see the request's `timeout` yet.
-    let read_by = caller.arrived + edge.settings.read_timeout();
+    let read_by = caller.arrived + edge.settings.limits.read_timeout();
     let body = edge.decompress(body, encoding, caller.tenant, read_by).await?;
 
     let json = json_length.and_then(|length| body.get(..length)).unwrap_or(&body);
@@ -264,8 +224,8 @@ async fn infer(
     let (whole, max_batch) = (body.clone(), edge.settings.max_batch);
     let model = bundle.clone();
     let parse = move || decode::request(model, &whole, json_length, max_batch);
-    let peek = || parameters::peek_timeout(json).or(edge.defaults(&bundle).deadline());
-    let mut request = edge.parse(work, caller, peek, parse).await?;
+    let peek = || peek_timeout(&head, &body).or(edge.defaults(&bundle).deadline());
+    let mut request = edge.parse(work, &caller, peek, parse).await?;
     request.options().pinned = pinned;
     let envelope =
         Envelope { body, caller, timeout: None, trace_parent: Parent::of(&head.headers) };
@@ -297,13 +257,6 @@ fn to_json(value: &impl serde::Serialize) -> Vec<u8> {
     let mut json = Vec::with_capacity(512);
     serde_json::to_writer(&mut json, value).expect("our responses have only strings as keys");
     json
-}
-
-fn json_response(status: StatusCode, body: Vec<u8>) -> Response {
-    let mut response = Response::new(body.into());
-    *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    response
 }
 
 #[cfg(test)]

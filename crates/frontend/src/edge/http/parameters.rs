@@ -3,17 +3,13 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::time::Duration;
 
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use crate::edge::error::Error;
 use crate::edge::options::Options;
-
-/// The tensor is the only large part of an honest request, so all else is this close to an end.
-const PEEK_BYTES: usize = 4 << 10;
+use tailcut_transport::error::Error;
 
 #[derive(Default)]
 pub struct Parameters {
@@ -51,17 +47,4 @@ impl<'de> Visitor<'de> for Parameters {
         }
         Ok(self)
     }
-}
-
-/// The `timeout` of a request that is too large to parse here. It only decides how long the request
-/// may wait for a worker, so a body that misleads us harms nobody else.
-pub fn peek_timeout(json: &[u8]) -> Option<Duration> {
-    let reach = json.len().min(PEEK_BYTES);
-    [&json[..reach], &json[json.len() - reach..]].into_iter().find_map(|end| {
-        let end = String::from_utf8_lossy(end);
-        let value = end.rsplit_once("\"timeout\"")?.1.trim_start().strip_prefix(':')?;
-        let mut options = Options::default();
-        options.set("timeout", value.split([',', '}']).next()?.trim().trim_matches('"')).ok()?;
-        options.timeout
-    })
 }

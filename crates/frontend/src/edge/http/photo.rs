@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::header::CONTENT_ENCODING;
@@ -11,15 +10,15 @@ use tailcut_bundle::Bundle;
 use tailcut_observe::trace::Parent;
 
 use super::{Received, Response, json_response, to_json};
-use crate::catalog::NotFound;
+use crate::catalog::{Catalog, NotFound};
 use crate::edge::Edge;
-use crate::edge::body::Encoding;
-use crate::edge::error::{Error, Reason};
 use crate::edge::options::Options;
 use crate::edge::question::Question;
 use crate::edge::reply::Reply;
 use crate::edge::selection::Selection;
 use crate::edge::tensors::best_first;
+use tailcut_transport::body::Encoding;
+use tailcut_transport::error::{Error, Reason};
 
 const DEFAULT_TOP: usize = 5;
 
@@ -51,10 +50,10 @@ struct Classified<'a> {
     classes: Vec<usize>,
 }
 
-pub fn only_model(edge: &Edge) -> Result<Arc<Bundle>, Error> {
-    match edge.catalog.defaults().as_slice() {
+pub fn only_model(catalog: &Catalog) -> Result<Arc<Bundle>, Error> {
+    match catalog.defaults().as_slice() {
         [] => Err(NotFound::Empty.into()),
-        [only] => Ok(edge.catalog().resolve(&only.manifest().model, None)?),
+        [only] => Ok(catalog.resolve(&only.manifest().model, None)?),
         [first, ..] => {
             let model = &first.manifest().model;
             let advice = format!("there are several models; name one: /v2/models/{model}/classify");
@@ -89,17 +88,13 @@ pub async fn classify(
     let caller = caller.of_photo();
     let deadline = edge.deadline(&question.bundle, caller.arrived, options.timeout);
     let file = edge.decompress(body, encoding, caller.tenant, deadline).await?;
-    let batch = edge.decode_photos(question, vec![file], caller).await?;
+    let batch = edge.decode_photos(question, vec![file], &caller).await?;
     let write = move |reply: Reply| {
         let mut body = to_json(&Classified::new(&reply, top));
         body.push(b'\n');
         json_response(StatusCode::OK, body)
     };
-    edge.infer(batch, caller, write).await
-}
-
-pub fn timeout_in(query: &str) -> Option<Duration> {
-    Asked::parse(query).ok()?.options.timeout
+    edge.infer(batch, &caller, write).await
 }
 
 impl Asked {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::{self, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use tailcut_bundle::manifest::{Datatype, InputSpec};
 
-use crate::edge::error::Error;
+use tailcut_transport::error::Error;
 
 pub fn parse(spec: &InputSpec, rows: usize, json: &str) -> Result<Bytes, Error> {
     let [a, b, c] = spec.shape;

@@ -1,11 +1,7 @@
 //! A frontend's end of a connection from `tailcut proxy`.
 //!
-//! It carries many requests at once in [`frames`], and each is handled just as if it had come by
-//! HTTP or gRPC. What it adds is a [`receipt`] for each, and prompt answers to pings.
-
-pub mod frames;
-pub mod intake;
-mod receipt;
+//! It carries many requests at once in frames, and each is handled just as if it had come by
+//! HTTP or gRPC. What it adds is a [receipt](super::receipt) for each, and prompt answers to pings.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -22,15 +18,18 @@ use hyper::StatusCode;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
 use tailcut_core::{PeerClock, Time};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tailcut_transport::gate::Turn;
+use tailcut_transport::relay::{
+    FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed, write_all,
+};
+use tailcut_transport::{Io, MAX_TIMEOUT, Origin, Protocol};
+use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-use self::frames::{FromProxy, Headers, Reader, RequestHead, ResponseHead, ToProxy, malformed};
-pub(super) use self::receipt::ProxyCall;
-use super::arrival::Arrival;
-use super::{Edge, Protocol, grpc, http};
+use super::receipt::{Outgoing, ProxyCall};
+use super::{Edge, grpc, http};
 
 /// Requests whose responses have not been written. Beyond this we stop reading.
 const MOST_CALLS: u32 = 4096;
@@ -39,14 +38,9 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(1);
 /// The proxy connects again. Without this, one whose machine has gone would keep its place for ever.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-enum Outgoing {
-    Frame(ToProxy, Bytes, OwnedSemaphorePermit),
-    Receipt(Arc<ProxyCall>),
-}
-
 /// The response that accepts a proxy's connection, if that is what the request asks for.
 pub(super) fn upgrade<B>(request: &hyper::Request<B>) -> Option<hyper::Response<Full<Bytes>>> {
-    let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == frames::PROTOCOL)?;
+    let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == PROTOCOL)?;
     let mut response = hyper::Response::default();
     *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
     response.headers_mut().insert(UPGRADE, protocol.clone());
@@ -55,11 +49,7 @@ pub(super) fn upgrade<B>(request: &hyper::Request<B>) -> Option<hyper::Response<
 }
 
 /// Serves until the proxy leaves, or until `stop` and the responses that are owed by then.
-pub(super) async fn serve(
-    edge: &Arc<Edge>,
-    socket: impl AsyncRead + AsyncWrite,
-    stop: impl Future<Output = ()>,
-) {
+pub(super) async fn serve(edge: &Arc<Edge>, socket: impl Io, stop: impl Future<Output = ()>) {
     let (reader, writer) = tokio::io::split(socket);
     let (outbox, outgoing) = mpsc::unbounded_channel();
     let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
@@ -72,10 +62,9 @@ pub(super) async fn serve(
         stop.await;
         session.pinged.notify_one();
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
-        let patience = super::settings::MAX_TIMEOUT;
-        _ = timeout(patience, session.places.acquire_many(MOST_CALLS)).await;
+        _ = timeout(MAX_TIMEOUT, session.places.acquire_many(MOST_CALLS)).await;
     };
-    let mut writing = pin!(frames::write_all(writer, outgoing, frame));
+    let mut writing = pin!(write_all(writer, outgoing, frame));
     let ended = tokio::select! {
         biased;
         read = session.read(Reader::new(reader)) => read,
@@ -86,7 +75,7 @@ pub(super) async fn serve(
     session.calls.lock().unwrap().drain().for_each(|(_, call)| call.abort());
     drop(session);
     match ended {
-        Ok(()) => _ = timeout(edge.settings.read_timeout(), writing).await,
+        Ok(()) => _ = timeout(edge.settings.limits.read_timeout(), writing).await,
         Err(error) => tracing::debug!("lost a proxy: {error}"),
     }
 }
@@ -114,13 +103,13 @@ impl Session<'_> {
                 FromProxy::Call { id, arrived, sent_at, receipt, request } => {
                     // The time in our socket counts, so we run nothing stale when we wake.
                     let (sent_at, now) = (Time::from_nanos(sent_at), tailcut_wire::now());
-                    let age = (now - clock.prompt_arrival(sent_at, now))
-                        + (sent_at - Time::from_nanos(arrived));
-                    let arrived = Instant::now().checked_sub(age);
+                    let came = Instant::now() - (now - clock.prompt_arrival(sent_at, now));
+                    let arrived = came.checked_sub(sent_at - Time::from_nanos(arrived));
                     let arrived = arrived.ok_or_else(|| malformed("a call is impossibly old"))?;
                     let proxy_call =
                         ProxyCall::new(id, arrived, receipt.as_deref(), self.outbox.clone());
-                    self.take_call(id, request, arrived, proxy_call, &mut reader).await?;
+                    let origin = Origin::relayed(arrived, self.turn(came).await);
+                    self.take_call(id, request, origin, proxy_call, &mut reader).await?;
                     if self.edge.draining.load(Relaxed) {
                         self.pinged.notify_one();
                     }
@@ -129,12 +118,20 @@ impl Session<'_> {
         }
     }
 
+    /// The calls behind this one wait unread. So do pings, and the proxy must not take us for frozen.
+    async fn turn(&self, came: Instant) -> Turn {
+        if came.elapsed() >= PROGRESS_EVERY {
+            self.pinged.notify_one();
+        }
+        self.edge.gate.turn(came).await
+    }
+
     /// The body is passed on as it comes, so that the usual bounds and checks apply to it.
     async fn take_call(
         &self,
         id: u64,
         head: RequestHead,
-        arrived: Instant,
+        origin: Origin,
         proxy_call: ProxyCall,
         reader: &mut Reader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
@@ -143,29 +140,27 @@ impl Session<'_> {
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
-        let call = tokio::spawn(proxy_call.scope(async move {
-            let arrival = &Arrival::at(arrived);
+        let call = tokio::spawn(async move {
+            let (proxy_call, never) = (Some(Arc::new(proxy_call)), std::future::pending());
             let (response, body) = match head.protocol {
                 Protocol::Http => {
-                    take_apart(
-                        http::handle(&edge, request, arrived, arrival, std::future::pending())
-                            .await,
-                    )
-                    .await
+                    take_apart(http::handle(&edge, request, origin, proxy_call, never).await).await
                 }
                 Protocol::Grpc => {
-                    take_apart(grpc::handle(&edge, request, arrived, arrival).await).await
+                    take_apart(grpc::handle(&edge, request, origin, proxy_call).await).await
                 }
             };
             calls.lock().unwrap().remove(&id);
             _ = outbox.send(Outgoing::Frame(ToProxy::Response { id, response }, body, place));
-        }));
+        });
         if let Some(twin) = self.calls.lock().unwrap().insert(id, call.abort_handle()) {
             twin.abort();
         }
 
         let mut said_at = Instant::now();
-        while let Some(chunk) = timeout(self.edge.settings.read_timeout(), reader.chunk()).await?? {
+        while let Some(chunk) =
+            timeout(self.edge.settings.limits.read_timeout(), reader.chunk()).await??
+        {
             _ = chunks.send(chunk).await;
             if reader.unread() > 0 && said_at.elapsed() >= PROGRESS_EVERY {
                 said_at = Instant::now();

@@ -1,59 +1,41 @@
-//! The thread that serves queries and how eagerly it wakes, and the two that take work off it.
+//! The thread that serves requests, and those that take work off it.
 
-use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
 
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-thread_local! {
-    static WOKE: Cell<Instant> = Cell::new(Instant::now());
-}
-
-/// A runtime that looks at its sockets no more than once in each `gather`, unless it has work in
-/// hand. What comes meanwhile shares one wake-up, and one write to each server.
-pub fn build(gather: Duration) -> io::Result<Runtime> {
+pub fn build() -> io::Result<Runtime> {
     keep_freed_buffers();
-    let mut builder = Builder::new_current_thread();
-    if !gather.is_zero() {
-        builder.on_thread_unpark(|| WOKE.set(Instant::now()));
-        builder.on_thread_park(move || {
-            std::thread::sleep(gather.saturating_sub(WOKE.get().elapsed()));
-        });
-    }
-    builder.enable_all().build()
+    Builder::new_current_thread().enable_all().build()
 }
 
 /// Where connections are opened. A TLS handshake costs as much as ten queries, and they come in
 /// hundreds just when a frontend is behind: its clients open more connections, and it more links.
-pub(crate) fn handshakes() -> &'static Handle {
+pub fn handshakes() -> &'static Handle {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("handshakes"));
     RUNTIME.handle()
 }
 
-/// Where the dispatch task runs while the frontend is busy.
-pub(crate) fn dispatch() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
-    RUNTIME.handle()
-}
-
-fn on_one_thread(name: &str) -> Runtime {
+pub fn on_one_thread(name: &str) -> Runtime {
     let runtime =
         Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
-    runtime.expect("a frontend can start a thread")
+    runtime.expect("a thread can be started")
 }
 
 /// Lets a task wait until `source` is readable.
-#[expect(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
 pub fn watch(source: &impl AsFd) -> io::Result<AsyncFd<OwnedFd>> {
-    let fd = source.as_fd().try_clone_to_owned()?;
+    register(source.as_fd().try_clone_to_owned()?, Interest::READABLE)
+}
+
+#[expect(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
+pub(crate) fn register(fd: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: an `OwnedFd` stays open, and the same, for as long as the `AsyncFd` owns it.
-    Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
+    Ok(unsafe { AsyncFd::register_with_interest(fd, interest) }?)
 }
 
 /// Ends at SIGTERM or SIGINT.

@@ -1,11 +1,8 @@
 //! Every way in which a request can fail, and how each transport says so.
 
 use hyper::StatusCode;
-use tailcut_bundle::PhotoError;
 use tailcut_core::frontend::Refusal;
 use tonic::Code;
-
-use crate::catalog::NotFound;
 
 /// The reason leads the text too, because some clients show their callers nothing else.
 #[derive(Debug, thiserror::Error)]
@@ -106,6 +103,17 @@ impl Error {
         Self::new(Reason::Refused(Refusal::Deadline), advice)
     }
 
+    pub fn gone() -> Self {
+        Self::new(Reason::Gone, "the client has gone")
+    }
+
+    /// For a request that has waited too long at the gate.
+    pub fn shed(process: &str) -> Self {
+        Self::overloaded(format!(
+            "this {process} is short of CPU; retry later, give it more, or run more of them"
+        ))
+    }
+
     /// The body of an HTTP error response.
     pub fn to_json(&self) -> String {
         serde_json::json!({ "error": self.to_string(), "reason": self.reason.word() }).to_string()
@@ -115,26 +123,5 @@ impl Error {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         Self::new(Reason::Refused(refusal), refusal.to_string())
-    }
-}
-
-impl From<NotFound> for Error {
-    fn from(missing: NotFound) -> Self {
-        let reason = match missing {
-            NotFound::Empty | NotFound::Unloaded { .. } => Reason::Refused(Refusal::Unavailable),
-            NotFound::Model { .. } => Reason::UnknownModel,
-            NotFound::Version { .. } => Reason::UnknownVersion,
-        };
-        Self::new(reason, missing.to_string())
-    }
-}
-
-impl From<PhotoError> for Error {
-    fn from(error: PhotoError) -> Self {
-        match error {
-            PhotoError::TooLarge { .. } => Self::new(Reason::TooLarge, error.to_string()),
-            PhotoError::Damaged(_) => Self::bad_input(format!("{error}; send the whole file")),
-            _ => Self::bad_input(error.to_string()),
-        }
     }
 }

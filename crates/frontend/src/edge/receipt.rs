@@ -9,16 +9,15 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::Either;
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Claim, ServerId, Tenant};
 use tailcut_core::protocol::Tag;
+use tailcut_transport::relay::ToProxy;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::Outgoing;
-use super::frames::ToProxy;
 use crate::dispatch::Tracking;
 
 /// A row that has been to more servers than this is looked for on the last ones.
@@ -26,9 +25,10 @@ const SERVERS_ASKED: usize = 3;
 /// Keeps a receipt within a frame's head.
 const MOST_JOBS: usize = 8192;
 
-tokio::task_local! {
-    /// Set while a proxy's request is handled, so that the routes need not know of proxies.
-    static CURRENT: Arc<ProxyCall>;
+/// What waits to be written to a proxy. A receipt is made only then, so that more jobs can join it.
+pub enum Outgoing {
+    Frame(ToProxy, Bytes, OwnedSemaphorePermit),
+    Receipt(Arc<ProxyCall>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,12 +52,12 @@ pub struct ProxyCall {
 struct State {
     receipt: Receipt,
     timeout: Duration,
-    /// It is in the outbox, where the jobs that follow can still join it.
+    /// It is in the outbox.
     queued: bool,
 }
 
 impl ProxyCall {
-    pub(super) fn new(
+    pub fn new(
         id: u64,
         arrived: Instant,
         shown: Option<&[u8]>,
@@ -68,23 +68,6 @@ impl ProxyCall {
         let receipt = shown.filter(|it| it.jobs.len() <= MOST_JOBS).unwrap_or_else(fresh);
         let state = Mutex::new(State { receipt, timeout: Duration::ZERO, queued: false });
         Self { id, arrived, received: Instant::now(), outbox, state }
-    }
-
-    pub(super) fn scope<F: Future>(self, handling: F) -> impl Future<Output = F::Output> {
-        CURRENT.scope(Arc::new(self), handling)
-    }
-
-    /// Lets the current call, if there is one, follow its request to another task.
-    pub fn keep<F: Future>(handling: F) -> impl Future<Output = F::Output> {
-        match Self::current() {
-            Some(proxy_call) => Either::Left(CURRENT.scope(proxy_call, handling)),
-            None => Either::Right(handling),
-        }
-    }
-
-    /// `None` for a request that did not come from a proxy.
-    pub fn current() -> Option<Arc<Self>> {
-        CURRENT.try_with(Arc::clone).ok()
     }
 
     /// The version that the request was given before, if it has been to another frontend.
@@ -124,7 +107,7 @@ impl ProxyCall {
         }
     }
 
-    pub(super) fn frame(&self) -> ToProxy {
+    pub fn frame(&self) -> ToProxy {
         let mut state = self.state.lock().unwrap();
         state.queued = false;
         let receipt = postcard::to_stdvec(&state.receipt).expect("it is plain data");

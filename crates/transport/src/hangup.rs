@@ -7,11 +7,13 @@
 use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::Pin;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::activity::Activity;
 
 const RESPONSE_START: &[u8] = b"HTTP/1.";
 
@@ -20,6 +22,7 @@ pub struct SharedSocket<S>(Mutex<State<S>>);
 
 struct State<S> {
     socket: S,
+    activity: Arc<Activity>,
     /// The first byte of a pipelined request.
     read_early: Option<u8>,
     /// How much of the next response has been sent.
@@ -29,8 +32,10 @@ struct State<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
-    pub fn new(socket: S) -> Self {
-        Self(Mutex::new(State { socket, read_early: None, sent_early: 0, is_backed_up: false }))
+    pub fn new(socket: S, activity: Arc<Activity>) -> Self {
+        let state =
+            State { socket, activity, read_early: None, sent_early: 0, is_backed_up: false };
+        Self(Mutex::new(state))
     }
 
     /// Ends once the client has gone. Poll it only between a request's last byte and its response.
@@ -76,10 +81,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SharedSocket<S> {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock().unwrap();
-        let Some(byte) = state.read_early.take() else {
-            return Pin::new(&mut state.socket).poll_read(cx, buf);
-        };
-        buf.put_slice(&[byte]);
+        match state.read_early.take() {
+            Some(byte) => buf.put_slice(&[byte]),
+            None => ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?,
+        }
+        state.activity.bytes_came();
         Poll::Ready(Ok(()))
     }
 }
@@ -93,6 +99,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &SharedSocket<S> {
         self.poll_write_vectored(cx, &[io::IoSlice::new(buf)])
     }
 
+    /// Otherwise hyper copies each response into a buffer of its own, which no limit counts.
     fn is_write_vectored(&self) -> bool {
         self.0.lock().unwrap().socket.is_write_vectored()
     }

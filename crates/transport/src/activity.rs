@@ -3,15 +3,10 @@
 //! Hyper's own head timeout cannot: it also closes idle keep-alive connections, which breaks any
 //! request that a client sends at that moment.
 
-use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
-
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// What one connection has been doing.
 #[derive(Default)]
@@ -39,7 +34,12 @@ impl Activity {
         Busy(self.clone())
     }
 
-    pub fn state(&self) -> State {
+    /// For HTTP/1, where bytes that come between two requests are the start of the second.
+    pub fn bytes_came(&self) {
+        self.head_begun.fetch_or(self.state() == State::Idle, Relaxed);
+    }
+
+    fn state(&self) -> State {
         if self.started.load(Relaxed) > self.finished.load(Relaxed) {
             State::Busy
         } else if self.head_begun.load(Relaxed) {
@@ -74,56 +74,5 @@ impl Observer {
             *self = Self { seen, since: Instant::now() };
         }
         (seen.0, self.since.elapsed())
-    }
-}
-
-/// An HTTP/1 socket that reports when the first bytes of a request's head arrive.
-pub struct Watched<'a, S> {
-    pub socket: &'a mut S,
-    pub activity: &'a Activity,
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for Watched<'_, S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let result = ready!(Pin::new(&mut self.socket).poll_read(cx, buf));
-        if self.activity.state() == State::Idle {
-            self.activity.head_begun.store(true, Relaxed);
-        }
-        Poll::Ready(result)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<'_, S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, buf)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bufs: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, bufs)
-    }
-
-    /// Otherwise hyper copies each response into a buffer of its own, which no limit counts.
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

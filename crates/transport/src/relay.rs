@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::edge::Protocol;
+use crate::Protocol;
 
 /// Any change to the frames needs a new number here.
 pub const PROTOCOL: &str = "tailcut-relay/2";

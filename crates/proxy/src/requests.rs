@@ -1,0 +1,193 @@
+//! From a caller's request to its response.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream;
+use hyper::body::{Frame, Incoming};
+use hyper::header::{CONTENT_ENCODING, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, Request};
+use tailcut_core::client::{Reply, Stats};
+use tailcut_observe::{metrics, web};
+use tailcut_transport::body::{self, Encoding};
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::gate::Gate;
+use tailcut_transport::grpc::stream::{Reader, Responded};
+use tailcut_transport::memory::Memory;
+use tailcut_transport::relay::RequestHead;
+use tailcut_transport::{Limits, Origin, Protocol, Service, grpc, http};
+
+use crate::driver::Handle;
+use crate::payload::{self, Response};
+
+/// The address of the frontend that responded.
+static FRONTEND: HeaderName = HeaderName::from_static("tailcut-frontend");
+
+pub struct Proxy {
+    pub limits: Limits,
+    pub memory: Arc<Memory>,
+    pub gate: Arc<Gate>,
+    pub client: Handle,
+}
+
+impl Service for Proxy {
+    async fn http(
+        &self,
+        request: Request<Incoming>,
+        mut origin: Origin,
+        gone: impl Future<Output = ()> + Send,
+    ) -> http::Response {
+        let (head, body) = request.into_parts();
+        match (&head.method, head.uri.path()) {
+            (&Method::GET, "/v2/health/live") => {
+                return web::ok("application/json", r#"{"live":true}"#);
+            }
+            (&Method::GET, "/metrics") => {
+                return web::ok(metrics::CONTENT_TYPE, self.metrics().await);
+            }
+            _ => {}
+        }
+        let body = match body::read(body, &self.limits, self.memory.lease(), &mut origin).await {
+            Ok(body) => body,
+            Err(error) => return http::closing(http::describe(&error)),
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.call(Protocol::Http, &head, body, &origin) => outcome,
+            () = gone => Err(Error::gone()),
+        };
+        outcome.map_or_else(
+            |error| http::describe(&error),
+            |Response { status, headers, body, .. }| {
+                let mut response = http::Response::new(body.into());
+                (*response.status_mut(), *response.headers_mut()) = (status, headers);
+                response
+            },
+        )
+    }
+
+    async fn grpc(self: Arc<Self>, request: Request<Incoming>, origin: Origin) -> grpc::Response {
+        let (head, body) = request.into_parts();
+        let outcome = match head.uri.path().rsplit('/').next().unwrap_or_default() {
+            "Watch" => Err(Error::new(
+                Reason::UnknownPath,
+                "a proxy's health cannot be watched; call Check",
+            )),
+            grpc::stream::METHOD | "ServerReflectionInfo" => Ok(self.stream(head, body, origin)),
+            _ => self.unary(head, body, origin).await,
+        };
+        outcome.unwrap_or_else(|error| grpc::describe(&error))
+    }
+
+    async fn catch_up(&self) {
+        self.client.status().await;
+    }
+}
+
+impl Proxy {
+    async fn unary(
+        &self,
+        head: Parts,
+        body: Incoming,
+        mut origin: Origin,
+    ) -> Result<grpc::Response, Error> {
+        let body = body::read(body, &self.limits, self.memory.lease(), &mut origin).await?;
+        origin.take_turn().await;
+        let Response { headers, body, trailers, .. } =
+            self.call(Protocol::Grpc, &head, body, &origin).await?;
+        // A failure is a head and nothing else.
+        let mut response = trailers.map_or_else(grpc::Response::default, |trailers| {
+            grpc::respond(stream::iter([Frame::data(body), Frame::trailers(trailers)]))
+        });
+        *response.headers_mut() = headers;
+        Ok(response)
+    }
+
+    /// Each message travels as a stream of its own, so it can move like any request, and the
+    /// caller's stream outlives every frontend.
+    fn stream(self: Arc<Self>, mut head: Parts, body: Incoming, origin: Origin) -> grpc::Response {
+        // It is for the whole stream, and the caller's library keeps it.
+        head.headers.remove("grpc-timeout");
+        let (reader, head) =
+            (Reader::new(body, origin, self.limits, self.memory.clone()), Arc::new(head));
+        let answer = move |message, origin| self.clone().exchange(head.clone(), message, origin);
+        grpc::stream::serve(reader, answer, |_| {})
+    }
+
+    async fn exchange(
+        self: Arc<Self>,
+        head: Arc<Parts>,
+        message: Bytes,
+        origin: Origin,
+    ) -> Responded {
+        let id = grpc::stream::id_of(&message);
+        let frame = match self.call(Protocol::Grpc, &head, message, &origin).await {
+            Ok(it) if it.body.is_empty() => Frame::trailers(it.trailers.unwrap_or(it.headers)),
+            Ok(it) => Frame::data(it.body),
+            Err(error) if head.uri.path().ends_with(grpc::stream::METHOD) => {
+                return Responded::new(id, Err(error));
+            }
+            Err(error) => grpc::ending(Err(&error)),
+        };
+        Responded { frame, has_id: !id.is_empty() }
+    }
+
+    async fn call(
+        &self,
+        protocol: Protocol,
+        head: &Parts,
+        body: Bytes,
+        origin: &Origin,
+    ) -> Result<Response, Error> {
+        let timeout = self.timeout(protocol, head, &body).await;
+        if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
+            return Err(Error::shed("proxy"));
+        }
+        let request = payload::Request { head: RequestHead::new(protocol, head), body };
+        let arrived = tailcut_wire::now() - origin.arrived.elapsed();
+        let Reply { frontend, mut response } = self.client.call(request, arrived, timeout).await?;
+        let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
+        response.headers.insert(&FRONTEND, frontend);
+        Ok(response)
+    }
+
+    /// The timeout that a request names. A mistake in it is for the frontend to explain.
+    async fn timeout(&self, protocol: Protocol, head: &Parts, body: &Bytes) -> Option<Duration> {
+        if protocol == Protocol::Http {
+            let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
+            return http::peek_timeout(head, &self.plain(body.clone(), encoding).await?);
+        }
+        let (message, encoding) = grpc::unframe(&head.headers, body.clone()).ok()?;
+        let message = self.plain(message, encoding).await?;
+        let named = head.uri.path().ends_with("Infer").then(|| grpc::peek(&message).timeout);
+        named.flatten().into_iter().chain(grpc::call_timeout(&head.headers).ok()?).min()
+    }
+
+    async fn plain(&self, body: Bytes, encoding: Encoding) -> Option<Bytes> {
+        if encoding == Encoding::Identity {
+            return Some(body);
+        }
+        let (limit, lease) = (self.limits.max_body_bytes(), self.memory.lease());
+        let decoding = tokio::task::spawn_blocking(move || encoding.decode(&body, limit, lease));
+        decoding.await.ok()?.ok()?
+    }
+
+    async fn metrics(&self) -> String {
+        let status = self.client.status().await;
+        let Stats { calls, pings, silences, collected, resent } = status.stats;
+        metrics::render(move |text| {
+            text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")
+                .value(status.ready);
+            text.counter("tailcut_proxy_requests_total", "Requests taken.").value(calls);
+            text.counter("tailcut_proxy_pings_total", "Pings for an overdue receipt or response.")
+                .value(pings);
+            text.counter("tailcut_proxy_silences_total", "Pings that went unanswered.")
+                .value(silences);
+            text.counter("tailcut_proxy_moves_total", "Requests sent to one more frontend.")
+                .with(&[("receipt", "yes")], collected)
+                .with(&[("receipt", "no")], resent);
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! Reads and decompresses request bodies, within bounds of size, time and memory.
+
+use std::io::Read;
+use std::pin::pin;
+use std::time::Instant;
+
+use bytes::Bytes;
+use flate2::read::{MultiGzDecoder, ZlibDecoder};
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use hyper::header::HeaderValue;
+
+use crate::error::{Error, Reason};
+use crate::memory::{Lease, SMALL_BYTES};
+use crate::{Limits, Origin};
+
+/// Its time counts from now, since the time that it waited for us is no stall of the client's.
+pub async fn read(
+    body: impl Body<Data = Bytes>,
+    limits: &Limits,
+    lease: Lease,
+    origin: &mut Origin,
+) -> Result<Bytes, Error> {
+    // While we read nothing the client can send nothing, so a fresh last byte proves little.
+    let mut longest_wait = origin.arrived.elapsed();
+    let reading = collect(body, limits.max_body_bytes(), lease, || {
+        let now = Instant::now();
+        longest_wait = longest_wait.max(now - origin.last_read());
+        origin.uploaded = now - longest_wait;
+    });
+    tokio::time::timeout(limits.read_timeout(), reading).await.unwrap_or_else(|_| {
+        let advice = format!(
+            "the body was not complete after {} ms; send as many bytes as you declared, \
+             without pausing",
+            limits.read_timeout_ms
+        );
+        Err(Error::new(Reason::Stalled, advice))
+    })
+}
+
+/// Memory is charged as bytes arrive. If it went by the declared length, a client could take all
+/// of it while sending nothing.
+async fn collect(
+    body: impl Body<Data = Bytes>,
+    limit: usize,
+    mut lease: Lease,
+    mut on_chunk: impl FnMut(),
+) -> Result<Bytes, Error> {
+    if body.size_hint().lower() > limit as u64 {
+        return Err(too_large("the body is", limit));
+    }
+    let (mut body, mut whole) = (pin!(body), Vec::new());
+    while let Some(frame) = body.frame().await.map(Result::ok) {
+        let frame = frame.ok_or_else(|| {
+            Error::bad_input("the body was cut short; send as many bytes as you declared")
+        })?;
+        let Ok(chunk) = frame.into_data() else { continue };
+        on_chunk();
+        if whole.len() + chunk.len() > limit {
+            return Err(too_large("the body is", limit));
+        }
+        lease.grow_to(whole.len() + chunk.len())?;
+        if whole.is_empty() && body.is_end_stream() {
+            return lease.attach(chunk);
+        }
+        whole.extend_from_slice(&chunk);
+        if whole.len() > SMALL_BYTES {
+            // A fast uploader must not keep the thread from other queries.
+            tokio::task::yield_now().await;
+        }
+    }
+    lease.attach(whole.into())
+}
+
+pub fn too_large(what: &str, limit: usize) -> Error {
+    let advice = format!(
+        "{what} over {} MiB; send fewer rows or a smaller photo, or raise `--max-body-mb`",
+        limit >> 20
+    );
+    Error::new(Reason::TooLarge, advice)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Encoding {
+    Identity,
+    Gzip,
+    Deflate,
+}
+
+impl Encoding {
+    pub fn from_header(header: Option<&HeaderValue>) -> Result<Self, Error> {
+        match header.map(|value| value.as_bytes().to_ascii_lowercase()).as_deref() {
+            None | Some(b"identity") => Ok(Self::Identity),
+            Some(b"gzip") => Ok(Self::Gzip),
+            Some(b"deflate") => Ok(Self::Deflate),
+            Some(_) => Err(Error::new(
+                Reason::UnknownEncoding,
+                "the body's encoding is not supported; use gzip, deflate or none",
+            )),
+        }
+    }
+
+    /// Gives up beyond `limit`, so that a bomb costs no more than an honest body of that size.
+    pub fn decode(
+        self,
+        body: &[u8],
+        limit: usize,
+        mut lease: Lease,
+    ) -> Result<Option<Bytes>, Error> {
+        let mut decoder: Box<dyn Read> = match self {
+            Self::Identity => Box::new(body),
+            Self::Gzip => Box::new(MultiGzDecoder::new(body)),
+            Self::Deflate => Box::new(ZlibDecoder::new(body)),
+        };
+        let mut plain = Vec::new();
+        while plain.len() <= limit {
+            lease.grow_to(plain.len())?;
+            let read = (&mut decoder).take(SMALL_BYTES as u64).read_to_end(&mut plain);
+            let read = read.map_err(|error| {
+                Error::bad_input(format!(
+                    "the body does not decompress ({error}); send all of it, in the declared encoding"
+                ))
+            })?;
+            if read == 0 {
+                return lease.attach(plain.into()).map(Some);
+            }
+        }
+        Ok(None)
+    }
+}

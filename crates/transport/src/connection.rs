@@ -1,0 +1,370 @@
+//! Accepts clients' connections, and ends each one without losing a response.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::join_all;
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper::{Request, StatusCode};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustix::process::{Resource, getrlimit};
+use tailcut_secure::EdgeTls;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::activity::{Activity, Observer, State};
+use crate::error::{Error, Reason};
+use crate::gate::Gate;
+use crate::hangup::SharedSocket;
+use crate::origin::Line;
+use crate::socket::{BACKLOG, Listener, Socket};
+use crate::{Limits, Origin, Protocol, grpc, http, runtime};
+
+/// How long open connections still take requests once the listeners have closed.
+const LAST_REQUESTS: Duration = Duration::from_millis(100);
+/// Between two new connections while the gate is crowded. Health checks must still get in.
+const CROWDED_PAUSE: Duration = Duration::from_millis(10);
+/// Longer than load balancers keep theirs, so that it is the client who closes.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a closing connection waits for a silent client.
+const LINGER: Duration = Duration::from_millis(250);
+/// How long a new connection has for its first request, even in a drain.
+const FIRST_CALL: Duration = Duration::from_secs(1);
+/// Bounds a request's head, and how much of a body is read in one turn.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+/// One gRPC connection may carry all of a frontend's traffic.
+const STREAMS: u32 = 4096;
+/// Descriptors kept for links to servers, files, and telling clients that there is no room.
+const SPARE_DESCRIPTORS: usize = 1024;
+const TURNED_AWAY_AT_ONCE: usize = 64;
+/// The first byte that a TLS client sends.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// A connection, with or without TLS.
+pub trait Io: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Io for S {}
+
+/// What answers the requests that come in by a [`Door`].
+pub trait Service: Send + Sync + 'static {
+    /// `gone` ends if the client goes. Poll it only once the body has been read.
+    fn http(
+        &self,
+        request: Request<Incoming>,
+        origin: Origin,
+        gone: impl Future<Output = ()> + Send,
+    ) -> impl Future<Output = http::Response> + Send;
+
+    fn grpc(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        origin: Origin,
+    ) -> impl Future<Output = grpc::Response> + Send;
+
+    /// Takes over a connection whose response switched protocols, until `_stop`.
+    fn upgraded(
+        self: &Arc<Self>,
+        _socket: impl Io,
+        _stop: impl Future<Output = ()> + Send,
+    ) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
+    /// Ends once all requests so far have been sent on their way.
+    fn catch_up(&self) -> impl Future<Output = ()> + Send;
+}
+
+pub struct Port {
+    pub listener: Listener,
+    pub protocol: Protocol,
+    pub tls: Option<EdgeTls>,
+}
+
+pub struct Door<S> {
+    service: Arc<S>,
+    gate: Arc<Gate>,
+    limits: Limits,
+    places: Arc<Semaphore>,
+    /// With no more places than this left, idle connections give theirs up.
+    few_places: usize,
+    turning_away: Arc<Semaphore>,
+    /// Each connection holds a receiver.
+    stop: watch::Sender<bool>,
+}
+
+enum Ending {
+    Closed,
+    StalledHead,
+}
+
+impl<S: Service> Door<S> {
+    /// Serves until `shutdown`. Then it stops accepting, and returns once all that was accepted has
+    /// had its response.
+    pub async fn serve(
+        ports: Vec<Port>,
+        service: Arc<S>,
+        gate: Arc<Gate>,
+        limits: Limits,
+        shutdown: impl Future<Output = ()>,
+    ) {
+        let connections = reserve_descriptors(&ports[0].listener, limits.max_connections as usize);
+        let door = Arc::new(Self {
+            service,
+            gate,
+            limits,
+            places: Arc::new(Semaphore::new(connections)),
+            few_places: connections / 16,
+            turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
+            stop: watch::Sender::new(false),
+        });
+        let this = door.clone();
+        let rounds = tokio::spawn(async move { this.gate.run(|| this.service.catch_up()).await });
+        tokio::select! {
+            _ = join_all(ports.iter().map(|port| door.accept(port))) => {}
+            () = shutdown => {}
+        }
+        // Connections that wait in a backlog may hold requests, so they are served.
+        for port in ports {
+            let waiting = (0..BACKLOG).map_while(|_| port.listener.accept_waiting().ok());
+            waiting.for_each(|socket| door.admit(socket, &port));
+        }
+        wait_for_requests(Instant::now() + LAST_REQUESTS).await;
+        door.stop.send_replace(true);
+        door.stop.closed().await;
+        rounds.abort();
+    }
+
+    async fn accept(self: &Arc<Self>, port: &Port) {
+        loop {
+            match port.listener.accept().await {
+                Ok(socket) => self.admit(socket, port),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
+            if self.gate.is_crowded() {
+                sleep(CROWDED_PAUSE).await;
+            }
+        }
+    }
+
+    fn admit(self: &Arc<Self>, mut socket: Socket, port: &Port) {
+        let Ok(place) = self.places.clone().try_acquire_owned() else {
+            return self.turn_away(socket, port);
+        };
+        let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
+        if protocol == Protocol::Grpc {
+            socket.carries_many_requests();
+        }
+        let line = Arc::new(Line {
+            arrival: socket.arrival.clone(),
+            activity: Arc::default(),
+            gate: self.gate.clone(),
+            stopping: self.stop.subscribe(),
+        });
+        tokio::spawn(async move {
+            match tls {
+                None => door.converse(socket, &line, protocol).await,
+                Some(tls) => Box::pin(door.converse_in_tls(socket, &line, protocol, tls)).await,
+            }
+            drop(place);
+        });
+    }
+
+    /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
+    fn turn_away(&self, mut socket: Socket, port: &Port) {
+        let turn = self.turning_away.clone().try_acquire_owned();
+        let (Protocol::Http, None, Ok(turn)) = (port.protocol, &port.tls, turn) else { return };
+        let error = Error::overloaded(
+            "there is no room for another connection; reuse connections, or raise \
+             `--max-connections`",
+        );
+        tokio::spawn(async move {
+            send_error(&mut socket, &error).await;
+            let _ = timeout(LINGER, linger(socket)).await;
+            drop(turn);
+        });
+    }
+
+    async fn converse_in_tls(
+        &self,
+        mut socket: Socket,
+        line: &Arc<Line>,
+        protocol: Protocol,
+        tls: EdgeTls,
+    ) {
+        let handshake = async move {
+            if socket.first_byte().await.ok()? != TLS_HANDSHAKE && protocol == Protocol::Http {
+                let error = Error::bad_input("this port speaks TLS; use https://");
+                send_error(&mut socket, &error).await;
+                linger(socket).await;
+                return None;
+            }
+            tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
+        };
+        // A drain waits for this too: the client has a request ready, and cannot send it sooner.
+        let handshake = timeout(self.limits.read_timeout(), handshake);
+        if let Ok(Ok(Some(socket))) = runtime::handshakes().spawn(handshake).await {
+            self.converse(socket, line, protocol).await;
+        }
+    }
+
+    async fn converse(&self, mut socket: impl Io, line: &Arc<Line>, protocol: Protocol) {
+        match protocol {
+            Protocol::Http => self.converse_in_http(&mut socket, line).await,
+            // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
+            Protocol::Grpc => Box::pin(self.converse_in_grpc(&mut socket, line)).await,
+        }
+        let _ = timeout(self.limits.read_timeout(), linger(socket)).await;
+    }
+
+    async fn converse_in_http(&self, socket: &mut impl Io, line: &Arc<Line>) {
+        let mut socket = &SharedSocket::new(socket, line.activity.clone());
+        let is_upgraded = &AtomicBool::new(false);
+        let service = service_fn(move |request: Request<Incoming>| {
+            let (mut origin, busy) = (Origin::on(line), line.activity.start_request());
+            async move {
+                let _busy = busy;
+                // Health checks have no body, and never wait.
+                if !request.body().is_end_stream() {
+                    origin.take_turn().await;
+                }
+                let response = Box::pin(self.service.http(request, origin, socket.gone())).await;
+                is_upgraded.store(response.status() == StatusCode::SWITCHING_PROTOCOLS, Relaxed);
+                // A pipelined request has been waiting for this one, and not for us.
+                line.arrival.advance_to(Instant::now());
+                Ok::<_, Infallible>(response)
+            }
+        });
+        let connection = http1::Builder::new()
+            .half_close(true)
+            .auto_date_header(false)
+            .max_buf_size(READ_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        let ending = self.supervise(connection, |c| c.graceful_shutdown(), &line.activity).await;
+        if is_upgraded.load(Relaxed) {
+            Box::pin(self.service.upgraded(socket, self.stopping())).await;
+        } else if let Ending::StalledHead = ending {
+            let advice = format!(
+                "the request's head was not complete after {} ms; send it at once, and end it \
+                 with an empty line",
+                self.limits.read_timeout_ms
+            );
+            send_error(&mut socket, &Error::new(Reason::Stalled, advice)).await;
+        }
+    }
+
+    async fn converse_in_grpc(&self, socket: &mut impl Io, line: &Arc<Line>) {
+        let service = service_fn(|request| {
+            let busy = line.activity.start_request();
+            self.service.clone().grpc(request, Origin::on(line)).map(move |response| {
+                drop(busy);
+                Ok::<_, Infallible>(response)
+            })
+        });
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .auto_date_header(false)
+            .max_concurrent_streams(STREAMS)
+            // After a pause of ours, many calls may have been cancelled before we saw them. By
+            // default twenty would close the connection, and take its live calls along.
+            .max_pending_accept_reset_streams(STREAMS as usize)
+            .serve_connection(TokioIo::new(socket), service);
+        self.supervise(connection, |c| c.graceful_shutdown(), &line.activity).await;
+    }
+
+    async fn stopping(&self) {
+        _ = self.stop.subscribe().wait_for(|&stopping| stopping).await;
+    }
+
+    /// Runs `connection` until it ends or has stood still for too long. `wind_down` asks it to
+    /// finish what it has accepted and take no more.
+    async fn supervise<C: Future>(
+        &self,
+        connection: C,
+        wind_down: impl Fn(Pin<&mut C>),
+        activity: &Activity,
+    ) -> Ending {
+        let patience = self.limits.read_timeout();
+        let mut connection = pin!(connection);
+        let mut observer = Observer::new();
+        let opened = Instant::now();
+        let mut stop = pin!(async {
+            self.stopping().await;
+            wait_for_requests(opened + FIRST_CALL).await;
+        });
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut connection => return Ending::Closed,
+                () = &mut stop => break,
+                () = sleep(patience / 4) => {}
+            }
+            let crowded = self.places.available_permits() <= self.few_places;
+            let idle_timeout = if crowded { patience } else { IDLE_TIMEOUT };
+            match observer.look(activity) {
+                (State::ReadingHead, time) if time >= patience => return Ending::StalledHead,
+                (State::Idle, time) if time >= idle_timeout => break,
+                _ => {}
+            }
+        }
+        wind_down(connection.as_mut());
+        // Requests end by their deadlines, but a client that does not read could keep us forever.
+        let mut observer = Observer::new();
+        while timeout(LINGER, &mut connection).await.is_err() {
+            let (state, time) = observer.look(activity);
+            if state != State::Busy && time >= 4 * LINGER {
+                break;
+            }
+        }
+        Ending::Closed
+    }
+}
+
+/// Makes room for `wanted` connections, and returns how many the system allows.
+fn reserve_descriptors(any: &Listener, wanted: usize) -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let total = limit.min(wanted + SPARE_DESCRIPTORS);
+    // Linux pauses a threaded process for milliseconds whenever its descriptor table doubles.
+    // Opening the highest descriptor once grows it now, and not in the middle of a burst.
+    let _ = rustix::io::fcntl_dupfd_cloexec(any, i32::try_from(total - 1).unwrap_or(0));
+    wanted.min(total.saturating_sub(SPARE_DESCRIPTORS).max(total / 2))
+}
+
+/// A connection looks idle until its request has been read. After a pause of ours timers fire
+/// before sockets are polled, so this yields as well: that polls them.
+async fn wait_for_requests(until: Instant) {
+    tokio::time::sleep_until(until.into()).await;
+    tokio::task::yield_now().await;
+}
+
+/// Writes an error for a client whose request hyper never got to see.
+async fn send_error(socket: &mut impl Io, error: &Error) {
+    let (status, _) = error.reason.statuses();
+    let body = error.to_json();
+    let response = format!(
+        "HTTP/1.1 {status}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\
+         connection: close\r\n\r\n{body}",
+        body.len()
+    );
+    let _ = timeout(LINGER, socket.write_all(response.as_bytes())).await;
+}
+
+/// Discards what the client is still sending. Closing on unread bytes would reset the connection,
+/// and the client would never learn that, say, its body was too large.
+async fn linger(mut socket: impl Io) {
+    let _ = socket.shutdown().await;
+    let mut discarded = vec![0; 16 << 10];
+    while let Ok(Ok(1..)) = timeout(LINGER, socket.read(&mut discarded)).await {
+        tokio::task::yield_now().await;
+    }
+}

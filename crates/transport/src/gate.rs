@@ -1,0 +1,278 @@
+//! Keeps a process that is short of CPU from spending it on requests that will be late anyway.
+//!
+//! All work shares one queue, which a request goes through four times: to be read, sent on, heard of
+//! and answered. Left to grow, that queue makes every answer late. Refusing does not cure that, since
+//! reading and refusing a small request costs most of what answering it does. So requests wait here
+//! instead, where waiting costs nothing, and only a millisecond's work is let in at a time.
+//!
+//! They go in order, until some have been waiting without a break for two deadlines. That is
+//! overload. Then the newest go first, since they can still be answered in time, and those that have
+//! been passed over get a small part of the CPU, to be refused with. HTTP/1 clients cannot send more
+//! meanwhile, and so slow down to what we can do.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::{Notify, oneshot};
+
+/// The CPU time that one round of requests should take, and the bounds on their number.
+const ROUND: Duration = Duration::from_millis(1);
+const TURNS: (f32, f32) = (8.0, 128.0);
+/// In overload, a request is stale once it has waited for one part in this many of its time.
+const STALE: u32 = 4;
+/// While fresh requests wait, stale ones get one round in this many.
+const STALE_EVERY: u32 = 8;
+/// With more than this waiting, more connections would only take memory.
+const CROWD: usize = 1024;
+
+/// Leave to go on.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    /// How long the request waited, if that was for overload.
+    passed_over: Duration,
+}
+
+impl Turn {
+    /// Whether to refuse the request, if it has this long in all.
+    pub fn is_shed(self, timeout: Duration) -> bool {
+        self.passed_over > timeout / STALE
+    }
+}
+
+pub struct Gate {
+    queue: Mutex<Queue<oneshot::Sender<Turn>>>,
+    has_waiters: Notify,
+}
+
+impl Gate {
+    /// `deadline` is what requests usually have, since their own cannot be seen yet.
+    pub fn new(deadline: Duration) -> Self {
+        Self { queue: Mutex::new(Queue::new(deadline)), has_waiters: Notify::new() }
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.queue.lock().unwrap().deadline
+    }
+
+    pub fn set_deadline(&self, deadline: Duration) {
+        self.queue.lock().unwrap().deadline = deadline;
+    }
+
+    pub async fn turn(&self, arrived: Instant) -> Turn {
+        let turn = {
+            let mut queue = self.queue.lock().unwrap();
+            if let Some(turn) = queue.pass(arrived, Instant::now()) {
+                return turn;
+            }
+            let (waiter, turn) = oneshot::channel();
+            queue.wait(arrived, waiter);
+            turn
+        };
+        self.has_waiters.notify_one();
+        turn.await.unwrap_or_default()
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        let queue = self.queue.lock().unwrap();
+        queue.round != Round::InOrder && queue.waiting.len() > CROWD
+    }
+
+    /// Starts round after round. `catch_up` ends once the work that is queued now has been done.
+    pub(crate) async fn run<F: Future>(&self, catch_up: impl Fn() -> F) {
+        let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+        loop {
+            self.has_waiters.notified().await;
+            catch_up().await;
+            let mut is_behind = true;
+            while is_behind {
+                let before = cpu_time().unwrap_or_default();
+                let grant = |waiter: oneshot::Sender<_>, turn| waiter.send(turn).is_ok();
+                self.queue.lock().unwrap().start_round(Instant::now(), grant);
+                // Those that were woken run first, and the sockets are polled for newer requests.
+                tokio::task::yield_now().await;
+                catch_up().await;
+                let took = cpu_time().unwrap_or_default().saturating_sub(before);
+                is_behind = self.queue.lock().unwrap().end_round(took);
+            }
+        }
+    }
+}
+
+/// Whose turn it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Round {
+    InOrder,
+    Fresh,
+    Stale,
+}
+
+struct Queue<W> {
+    deadline: Duration,
+    /// By arrival, and then by a number that tells them apart.
+    waiting: BTreeMap<(Instant, u64), W>,
+    waiters_seen: u64,
+    behind_since: Option<Instant>,
+    round: Round,
+    rounds: u32,
+    /// The turns in a round, for requests that are served and for stale ones, which cost less.
+    sizes: [f32; 2],
+    taken: f32,
+}
+
+impl<W> Queue<W> {
+    fn new(deadline: Duration) -> Self {
+        Self {
+            deadline,
+            waiting: BTreeMap::new(),
+            waiters_seen: 0,
+            behind_since: None,
+            round: Round::InOrder,
+            rounds: 0,
+            sizes: [4.0 * TURNS.0; 2],
+            taken: 0.0,
+        }
+    }
+
+    fn size(&mut self) -> &mut f32 {
+        &mut self.sizes[usize::from(self.round == Round::Stale)]
+    }
+
+    fn is_stale(&self, arrived: Instant, now: Instant) -> bool {
+        now - arrived > self.deadline / STALE
+    }
+
+    /// Gives a turn, if this round has one for such a request.
+    fn pass(&mut self, arrived: Instant, now: Instant) -> Option<Turn> {
+        let (is_its_round, passed_over) = match self.round {
+            Round::InOrder => (true, Duration::ZERO),
+            Round::Fresh => (!self.is_stale(arrived, now), now - arrived),
+            Round::Stale => (self.is_stale(arrived, now), now - arrived),
+        };
+        (is_its_round && self.taken < *self.size()).then(|| {
+            self.taken += 1.0;
+            Turn { passed_over }
+        })
+    }
+
+    fn wait(&mut self, arrived: Instant, waiter: W) {
+        self.waiters_seen += 1;
+        self.waiting.insert((arrived, self.waiters_seen), waiter);
+    }
+
+    /// `grant` returns whether the waiter was still there.
+    fn start_round(&mut self, now: Instant, mut grant: impl FnMut(W, Turn) -> bool) {
+        let is_overload = now - *self.behind_since.get_or_insert(now) > 2 * self.deadline;
+        let [has_stale, has_only_stale] =
+            [self.waiting.first_key_value(), self.waiting.last_key_value()]
+                .map(|end| end.is_some_and(|((arrived, _), _)| self.is_stale(*arrived, now)));
+        let is_owed = has_stale && self.rounds.is_multiple_of(STALE_EVERY);
+        self.round = match is_overload {
+            false => Round::InOrder,
+            true if is_owed || has_only_stale => Round::Stale,
+            true => Round::Fresh,
+        };
+        // A backlog that is all fresh, as a client with a few hundred connections keeps, stays in order.
+        let newest_first = self.round == Round::Fresh && has_stale;
+        (self.rounds, self.taken) = (self.rounds.wrapping_add(1), 0.0);
+        loop {
+            let mut keys = self.waiting.keys();
+            let Some(&key) = (if newest_first { keys.next_back() } else { keys.next() }) else {
+                return;
+            };
+            let Some(turn) = self.pass(key.0, now) else { return };
+            if !grant(self.waiting.remove(&key).expect("it was just seen"), turn) {
+                self.taken -= 1.0;
+            }
+        }
+    }
+
+    /// Learns how many requests make a round, and returns whether another is needed.
+    fn end_round(&mut self, took: Duration) -> bool {
+        let (taken, size) = (self.taken, self.size());
+        if taken >= *size {
+            let fitting = taken * ROUND.div_duration_f32(took);
+            *size = size.midpoint(fitting).clamp(TURNS.0, TURNS.1);
+        }
+        if self.waiting.is_empty() {
+            (self.behind_since, self.round, self.taken) = (None, Round::InOrder, 0.0);
+        }
+        !self.waiting.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_millis(60);
+    const ANSWER: Duration = Duration::from_micros(40);
+    const REFUSAL: Duration = Duration::from_micros(25);
+
+    /// A core that can answer 25,000 requests a second, for clients with 8,000 connections.
+    struct Core {
+        queue: Queue<Instant>,
+        now: Instant,
+    }
+
+    impl Core {
+        fn new() -> Self {
+            Self { queue: Queue::new(DEADLINE), now: Instant::now() }
+        }
+
+        /// Offers `rate` for a second. Returns how many were answered in time, and how many refused.
+        fn offer(&mut self, rate: u32, timeout: Duration) -> (u32, u32) {
+            let (start, mut sent, mut answered, mut refused) = (self.now, 0, 0, 0);
+            while self.now < start + Duration::from_secs(1) {
+                while let due = start + Duration::from_secs(1) * sent / rate
+                    && due <= self.now
+                {
+                    sent += 1;
+                    if self.queue.waiting.len() < 8000 {
+                        self.queue.wait(due, due);
+                    }
+                }
+                let (now, mut took) = (self.now, Duration::from_micros(10));
+                self.queue.start_round(now, |arrived, turn| {
+                    let is_answered = !turn.is_shed(timeout) && now + took - arrived < timeout;
+                    *if is_answered { &mut answered } else { &mut refused } += 1;
+                    took += if is_answered { ANSWER } else { REFUSAL };
+                    true
+                });
+                self.queue.end_round(took);
+                self.now += took;
+            }
+            (answered, refused)
+        }
+    }
+
+    #[test]
+    fn overload_leaves_most_of_the_best_rate_and_ends_with_the_load() {
+        for rate in [30_000, 50_000, 125_000] {
+            let mut core = Core::new();
+            core.offer(rate, DEADLINE);
+            let (answered, refused) = core.offer(rate, DEADLINE);
+            assert!(answered > 20_000, "{answered} of {rate}");
+            assert!(refused > 4000, "nobody waits for long, yet only {refused} were refused");
+            assert!(core.offer(12_000, DEADLINE).0 > 11_900);
+            assert_eq!(core.offer(12_000, DEADLINE).1, 0);
+        }
+    }
+
+    #[test]
+    fn a_request_with_time_to_spare_is_not_shed() {
+        assert_eq!(Core::new().offer(50_000, Duration::from_secs(30)).1, 0);
+    }
+
+    #[test]
+    fn the_backlog_of_a_pause_is_served_in_order() {
+        let mut core = Core::new();
+        for waited in 0..480 {
+            let arrived = core.now + Duration::from_millis(40) * waited / 480;
+            core.queue.wait(arrived, arrived);
+        }
+        core.now += Duration::from_millis(40);
+        assert_eq!(core.offer(12_000, DEADLINE).1, 0);
+    }
+}

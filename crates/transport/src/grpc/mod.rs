@@ -1,0 +1,131 @@
+//! What frontends and proxies both need of the protocol's gRPC side.
+//!
+//! Requests are read like any other body and not by tonic's server, which would decompress and
+//! parse them on the runtime's thread, outside our memory bound.
+
+pub mod proto;
+pub mod stream;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use futures::{Stream, StreamExt};
+use http_body_util::StreamBody;
+use hyper::HeaderMap;
+use hyper::body::{Body, Frame};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use prost::Message;
+use tonic::metadata::MetadataValue;
+
+use self::proto::ModelInferRequest;
+use crate::body::Encoding;
+use crate::error::Error;
+use crate::limits::{MAX_TIMEOUT, timeout_of};
+
+pub type Response = hyper::Response<tonic::body::Body>;
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+pub trait RequestBody: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static {}
+impl<B: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static> RequestBody for B {}
+
+/// A flag for compression, and the message's length.
+const PREFIX_BYTES: usize = 5;
+/// Encoders put the parameters before the tensors, and so within this much of the start.
+const PEEK_BYTES: usize = 1 << 10;
+
+pub fn describe(error: &Error) -> Response {
+    let (_, code) = error.reason.statuses();
+    let mut status = tonic::Status::new(code, error.to_string());
+    status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
+    status.into_http()
+}
+
+/// The last frame of a call.
+pub fn ending(outcome: Result<(), &Error>) -> Frame<Bytes> {
+    Frame::trailers(match outcome {
+        Ok(()) => HeaderMap::from_iter([(HeaderName::from_static("grpc-status"), 0.into())]),
+        Err(error) => describe(error).into_parts().0.headers,
+    })
+}
+
+pub fn frame(message: &impl Message) -> Frame<Bytes> {
+    let length = message.encoded_len();
+    let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
+    framed.put_u8(0);
+    framed.put_u32(length as u32);
+    message.encode(&mut framed).expect("a vector grows");
+    Frame::data(framed.into())
+}
+
+pub fn respond(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> Response {
+    let body = StreamBody::new(frames.map(Ok::<_, Infallible>));
+    let mut response = Response::new(tonic::body::Body::new(body));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
+}
+
+/// One message, still encoded.
+pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding), Error> {
+    let encoding = match (body.try_get_u8(), body.try_get_u32()) {
+        (Ok(0), Ok(length)) if length as usize == body.len() => Encoding::Identity,
+        (Ok(1), Ok(length)) if length as usize == body.len() => {
+            Encoding::from_header(headers.get("grpc-encoding"))?
+        }
+        _ => return Err(Error::bad_input("the call is cut short or padded; send one message")),
+    };
+    Ok((body, encoding))
+}
+
+/// What the start of an inference request says, for one that is not to be parsed here.
+pub struct Peeked {
+    pub model: String,
+    pub id: String,
+    pub timeout: Option<Duration>,
+}
+
+pub fn peek(message: &Bytes) -> Peeked {
+    let mut start = ModelInferRequest::default();
+    // This fails at the cut, and keeps the fields before it.
+    _ = start.merge(message.slice(..message.len().min(PEEK_BYTES)));
+    let timeout = start.parameters.get("timeout").and_then(|it| timeout_of(&it.text()));
+    Peeked { model: start.model_name, id: start.id, timeout }
+}
+
+/// The call's deadline. A very long one is cut short and not refused, since libraries set them
+/// without being asked.
+pub fn call_timeout(headers: &HeaderMap) -> Result<Option<Duration>, Error> {
+    let Some(header) = headers.get("grpc-timeout") else { return Ok(None) };
+    let timeout = header.to_str().ok().and_then(parse_timeout).ok_or_else(|| {
+        Error::bad_input("`grpc-timeout` is malformed; give digits and a unit, as in `60m`")
+    })?;
+    Ok(Some(timeout.min(MAX_TIMEOUT)))
+}
+
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    Some(unit * count.parse::<u32>().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_are_digits_and_a_unit() {
+        assert_eq!(parse_timeout("60m"), Some(Duration::from_millis(60)));
+        assert_eq!(parse_timeout("99999999H"), Some(Duration::from_secs(99_999_999 * 3600)));
+        for text in ["", "m", "60", "-1S", "99999999999999999999S"] {
+            assert_eq!(parse_timeout(text), None, "{text}");
+        }
+    }
+}

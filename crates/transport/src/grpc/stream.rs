@@ -1,0 +1,243 @@
+//! `ModelStreamInfer`: many requests in one call, each with its own deadline and its own outcome.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
+use hyper::body::Frame;
+use tailcut_core::frontend::Refusal;
+use tokio::sync::mpsc;
+use tokio::time::{sleep_until, timeout_at};
+
+use super::proto::infer_parameter::Choice;
+use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
+use super::{PREFIX_BYTES, RequestBody, Response, ending, frame, peek, respond};
+use crate::body::too_large;
+use crate::error::{Error, Reason};
+use crate::memory::{Lease, Memory, SMALL_BYTES};
+use crate::{Limits, Origin};
+
+pub const METHOD: &str = "ModelStreamInfer";
+/// Beyond this many requests without a response, the next is left unread.
+const AT_ONCE: usize = 1024;
+
+/// What answers one message. Trailers end the stream.
+pub struct Responded {
+    pub frame: Frame<Bytes>,
+    pub has_id: bool,
+}
+
+impl Responded {
+    /// As in Triton, a request's failure is a message, and the stream goes on.
+    pub fn new(id: String, outcome: Result<ModelInferResponse, Error>) -> Self {
+        let (mut response, error_message) = match outcome {
+            Ok(response) => (response, String::new()),
+            Err(error) => (ModelInferResponse { id, ..Default::default() }, error.to_string()),
+        };
+        let yes = InferParameter { choice: Some(Choice::BoolParam(true)) };
+        response.parameters.insert("triton_final_response".into(), yes);
+        let has_id = !response.id.is_empty();
+        let message = ModelStreamInferResponse { error_message, infer_response: Some(response) };
+        Self { frame: frame(&message), has_id }
+    }
+}
+
+/// The `id` of a message that still has its prefix. That of a compressed one cannot be seen.
+pub fn id_of(framed: &Bytes) -> String {
+    peek(&framed.slice(PREFIX_BYTES..)).id
+}
+
+/// Calls `answer` with each message and its prefix, and `failed` if the stream as a whole does.
+pub fn serve<F: Future<Output = Responded> + Send>(
+    reader: Reader<impl RequestBody>,
+    answer: impl Fn(Bytes, Origin) -> F + Send + 'static,
+    failed: impl FnOnce(&Error) + Send + 'static,
+) -> Response {
+    let (sender, mut responses) = mpsc::channel(16);
+    // On a task of its own, since hyper stops polling the body of a client that does not read.
+    let serving = tokio::spawn(async { run(reader, answer, sender).await.inspect_err(failed) });
+    let last = serving.map(|outcome| {
+        let advice = "the stream has failed; open another";
+        let panicked = |_| Err(Error::new(Reason::Refused(Refusal::Unavailable), advice));
+        ending(outcome.unwrap_or_else(panicked).as_ref().copied())
+    });
+    respond(stream::poll_fn(move |cx| responses.poll_recv(cx)).chain(last.into_stream()))
+}
+
+/// However the stream ends, the requests that were read get their responses first.
+async fn run<F: Future<Output = Responded>>(
+    reader: Reader<impl RequestBody>,
+    answer: impl Fn(Bytes, Origin) -> F,
+    client: mpsc::Sender<Frame<Bytes>>,
+) -> Result<(), Error> {
+    let (mut stop, patience) = (pin!(reader.origin.stopping()), reader.limits.read_timeout());
+    // The reader goes at the end of its input, when the connection must not look idle yet.
+    let _busy = reader.origin.of_message(Instant::now());
+    let mut messages = pin!(stream::try_unfold(reader, Reader::next).enumerate());
+    let (mut running, mut outbox, mut ending) = (FuturesUnordered::new(), Outbox::new(), None);
+
+    while ending.is_none() || running.len() + outbox.len() > 0 {
+        let is_reading = ending.is_none() && running.len() + outbox.len() < AT_ONCE;
+        tokio::select! {
+            biased;
+            () = client.closed() => break,
+            Ok(place) = client.reserve(), if outbox.has_ready() => place.send(outbox.pop()),
+            Some((place, response)) = running.next() => outbox.push(place, response),
+            () = &mut stop, if ending.is_none() => {
+                let advice = "this process is stopping; open another stream, and send again \
+                              whatever has had no response";
+                ending = Some(Err(Error::new(Reason::Refused(Refusal::Unavailable), advice)));
+            }
+            message = messages.next(), if is_reading => match message {
+                Some((place, Ok((message, origin)))) => {
+                    running.push(answer(message, origin).map(move |response| (place, response)));
+                }
+                Some((_, Err(error))) => ending = Some(Err(error)),
+                None => ending = Some(Ok(())),
+            },
+            () = sleep_until((outbox.moved_at + patience).into()), if outbox.has_ready() => {
+                let advice = "the stream's responses were left unread; read them as they come";
+                return Err(Error::new(Reason::Stalled, advice));
+            }
+        }
+    }
+    ending.unwrap_or(Ok(()))
+}
+
+/// Responses on their way out. One with an `id` leaves at once, so that a straggler holds up nobody.
+/// A client can tell the others apart only by their order, so they keep it.
+struct Outbox {
+    ready: VecDeque<Frame<Bytes>>,
+    /// By place in the stream. `None` marks one that has gone ahead.
+    early: BTreeMap<usize, Option<Frame<Bytes>>>,
+    held: usize,
+    next_place: usize,
+    moved_at: Instant,
+}
+
+impl Outbox {
+    fn new() -> Self {
+        let (ready, early) = Default::default();
+        Self { ready, early, held: 0, next_place: 0, moved_at: Instant::now() }
+    }
+
+    fn len(&self) -> usize {
+        self.held
+    }
+
+    fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    fn push(&mut self, place: usize, Responded { frame, has_id }: Responded) {
+        if self.ready.is_empty() {
+            self.moved_at = Instant::now();
+        }
+        self.held += 1;
+        if has_id {
+            self.early.insert(place, None);
+            self.ready.push_back(frame);
+        } else {
+            self.early.insert(place, Some(frame));
+        }
+        while let Some(response) = self.early.remove(&self.next_place) {
+            self.ready.extend(response);
+            self.next_place += 1;
+        }
+    }
+
+    fn pop(&mut self) -> Frame<Bytes> {
+        (self.held, self.moved_at) = (self.held - 1, Instant::now());
+        self.ready.pop_front().expect("one was ready")
+    }
+}
+
+/// Cuts a body into messages, each within the bounds of size, time and memory that a body has.
+pub struct Reader<B> {
+    body: Pin<Box<B>>,
+    origin: Origin,
+    limits: Limits,
+    memory: Arc<Memory>,
+    /// Taken from the body, and not yet part of a message.
+    buffer: BytesMut,
+    lease: Lease,
+    /// When the bytes came that were last taken, and when there were no more to take.
+    arrived: Instant,
+    emptied: Instant,
+    has_ended: bool,
+}
+
+impl<B: RequestBody> Reader<B> {
+    pub fn new(body: B, origin: Origin, limits: Limits, memory: Arc<Memory>) -> Self {
+        let (body, buffer, lease) = (Box::pin(body), BytesMut::new(), memory.lease());
+        let (arrived, emptied) = (origin.arrived, origin.arrived);
+        Self { body, origin, limits, memory, buffer, lease, arrived, emptied, has_ended: false }
+    }
+
+    /// A message with its prefix, once it has its turn. The wait for its first byte has no limit.
+    async fn next(mut self) -> Result<Option<((Bytes, Origin), Self)>, Error> {
+        if self.buffer.is_empty() && !self.fill().await? {
+            return Ok(None);
+        }
+        let (arrived, until) = (self.arrived, Instant::now() + self.limits.read_timeout());
+        let message = timeout_at(until.into(), self.message()).await.map_err(|_| {
+            Error::new(Reason::Stalled, "a message stopped arriving; send each without pausing")
+        })??;
+        let mut origin = self.origin.of_message(arrived);
+        origin.take_turn().await;
+        Ok(Some(((message, origin), self)))
+    }
+
+    async fn message(&mut self) -> Result<Bytes, Error> {
+        let limit = self.limits.max_body_bytes();
+        loop {
+            let length = self.buffer.get(1..PREFIX_BYTES).map_or(0, |mut it| it.get_u32());
+            let length = PREFIX_BYTES + length as usize;
+            if length > limit {
+                return Err(too_large("a message is", limit));
+            } else if length <= self.buffer.len() {
+                let message = self.buffer.split_to(length).freeze();
+                self.lease = self.memory.lease();
+                self.lease.grow_to(self.buffer.len())?;
+                return self.memory.hold(message);
+            } else if !self.fill().await? {
+                return Err(Error::bad_input("the stream ends within a message; send all of it"));
+            } else if self.buffer.len() > SMALL_BYTES {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Takes all that has come, and returns whether there was anything. What we had to wait for has
+    /// just been read from the socket. Of what waited for us, we know only that it came since the
+    /// last time.
+    async fn fill(&mut self) -> Result<bool, Error> {
+        let (before, mut has_waited) = (self.buffer.len(), false);
+        poll_fn(|cx| {
+            while !self.has_ended {
+                match self.body.as_mut().poll_frame(cx) {
+                    Poll::Ready(Some(Ok(it))) => self.buffer.extend(it.into_data()),
+                    Poll::Ready(Some(Err(_))) => return Poll::Ready(Err(Error::gone())),
+                    Poll::Ready(None) => self.has_ended = true,
+                    Poll::Pending if self.buffer.len() > before => break,
+                    Poll::Pending => {
+                        has_waited = true;
+                        return Poll::Pending;
+                    }
+                }
+            }
+            Poll::Ready(Ok(()))
+        })
+        .await?;
+        self.arrived = if has_waited { self.origin.last_read() } else { self.emptied };
+        self.emptied = self.origin.last_read();
+        self.lease.grow_to(self.buffer.len())?;
+        Ok(self.buffer.len() > before)
+    }
+}

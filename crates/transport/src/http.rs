@@ -1,0 +1,60 @@
+//! What frontends and proxies both need of the protocol's HTTP side.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::StatusCode;
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
+use hyper::http::request::Parts;
+
+use crate::error::{Error, Reason};
+use crate::limits::timeout_of;
+
+pub type Response = hyper::Response<Full<Bytes>>;
+
+/// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
+pub static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
+
+/// The tensor is the only large part of an honest request, so all else is this close to an end.
+const PEEK_BYTES: usize = 4 << 10;
+
+pub fn json_response(status: StatusCode, body: Vec<u8>) -> Response {
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
+
+pub fn describe(error: &Error) -> Response {
+    let (status, _) = error.reason.statuses();
+    let mut response = json_response(status, error.to_json().into());
+    response.headers_mut().insert("reason", HeaderValue::from_static(error.reason.word()));
+    if error.reason == Reason::Unauthenticated {
+        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
+/// Tells the client not to reuse the connection. Hyper closes one whose body is left unread.
+pub fn closing(mut response: Response) -> Response {
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    response
+}
+
+/// The `timeout` of a request, without parsing all of it. It only decides how long the request may
+/// wait, so a body that misleads us harms nobody else.
+pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
+    if !head.uri.path().trim_end_matches('/').ends_with("/infer") {
+        let parameters = form_urlencoded::parse(head.uri.query()?.as_bytes());
+        return timeout_of(&parameters.filter(|(name, _)| name == "timeout").last()?.1);
+    }
+    let length = head.headers.get(&JSON_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    let json = length.and_then(|length| body.get(..length)).unwrap_or(body);
+    let reach = json.len().min(PEEK_BYTES);
+    [&json[..reach], &json[json.len() - reach..]].into_iter().find_map(|end| {
+        let end = String::from_utf8_lossy(end);
+        let value = end.rsplit_once("\"timeout\"")?.1.trim_start().strip_prefix(':')?;
+        timeout_of(value.split([',', '}']).next()?.trim().trim_matches('"'))
+    })
+}

@@ -1,0 +1,49 @@
+//! How a frontend or a proxy takes requests. Both speak the Open Inference Protocol, and must keep
+//! the same promises about time, memory and overload, so both are a [`Service`] behind one [`Door`].
+//!
+//! A request passes through these modules in order:
+//!
+//! 1. Its time counts from when its bytes reached the `socket`.
+//! 2. Its `connection` is closed if its client stalls. When the client goes, the request's future is
+//!    dropped, which cancels its work. Hyper does that for gRPC, and `hangup` for HTTP.
+//! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU.
+//! 4. Its [`body`] is read, within bounds of size, time and [`memory`].
+//! 5. If it fails, [`http`] or [`grpc`] describes the [`error`].
+//!
+//! A proxy passes it on to a frontend by the [`relay`].
+
+mod activity;
+pub mod body;
+mod connection;
+pub mod error;
+pub mod gate;
+pub mod grpc;
+mod hangup;
+pub mod http;
+mod limits;
+pub mod memory;
+mod origin;
+pub mod relay;
+pub mod runtime;
+mod socket;
+
+pub use connection::{Door, Io, Port, Service};
+pub use limits::{Limits, MAX_TIMEOUT};
+pub use origin::Origin;
+pub use socket::Listener;
+
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Protocol {
+    Http,
+    Grpc,
+}
+
+impl Protocol {
+    /// Its name in a TLS handshake.
+    pub fn alpn(self) -> &'static str {
+        match self {
+            Self::Http => "http/1.1",
+            Self::Grpc => "h2",
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The bounds on what clients may make a process hold or wait for.
+
+use std::time::Duration;
+
+use clap::value_parser;
+
+/// No request may hold its place for longer than this.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Limits {
+    /// The largest request body in MiB, before and after decompression
+    #[arg(long, env = "TAILCUT_MAX_BODY_MB")]
+    #[arg(default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
+    max_body_mb: u32,
+
+    /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused
+    #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
+    #[arg(default_value_t = 80, value_parser = value_parser!(u32).range(1..))]
+    max_buffered_mb: u32,
+
+    /// The most client connections, HTTP and gRPC together; `ulimit -Hn` may lower it
+    #[arg(long, env = "TAILCUT_MAX_CONNECTIONS")]
+    #[arg(default_value_t = 16384, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) max_connections: u32,
+
+    /// How long a client may take to send a request's head, and again its body
+    #[arg(long, env = "TAILCUT_READ_TIMEOUT_MS")]
+    #[arg(default_value_t = 10_000, value_parser = value_parser!(u32).range(10..))]
+    pub(crate) read_timeout_ms: u32,
+}
+
+impl Limits {
+    pub fn read_timeout(&self) -> Duration {
+        Duration::from_millis(self.read_timeout_ms.into())
+    }
+
+    pub fn max_body_bytes(&self) -> usize {
+        self.max_body_mb as usize * MIB
+    }
+
+    pub fn max_buffered_bytes(&self) -> usize {
+        self.max_buffered_mb as usize * MIB
+    }
+}
+
+/// A request's `timeout` parameter, if it is valid and not zero, which asks for the default.
+pub(crate) fn timeout_of(micros: &str) -> Option<Duration> {
+    let timeout = Duration::try_from_secs_f64(micros.parse::<f64>().ok()? / 1e6).ok()?;
+    (!timeout.is_zero() && timeout <= MAX_TIMEOUT).then_some(timeout)
+}

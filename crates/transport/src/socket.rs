@@ -1,0 +1,240 @@
+//! Clients' sockets, which know when their bytes reached this machine.
+//!
+//! A process that is frozen, or behind, reads a request long after it came. If its deadline counted
+//! from then, it would be answered late where it should have been refused.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixListener;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use rustix::net::sockopt::socket_peercred;
+use rustix::net::{RecvFlags, Shutdown, SocketFlags};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
+use tokio::net::TcpSocket;
+
+use crate::runtime::register;
+
+/// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
+pub const BACKLOG: u32 = 65_535;
+/// Room for one timestamp and its header.
+const CONTROL_BYTES: usize = 64;
+const BEAT: Duration = Duration::from_millis(4);
+/// The beat before last is two beats old at most, and timers are a little late.
+const PAUSE: Duration = Duration::from_millis(15);
+
+pub struct Listener {
+    fd: AsyncFd<OwnedFd>,
+    /// Whether it serves only this user.
+    is_private: bool,
+}
+
+impl Listener {
+    /// Returns the address too, which differs if its port was 0.
+    pub fn tcp(address: SocketAddr) -> io::Result<(Self, SocketAddr)> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        // Connections inherit both of these. Nagle's algorithm and a delayed acknowledgement would
+        // hold a response for 40 ms. Without stamps, bytes count as having come when they are read.
+        socket.set_nodelay(true)?;
+        _ = setsockopt(&socket, sockopt::ReceiveTimestampns, &true);
+        socket.bind(address)?;
+        let listener = socket.listen(BACKLOG)?.into_std()?;
+        let address = listener.local_addr()?;
+        Ok((
+            Self { fd: register(listener.into(), Interest::READABLE)?, is_private: false },
+            address,
+        ))
+    }
+
+    /// An abstract socket has no file, whose permissions would keep other users out, so we do.
+    pub fn unix(listener: UnixListener) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        let is_private = listener.local_addr()?.as_pathname().is_none();
+        Ok(Self { fd: register(listener.into(), Interest::READABLE)?, is_private })
+    }
+
+    pub(crate) async fn accept(&self) -> io::Result<Socket> {
+        loop {
+            let mut ready = poll_fn(|cx| self.fd.poll_read_ready(cx)).await?;
+            if let Ok(accepted) = ready.try_io(|_| self.accept_waiting()) {
+                return accepted;
+            }
+        }
+    }
+
+    /// Asks the kernel, which may have connections that tokio has not heard of yet.
+    pub(crate) fn accept_waiting(&self) -> io::Result<Socket> {
+        let fd = rustix::net::accept_with(self, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC)?;
+        if self.is_private && socket_peercred(&fd)?.uid != rustix::process::geteuid() {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
+        let fd = register(fd, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Socket { fd, arrival: Arrival::default(), emptied: Instant::now(), pulse: None })
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.fd.as_fd()
+    }
+}
+
+/// When the newest bytes came that have been read from one connection.
+#[derive(Clone, Default)]
+pub struct Arrival(Arc<Mutex<Option<Instant>>>);
+
+impl Arrival {
+    pub fn get(&self) -> Instant {
+        self.0.lock().unwrap().unwrap_or_else(Instant::now)
+    }
+
+    /// It never goes back, so what has been read already counts from `time` too.
+    pub fn advance_to(&self, time: Instant) {
+        let mut arrival = self.0.lock().unwrap();
+        *arrival = Some(time).max(*arrival);
+    }
+}
+
+pub struct Socket {
+    fd: AsyncFd<OwnedFd>,
+    pub arrival: Arrival,
+    /// When nothing was last known to be waiting in it.
+    emptied: Instant,
+    pulse: Option<Arc<Pulse>>,
+}
+
+impl Socket {
+    /// The kernel joins packets that wait, and keeps only the last one's stamp. That is no harm where
+    /// one request waits at a time. Where there may be many, all that we find after a pause of our
+    /// own must count from the pause's start.
+    pub fn carries_many_requests(&mut self) {
+        self.pulse = Some(Pulse::shared());
+    }
+
+    pub async fn first_byte(&self) -> io::Result<u8> {
+        let mut byte = [0];
+        let peek = |fd: &OwnedFd| Ok(rustix::net::recv(fd, &mut byte[..], RecvFlags::PEEK)?);
+        self.fd.async_io(Interest::READABLE, peek).await?;
+        Ok(byte[0])
+    }
+
+    /// The bytes read, and when the last of them came.
+    fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+        let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], [0; CONTROL_BYTES]);
+        let (fd, flags) = (self.fd.as_raw_fd(), MsgFlags::empty());
+        let received = recvmsg::<()>(fd, &mut buffers, Some(&mut control), flags)?;
+        // The kernel's stamp is by the wall clock, so we trust it only for this short wait.
+        let waited = received.cmsgs()?.find_map(|message| match message {
+            ControlMessageOwned::ScmTimestampns(stamp) => {
+                (SystemTime::UNIX_EPOCH + stamp.into()).elapsed().ok()
+            }
+            _ => None,
+        });
+        let now = Instant::now();
+        Ok((received.bytes, waited.and_then(|it| now.checked_sub(it)).unwrap_or(now)))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        loop {
+            let mut ready = ready!(this.fd.poll_read_ready(cx))?;
+            let Ok(received) = ready.try_io(|_| this.receive(buf.initialize_unfilled())) else {
+                continue;
+            };
+            let (bytes, mut arrived) = received?;
+            if let Some(pulse) = &this.pulse {
+                let unheard_since = this.emptied.max(pulse.beat_before_last());
+                if unheard_since.elapsed() > PAUSE {
+                    arrived = arrived.min(unheard_since);
+                }
+            }
+            this.arrival.advance_to(arrived);
+            // A short read has emptied the socket. Telling tokio so saves the read that would find
+            // nothing.
+            if 0 < bytes && bytes < buf.remaining() {
+                ready.clear_ready_matching(Ready::READABLE);
+                this.emptied = Instant::now();
+            }
+            buf.advance(bytes);
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            let mut ready = ready!(self.fd.poll_write_ready(cx))?;
+            if let Ok(written) = ready.try_io(|fd| Ok(rustix::io::writev(fd, bufs)?)) {
+                return Poll::Ready(written);
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(rustix::net::shutdown(&self.fd, Shutdown::Write)?))
+    }
+}
+
+/// The last two times at which this thread was seen to run. It beats only while a socket needs it.
+struct Pulse(Mutex<[Instant; 2]>);
+
+impl Pulse {
+    fn shared() -> Arc<Self> {
+        static CURRENT: Mutex<Weak<Pulse>> = Mutex::new(Weak::new());
+        let mut current = CURRENT.lock().unwrap();
+        current.upgrade().unwrap_or_else(|| {
+            let pulse = Arc::new(Self(Mutex::new([Instant::now(); 2])));
+            *current = Arc::downgrade(&pulse);
+            tokio::spawn(Self::beat(current.clone()));
+            pulse
+        })
+    }
+
+    async fn beat(pulse: Weak<Self>) {
+        while let Some(pulse) = pulse.upgrade() {
+            tokio::time::sleep(BEAT).await;
+            let beats = &mut *pulse.0.lock().unwrap();
+            *beats = [beats[1], Instant::now()];
+        }
+    }
+
+    /// All that came before this has been read. The last beat may be the first since a pause.
+    fn beat_before_last(&self) -> Instant {
+        self.0.lock().unwrap()[0]
+    }
+}
