@@ -29,6 +29,16 @@ def is_ready(metrics: str) -> bool:
         return False
 
 
+def test_classify_stays_with_the_first_model(nodes, shoes):
+    nodes.run("deploy", shoes)
+    nodes.server().ready()
+    running, photo = nodes.frontend(), (DEMO_BUNDLE.parents[1] / "photo.jpg").read_bytes()
+    nodes.run("deploy", DEMO_BUNDLE)
+    wait_until(lambda: request(running, INFER.replace("infer", "classify"), photo)[0] == 200, "it")
+    for fleet in [running, nodes.frontend()]:
+        assert request(fleet, "/classify", photo)[1]["model_name"] == "shoes"
+
+
 @pytest.mark.parametrize("trouble", ["unmounted", "hangs"])
 def test_a_bundle_out_of_reach_costs_only_its_own_model(nodes, shoes, images, oracle, trouble):
     place = nodes.folder / "laptop"

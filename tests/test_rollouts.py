@@ -40,6 +40,17 @@ def versions_seen(fleet, images, count=80, **options) -> list[str]:
     return [answer.version for answer in answers]
 
 
+def test_a_rollback_ends_though_half_of_the_servers_have_just_died(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    servers = [nodes.server() for _ in range(4)]
+    assert all(server.ready() for server in servers)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    for server in servers[:2]:
+        server.process.kill()
+    assert "rolled back 2 -> 1" in nodes.run("rollout", "rollback").stdout
+
+
 def test_canary_pin_promote_and_roll_back(start_fleet, images):
     fleet = start_fleet()
     operator = Operator(fleet)

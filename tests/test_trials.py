@@ -18,6 +18,7 @@ from fleets import DEMO_BUNDLE, SECOND, Oracle, rewrite_manifest, wait_until
 from handmade import sha256
 from operators import Operator
 from secured import Secured
+from variants import ending_in, node
 
 
 def failing_on_trousers(folder: Path) -> Path:
@@ -65,6 +66,22 @@ def test_a_mirrored_version_serves_nothing_and_its_agreement_is_reported(
     wait_until(lambda: agreement in operator.ok("status"), "the comparison")
     assert agreement in operator.run("rollout", "promote").stderr
     assert operator.model()["current"] == "2"
+
+
+def test_a_version_that_disagrees_serves_only_by_force(start_fleet, images, tmp_path):
+    fleet = start_fleet(policy="plain")
+    operator = Operator(fleet)
+    backwards = ending_in(tmp_path / "fashion.onnx", [node("Neg", ["raw"], ["scores"])], ["scores"])
+    operator.ok("deploy", backwards, "--version=3", "--form=logits")
+    operator.ok("rollout", "start", "3", "--mirror=1")
+    for batch in images[:40].reshape(-1, 4, *images.shape[1:]):
+        assert request(fleet, INFER, json_request(batch))[0] == 200
+    wait_until(lambda: "agree on 0 of 40" in operator.ok("status"), "the comparison")
+
+    for order in [["promote"], ["canary", "1"]]:
+        assert "only 0 of 40 mirrored queries" in operator.error("rollout", *order)
+    assert operator.model()["current"] == "1"
+    assert "rolled out 1 -> 3" in operator.ok("rollout", "promote", "--force")
 
 
 def test_a_canary_that_fails_rolls_back_by_itself(start_fleet, images, tmp_path):

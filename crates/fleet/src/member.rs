@@ -71,8 +71,8 @@ pub struct Report {
     pub member: Member,
     /// For each model, the [`Model::epoch`](crate::Model::epoch) that this node is acting on.
     pub epochs: BTreeMap<String, u64>,
-    /// Likewise for each [`Settings::epoch`](crate::Settings::epoch). `None` from release 0.1, which knows no settings.
-    pub settings: Option<BTreeMap<String, u64>>,
+    /// Likewise for each [`Settings::epoch`](crate::Settings::epoch).
+    pub settings: BTreeMap<String, u64>,
     /// The models that are placed on other servers than this one.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub elsewhere: BTreeSet<String>,
@@ -97,7 +97,6 @@ pub struct Report {
     /// A server that has joined, and that no frontend has got through to.
     #[serde(default)]
     pub unreached: bool,
-    #[serde(default)]
     pub release: Release,
 }
 
@@ -127,13 +126,6 @@ impl Release {
     }
 }
 
-/// The one release that does not name itself.
-impl Default for Release {
-    fn default() -> Self {
-        Self { name: "0.1.0".to_owned(), bundle_format: 1 }
-    }
-}
-
 /// Why a node has not loaded a bundle. It keeps trying either way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Problem {
@@ -149,7 +141,7 @@ impl Report {
         Self {
             member,
             epochs,
-            settings: Some(BTreeMap::new()),
+            settings: BTreeMap::new(),
             elsewhere,
             loaded,
             problems,
@@ -179,10 +171,9 @@ impl Report {
         self.is_server() && !self.elsewhere.contains(model)
     }
 
-    /// Whether it acts on this epoch of the settings, or never will.
+    /// Whether it acts on this epoch of the settings.
     pub(crate) fn follows(&self, model: &str, epoch: u64) -> bool {
-        let seen = |epochs: &BTreeMap<String, u64>| epochs.get(model).copied().unwrap_or(0);
-        self.settings.as_ref().is_none_or(|epochs| seen(epochs) == epoch)
+        self.settings.get(model).copied().unwrap_or(0) == epoch
     }
 
     pub(crate) fn has_seen(&self, model: &str, epoch: u64) -> bool {

@@ -13,6 +13,9 @@ pub struct Model {
     pub name: String,
     /// Grows with every change, so that nodes can say how far they have followed.
     pub epoch: u64,
+    /// Above that of every model that was there when this one came.
+    #[serde(default)]
+    pub rank: u64,
     /// Those that were undeployed move to [`Settings::retired`](crate::Settings::retired).
     pub versions: BTreeMap<String, Version>,
     /// The version that serves, or that served before the rollout under way.
@@ -78,7 +81,6 @@ pub struct Plan {
     /// How long loading may take before the rollout is given up.
     pub load_timeout_s: u64,
     /// The share of requests that the new version is also asked, only to compare its answers.
-    /// Release 0.1 drops it, which leaves a canary that is held at 0%.
     #[serde(default)]
     pub mirror_share: f64,
     /// Do not roll back by itself, however much the canary misses.
@@ -109,11 +111,19 @@ impl Model {
         Self {
             name: name.to_owned(),
             epoch: 0,
+            rank: 0,
             versions: [(first.to_owned(), version)].into(),
             current: first.to_owned(),
             rollout: None,
             outcome: None,
         }
+    }
+
+    /// The one that has been deployed for longest, if the ranks tell.
+    pub fn oldest<'a>(models: impl Iterator<Item = &'a Self> + Clone) -> Option<&'a Self> {
+        let least = models.clone().map(|model| model.rank).min()?;
+        let mut oldest = models.filter(|model| model.rank == least);
+        oldest.next().filter(|_| oldest.next().is_none())
     }
 
     /// The versions that every node keeps loaded.

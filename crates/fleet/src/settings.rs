@@ -1,7 +1,7 @@
 //! What an operator has said about a model, beyond its versions.
 //!
-//! It has a key of its own, beside the [`Model`](crate::Model)'s. Release 0.1's frontends write a
-//! model's record back as they advance a rollout, and would drop whatever they did not know.
+//! It has a key of its own, beside the [`Model`](crate::Model)'s. Frontends write a model's
+//! record back as they advance a rollout, and an older one would drop whatever it did not know.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -41,6 +41,8 @@ pub enum NotFound {
     Empty,
     #[error("this frontend has not loaded `{model}`; retry later, and `tailcut status` says why")]
     Unloaded { model: String },
+    #[error("there are several models; name one: /v2/models/{model}/classify")]
+    Several { model: String },
     #[error("there is no model `{model:.64}`; ask for one of: {known}")]
     Model { model: String, known: String },
     #[error(
@@ -53,7 +55,7 @@ impl From<NotFound> for Error {
     fn from(missing: NotFound) -> Self {
         let reason = match missing {
             NotFound::Empty | NotFound::Unloaded { .. } => Reason::Refused(Refusal::Unavailable),
-            NotFound::Model { .. } => Reason::UnknownModel,
+            NotFound::Model { .. } | NotFound::Several { .. } => Reason::UnknownModel,
             NotFound::Version { .. } => Reason::UnknownVersion,
         };
         Self::new(reason, missing.to_string())
@@ -121,6 +123,21 @@ impl Catalog {
             version: version.into(),
             known: names(&entry.versions),
         })
+    }
+
+    /// The model for a request that names none. Deploying another does not change it.
+    pub fn oldest(&self) -> Result<String, NotFound> {
+        let Contents { models, missing } = &**self.contents.load();
+        match (
+            models.iter().find(|(_, it)| it.served.is_oldest),
+            missing.first(),
+            models.keys().next(),
+        ) {
+            (Some((model, _)), ..) => Ok(model.clone()),
+            (_, Some(model), _) => Err(NotFound::Unloaded { model: model.clone() }),
+            (_, _, Some(model)) => Err(NotFound::Several { model: model.clone() }),
+            _ => Err(NotFound::Empty),
+        }
     }
 
     /// What holds for a request to this model that does not say.

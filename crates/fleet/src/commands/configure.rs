@@ -87,9 +87,6 @@ impl Args {
         if let Some(names) = warnings::names(nodes.iter().filter(|node| !follows(node))) {
             eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
         }
-        if let Some(warning) = warnings::ignored_settings(name, &settings, &nodes) {
-            eprintln!("warning: {warning}");
-        }
         Ok(settings)
     }
 
@@ -138,11 +135,13 @@ impl Args {
         model: &Model,
         moving: &Settings,
     ) -> Result<Result<(), String>> {
-        let digest = &model.default_version().digest;
+        // A rollback may change the version meanwhile.
+        let digests = || model.versions.values().map(|version| &version.digest);
+        let has_loaded = |node: &Report| digests().any(|digest| node.loaded.contains(digest));
         let is_new_home =
             |node: &Report| node.is_server() && moving.placement.includes(&node.member);
         let has_tried = |node: &Report| {
-            let ended = node.loaded.contains(digest) || node.problems.contains_key(digest);
+            let ended = has_loaded(node) || digests().any(|it| node.problems.contains_key(it));
             node.follows(&model.name, moving.epoch) && (ended || !is_new_home(node))
         };
         let patience = Duration::from_secs(self.load_timeout_s);
@@ -151,7 +150,7 @@ impl Args {
             () = undeployed(store, &model.name) => bail!("`{}` was undeployed meanwhile", model.name),
         };
         nodes.retain(is_new_home);
-        let loaded = nodes.iter().filter(|node| node.loaded.contains(digest)).count();
+        let loaded = nodes.iter().filter(|node| has_loaded(node)).count();
         if loaded < nodes.len() || nodes.is_empty() && !moving.placement.is_everywhere() {
             let late = || format!("only {loaded} of the {} new servers loaded it", nodes.len());
             return Ok(Err(warnings::failed_loads(model, &nodes).next().unwrap_or_else(late)));

@@ -126,9 +126,11 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
     let exact_only = bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR);
     let digest = bundle.digest_hex().into();
     let version = Version { digest, stored_in, group_size: code.k, tensors, exact_only };
+    let rank = models.iter().map(|model| model.rank + 1).max().unwrap_or(0);
     Model::update(&*store, name, |model| {
         check_unused(model.as_ref())?;
-        let mut model = model.unwrap_or_else(|| Model::new(name, version_name, version.clone()));
+        let mut model = model
+            .unwrap_or_else(|| Model { rank, ..Model::new(name, version_name, version.clone()) });
         model.versions.insert(version_name.clone(), version.clone());
         Ok(model)
     })

@@ -1,10 +1,13 @@
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::share;
 use crate::rollout::{Counts, Driver, Plan};
-use crate::status::{ModelStatus, warnings};
+use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
 use crate::{Model, Report};
+
+/// Below this share of mirrored queries, a new version serves only by force.
+const LEAST_AGREEMENT: f64 = 0.8;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -48,11 +51,20 @@ enum Order {
         /// From 0 to 1. At 0, only clients that pin the new version get it
         #[arg(value_parser = share)]
         share: f64,
+        /// Go ahead though the versions agree on less than 80% of the mirrored queries
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         target: Target,
     },
     /// Give the new version all the traffic
-    Promote(Target),
+    Promote {
+        /// Go ahead though the versions agree on less than 80% of the mirrored queries
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Abandon the rollout under way, or undo the one that finished last
     Rollback(Target),
 }
@@ -76,7 +88,7 @@ pub fn run(args: Args) -> Result<()> {
 async fn give(order: Order) -> Result<()> {
     let (Order::Start { target, .. }
     | Order::Canary { target, .. }
-    | Order::Promote(target)
+    | Order::Promote { target, .. }
     | Order::Rollback(target)) = &order;
     let store = &*target.store.address().open_existing()?;
     let before = Model::find(store, target.model.as_deref()).await?;
@@ -84,8 +96,9 @@ async fn give(order: Order) -> Result<()> {
     let fleet = Report::list(store).await?;
     let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
 
-    if let Order::Start { mirror: Some(_), .. } = order {
-        check_can_mirror(&fleet)?;
+    let counts = Counts::of(&before, &fleet);
+    if let Order::Canary { force: false, .. } | Order::Promote { force: false, .. } = order {
+        check_agreement(counts)?;
     }
 
     let model = Model::update(store, &name, |model| {
@@ -115,7 +128,7 @@ async fn give(order: Order) -> Result<()> {
                 model.start(version, plan, servers)
             }
             Order::Canary { share, .. } => model.canary(share),
-            Order::Promote(_) => model.promote(),
+            Order::Promote { .. } => model.promote(),
             Order::Rollback(_) => model.roll_back(servers),
         }
     })
@@ -126,7 +139,7 @@ async fn give(order: Order) -> Result<()> {
         _ => &model.current,
     };
     // The order may end a mirror or a canary, and its counts go with it.
-    if let Some(summary) = Counts::of(&before, &fleet).summary() {
+    if let Some(summary) = counts.summary() {
         eprintln!("so far {summary}");
     }
     let mut status = ModelStatus::new(model.clone(), &fleet);
@@ -145,11 +158,15 @@ async fn give(order: Order) -> Result<()> {
     Ok(())
 }
 
-fn check_can_mirror(fleet: &[Report]) -> Result<()> {
-    let old = fleet.iter().filter(|node| !node.is_server() && node.settings.is_none());
-    warnings::names(old).map_or(Ok(()), |names| {
-        bail!("frontends of release 0.1 cannot mirror\nhint: upgrade {names} first")
-    })
+/// A canary cannot see wrong answers, so once the mirror has ended nothing else would stop them.
+fn check_agreement(Counts { mirrored, agreed, .. }: Counts) -> Result<()> {
+    ensure!(
+        agreed as f64 >= LEAST_AGREEMENT * mirrored.all as f64,
+        "the new version gave the old one's answer to only {agreed} of {} mirrored queries\n\
+         hint: run `tailcut rollout rollback`, or pass `--force` if it is meant to answer otherwise",
+        mirrored.all
+    );
+    Ok(())
 }
 
 /// Clients that name no version cannot tell which one they will get, so both must fit them.

@@ -105,13 +105,9 @@ async fn remove_model(store: &dyn Store, name: &str, force: bool) -> Result<()> 
         }
     }
 
-    let has_let_go = |node: &Report| !runs_it(node) || node.settings.is_none();
-    let nodes = super::wait_for_nodes(store, super::PATIENCE, has_let_go).await?;
+    let nodes = super::wait_for_nodes(store, super::PATIENCE, |node| !runs_it(node)).await?;
     if let Some(names) = warnings::names(nodes.iter().filter(|node| runs_it(node))) {
-        eprintln!(
-            "warning: it still runs on {names}; a node lets go once it reaches the store, or if it \
-             is of release 0.1, once it restarts"
-        );
+        eprintln!("warning: it still runs on {names}; a node lets go once it reaches the store");
     }
     // Last, or it would have been loaded everywhere and served without its defaults meanwhile.
     let reset =

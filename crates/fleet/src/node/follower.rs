@@ -142,6 +142,8 @@ impl Follower {
     fn choose(&self, model: &Model) -> Option<Served> {
         let (wanted, defaults) =
             (model.default_version(), self.records.settings_of(model).defaults);
+        let is_oldest =
+            Model::oldest(self.records.models.values()).is_some_and(|it| it.name == model.name);
         let other = model.live().find(|it| *it != wanted).and_then(|it| self.slots.bundle(it));
         let Some(default) = self.slots.bundle(wanted) else {
             // Until the right version has loaded, stay on the one that was in use, unless the store
@@ -152,10 +154,10 @@ impl Follower {
                 return None;
             }
             let other = other.filter(|other| other.digest() != default.digest());
-            return Some(Served { other, defaults, ..Served::only(default) });
+            return Some(Served { other, defaults, is_oldest, ..Served::only(default) });
         };
         let running = self.trials.running(&model.name).filter(|_| other.is_some());
-        let mut served = Served { other, defaults, ..Served::only(default) };
+        let mut served = Served { other, defaults, is_oldest, ..Served::only(default) };
         if let Some((plan, trial)) = running {
             (served.canary_share, served.mirror_share) = (plan.canary_share, plan.mirror_share);
             served.trial = Some(trial);
@@ -197,7 +199,7 @@ impl Follower {
         let elsewhere = self.models().filter(|model| !self.holds(model));
         let mut report = Report {
             epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
-            settings: Some(settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect()),
+            settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
             trials: self.trials.counts(),
             strays: self.loader.host.strays(),

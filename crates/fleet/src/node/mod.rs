@@ -117,13 +117,15 @@ pub struct Served {
     /// Where to count how they fare, while either share is above 0.
     pub trial: Option<Arc<Trial>>,
     pub defaults: Defaults,
+    /// Of the fleet's models, loaded or not. It answers the requests that name none.
+    pub is_oldest: bool,
 }
 
 impl Served {
     /// One version, with all the traffic.
     pub fn only(default: Arc<Bundle>) -> Self {
         let (other, canary_share, mirror_share, trial, defaults) = Default::default();
-        Self { default, other, canary_share, mirror_share, trial, defaults }
+        Self { default, other, canary_share, mirror_share, trial, defaults, is_oldest: true }
     }
 }
 

@@ -67,7 +67,9 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let Progress { servers, frontends } = Progress::of(model, rollout, fleet);
     let impatient = waited >= PATIENCE;
     let ready = |nodes: Count| nodes.all() || impatient && nodes.nearly_all();
-    let loaded = ready(servers) && ready(frontends) && 2 * servers.done > rollout.servers;
+    let is_whole = ready(servers) && ready(frontends) && 2 * servers.done > rollout.servers;
+    // The version that serves is the trouble, so the way back waits for no dead or broken minority.
+    let loaded = is_whole || rollout.reverts && impatient && 2 * servers.done > servers.of;
     let switched = frontends.all() || impatient;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
@@ -101,6 +103,10 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
         Phase::Promoting if switched => {
             end(to, Outcome::Finished { from: from.clone(), to: to.clone() })
         }
+        // The last rollout stands, and so it can still be undone.
+        Phase::RollingBack { .. } if switched && rollout.reverts => {
+            Some(Model { rollout: None, ..model.clone() })
+        }
         Phase::RollingBack { reason } if switched => {
             end(from, Outcome::RolledBack { version: to.clone(), reason: reason.clone() })
         }
@@ -110,10 +116,13 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
 
 fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
     let digest = &model.versions[&rollout.to].digest;
-    fleet.iter().filter(|node| node.has_seen(&model.name, rollout.began)).find_map(|node| {
+    let nodes = fleet.iter().filter(|node| node.has_seen(&model.name, rollout.began));
+    let mut failures = nodes.filter_map(|node| {
         let problem = node.problems.get(digest).filter(|problem| problem.fatal)?;
         Some(format!("{} could not load it: {}", node.member.name, problem.reason))
-    })
+    });
+    let servers = fleet.iter().filter(|node| node.is_server_of(&model.name)).count();
+    failures.nth(if rollout.reverts { servers / 2 } else { 0 })
 }
 
 fn worse(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {

@@ -11,6 +11,8 @@ impl Model {
     /// `servers` is the size of the fleet now.
     pub fn start(mut self, to: &str, plan: Plan, servers: usize) -> Result<Self> {
         self.version(to)?;
+        // A way back that has moved no traffic yet stands in the way of no other.
+        self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to);
         match &self.rollout {
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => bail!(self.rolling_back()),
             Some(rollout) if rollout.to == to => {}

@@ -131,6 +131,37 @@ fn a_second_rollback_does_not_roll_forward() {
     assert_eq!(undone.clone().roll_back(10).unwrap(), undone);
 }
 
+fn going_back() -> Model {
+    stored(run_to_end(started()).roll_back(10).unwrap())
+}
+
+/// The fleet, of which the first servers cannot load version 1.
+fn with_broken(model: &Model, servers: usize) -> Vec<Report> {
+    let mut fleet = fleet(model);
+    for server in &mut fleet[..servers] {
+        server.loaded.remove("1");
+        server.problems.insert("1".into(), Problem { reason: "no memory".into(), fatal: true });
+    }
+    fleet
+}
+
+#[test]
+fn going_back_waits_for_no_server_that_is_dead_or_broken() {
+    let model = going_back();
+    assert_eq!(phase_after(&model, &fleet(&model)[7..], NOW), None, "their leases may have lapsed");
+    assert_eq!(phase_after(&model, &fleet(&model)[7..], PATIENCE), Some(Phase::Promoting));
+    assert_eq!(phase_after(&model, &with_broken(&model, 4), PATIENCE), Some(Phase::Promoting));
+}
+
+#[test]
+fn going_back_can_be_tried_again_or_go_elsewhere() {
+    let model = going_back();
+    let failed = run_to_end(stored(advance(&model, &with_broken(&model, 10), NOW).unwrap()));
+    assert_eq!(failed.current, "2");
+    assert_eq!(run_to_end(stored(failed.roll_back(10).unwrap())).current, "1");
+    assert_eq!(run_to_end(stored(model.start("3", Plan::DEFAULT, 10).unwrap())).current, "3");
+}
+
 #[test]
 fn any_mix_of_orders_and_steps_is_safe_and_comes_to_rest() {
     for seed in 0..500 {

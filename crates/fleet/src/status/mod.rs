@@ -59,12 +59,11 @@ impl Status {
             let settings = own.unwrap_or_default();
             models.push(ModelStatus { settings, ..ModelStatus::new(model, &nodes) });
         }
-        for status @ ModelStatus { model, settings, .. } in &models {
+        for status @ ModelStatus { model, .. } in &models {
             warnings.extend(warnings::bad_canary(status));
             warnings.extend(
                 warnings::unplaced(model, &nodes).or(warnings::too_few_racks(model, &nodes)),
             );
-            warnings.extend(warnings::ignored_settings(&model.name, settings, &nodes));
             warnings.extend(warnings::unserved(model, &nodes));
             warnings.extend(warnings::failed_loads(model, &nodes));
             warnings.extend(warnings::below_floor(model, &nodes));

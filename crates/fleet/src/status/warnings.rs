@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ModelStatus;
 use crate::store::Entries;
-use crate::{Model, Report, Settings};
+use crate::{Model, Report};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
@@ -89,12 +89,6 @@ pub fn unplaced(model: &Model, nodes: &[Report]) -> Option<String> {
              `tailcut server --label`, or see `tailcut configure {name} --place-on`"
         )
     })
-}
-
-pub fn ignored_settings(model: &str, settings: &Settings, nodes: &[Report]) -> Option<String> {
-    settings.summary()?;
-    let names = names(nodes.iter().filter(|node| node.settings.is_none()))?;
-    Some(format!("nodes of release 0.1 ignore the settings of `{model}`; upgrade {names}"))
 }
 
 /// It lasts only where frontends may not write to the store, and no `rollout` command is running.

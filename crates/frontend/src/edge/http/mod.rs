@@ -171,7 +171,7 @@ async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
         Route::Metrics => return Box::pin(metrics(edge)).await,
         Route::Index => return Ok(ok(&Box::pin(edge.index(asks_for_ready(&request.body))).await)),
         Route::Statistics { name, version } => return Ok(ok(&edge.statistics(name, version)?)),
-        Route::Classify => (Action::Classify, photo::only_model(&catalog)?),
+        Route::Classify => (Action::Classify, catalog.resolve(&catalog.oldest()?, None)?),
         Route::Model { name, version, action } => (action, catalog.resolve(name, version)?),
     };
     match action {

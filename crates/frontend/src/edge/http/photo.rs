@@ -10,7 +10,6 @@ use tailcut_bundle::Bundle;
 use tailcut_observe::trace::Parent;
 
 use super::{Received, Response, json_response, to_json};
-use crate::catalog::{Catalog, NotFound};
 use crate::edge::Edge;
 use crate::edge::options::Options;
 use crate::edge::question::Question;
@@ -18,7 +17,7 @@ use crate::edge::reply::Reply;
 use crate::edge::selection::Selection;
 use crate::edge::tensors::best_first;
 use tailcut_transport::body::Encoding;
-use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::error::Error;
 
 const DEFAULT_TOP: usize = 5;
 
@@ -48,18 +47,6 @@ struct Classified<'a> {
     labels: Vec<Cow<'a, str>>,
     scores: Vec<f32>,
     classes: Vec<usize>,
-}
-
-pub fn only_model(catalog: &Catalog) -> Result<Arc<Bundle>, Error> {
-    match catalog.defaults().as_slice() {
-        [] => Err(NotFound::Empty.into()),
-        [only] => Ok(catalog.resolve(&only.manifest().model, None)?),
-        [first, ..] => {
-            let model = &first.manifest().model;
-            let advice = format!("there are several models; name one: /v2/models/{model}/classify");
-            Err(Error::new(Reason::UnknownModel, advice))
-        }
-    }
 }
 
 pub async fn classify(
