@@ -1,6 +1,8 @@
 """`tailcut deploy MODEL.onnx`, and what a model's file is taken to mean."""
 
 import json
+import shutil
+import subprocess
 
 import numpy as np
 import onnx
@@ -8,7 +10,7 @@ import pytest
 
 import variants
 from clients import Triton, json_request, request
-from fleets import DEMO_BUNDLE, ROOT
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT
 from linear_bundle import MEAN, STD, Linear, random_pixels
 from tailcut.train import Unusable
 from tailcut.train.model import Model
@@ -131,3 +133,28 @@ def test_what_cannot_be_served_is_refused_before_it_is_stored(nodes, tmp_path):
     (tmp_path / "thief.onnx").write_bytes(thief.SerializeToString())
     refused("outside its folder", tmp_path / "thief.onnx")
     assert not list(tmp_path.glob("store/bundles/*"))
+
+
+@pytest.mark.parametrize(
+    ("path", "version"), [("photos", "10"), ("photos/2", "2"), ("photos/2/model.onnx", "2")]
+)
+def test_a_triton_model_folder_gives_the_name_and_the_version(nodes, tmp_path, path, version):
+    for number in ["2", "10"]:
+        (folder := tmp_path / "repo/photos" / number).mkdir(parents=True)
+        shutil.copy(DEMO_BUNDLE / "model.onnx", folder)
+    deploy = ["deploy", tmp_path / "repo" / path]
+    assert f"deployed version {version} of photos" in nodes.run(*deploy).stdout
+
+    assert f"`--version {version}.1`" in nodes.run(*deploy, "--resize=crop", check=False).stderr
+    nodes.run(*deploy, "--resize=crop", f"--version={version}.1")
+
+
+def test_up_serves_an_onnx_file_and_suggests_a_photo_that_is_there(tmp_path):
+    up = [TAILCUT, "up", "--bundle", DEMO_BUNDLE / "model.onnx", "--form=logits"]
+    with subprocess.Popen(up, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as fleet:
+        try:
+            curl = next(line for line in fleet.stderr if "curl" in line).split()
+            answer = subprocess.check_output([*curl[:-1], f"{curl[-1]}?timeout=20000000"])
+        finally:
+            fleet.terminate()
+    assert json.loads(answer)["classes"][0] == 9

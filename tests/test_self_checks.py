@@ -199,7 +199,7 @@ def test_jobs_that_wait_behind_a_hang_are_not_lost_with_it(nodes, images):
     mixed = [node("ReduceMax", ["raw"], ["most"]), node("Sub", ["raw", "most"], ["scores"])]
     backend = nodes.enter_context(Hanging(deploy(nodes, mixed)))
     nodes.callback(backend.freed.set)
-    server = nodes.server(*backend.flags, "--backend-timeout-ms=3000")
+    server = nodes.server(*backend.flags, "--inference-timeout-ms=3000")
     metrics, fleet = server.ready()["metrics"], nodes.frontend(deadline_ms=5000)
     with ThreadPoolExecutor(2) as pool:
         pool.submit(request, fleet, INFER, json_request(images[:1]))

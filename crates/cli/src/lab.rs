@@ -1,19 +1,12 @@
 //! The commands of `lab/`. A production build has `no_lab.rs` in place of this file.
 
+use clap::Subcommand;
 use tailcut_bench::cluster::die_with_parent;
 use tailcut_bench::commands::{bench, check, demo, up};
 pub use tailcut_delay as server;
 
-#[derive(clap::Subcommand)]
+#[derive(Subcommand)]
 pub enum Command {
-    /// Plays a workload in virtual time, on the same core as production.
-    Sim(tailcut_sim::command::Args),
-    /// Draws random workloads, and prints those on which `auto` loses to a simpler policy.
-    SimRandom(tailcut_sim::random::Args),
-    /// Finds the fewest servers on which each policy meets a workload's deadline.
-    Plan(tailcut_sim::plan::Args),
-    /// Watches your present servers, or reads a log of them, and forecasts what each policy would miss.
-    Survey(tailcut_survey::Args),
     /// Runs a small fleet under stalls, and compares no redundancy, re-sending and parity.
     Demo(demo::Args),
     /// Starts a fleet on this machine, and keeps it running until interrupted.
@@ -22,6 +15,14 @@ pub enum Command {
     Bench(Box<bench::Args>),
     /// Checks the saved record of a benchmark again.
     Check(check::Args),
+    /// Plays a workload in virtual time, on the same core as production.
+    Sim(tailcut_sim::command::Args),
+    /// Draws random workloads, and prints those on which `auto` loses to a simpler policy.
+    SimRandom(tailcut_sim::random::Args),
+    /// Finds the fewest servers on which each policy meets a workload's deadline.
+    Plan(tailcut_sim::plan::Args),
+    /// Watches your present servers, or reads a log of them, and forecasts what each policy would miss.
+    Survey(tailcut_survey::Args),
     #[command(hide = true)]
     DieWithParent(die_with_parent::Args),
 }
@@ -38,6 +39,20 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Check(args) => check::run(args),
         Command::DieWithParent(args) => die_with_parent::run(args),
     }
+}
+
+/// Lists these commands under a heading of their own, which clap has no setting for.
+pub fn set_apart(all: clap::Command) -> clap::Command {
+    let heading = all.get_styles().get_header();
+    let mut lab = Command::augment_subcommands(clap::Command::new("lab"))
+        .disable_help_subcommand(true)
+        .help_template(format!(
+            "{heading}Trying it out, and measuring:{heading:#}\n{{subcommands}}"
+        ));
+    all.mut_subcommands(
+        |it| if Command::has_subcommand(it.get_name()) { it.hide(true) } else { it },
+    )
+    .after_help(lab.render_help())
 }
 
 pub fn left_out(_: &clap::Error) -> Option<String> {

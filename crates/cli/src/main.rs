@@ -16,32 +16,32 @@ use tailcut_fleet::commands;
 #[derive(Parser)]
 #[command(name = "tailcut", version)]
 enum Command {
-    #[command(flatten)]
-    Lab(lab::Command),
-    /// Trains the parity model for your model, and writes a bundle.
-    Train(train::Args),
-    /// Measures a bundle's reconstructions on held-out images.
-    Eval(tailcut_bundle::eval::Args),
-    /// Stores a bundle or a bare ONNX model durably, as a version that the fleet can serve.
-    Deploy(commands::deploy::Args),
-    /// Removes a version, or a whole model, from the fleet.
-    Undeploy(commands::undeploy::Args),
-    /// Sets a model's default deadline and confidence, and the servers that hold it.
-    Configure(commands::configure::Args),
-    /// Moves a model's traffic to another version, or back.
-    Rollout(commands::rollout::Args),
-    /// Shows the fleet's members, versions and rollouts.
-    Status(commands::status::Args),
-    /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
-    Watch(tailcut_observe::live::command::Args),
     /// Runs a model server.
     Server(lab::server::Args),
     /// Runs a frontend, which answers clients over HTTP and gRPC.
     Frontend(tailcut_frontend::Args),
     /// Runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
     Proxy(tailcut_proxy::Args),
+    /// Stores a bundle or a bare ONNX model durably, as a version that the fleet can serve.
+    Deploy(commands::deploy::Args),
+    /// Moves a model's traffic to another version, or back.
+    Rollout(commands::rollout::Args),
+    /// Shows the fleet's members, versions and rollouts.
+    Status(commands::status::Args),
+    /// Sets a model's default deadline and confidence, and the servers that hold it.
+    Configure(commands::configure::Args),
+    /// Removes a version, or a whole model, from the fleet.
+    Undeploy(commands::undeploy::Args),
+    /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
+    Watch(tailcut_observe::live::command::Args),
+    /// Trains the parity model for your model, and writes a bundle.
+    Train(train::Args),
+    /// Measures a bundle's reconstructions on held-out images.
+    Eval(tailcut_bundle::eval::Args),
     /// Prints a shell's completion script, as in `source <(tailcut completions bash)`.
     Completions { shell: clap_complete::Shell },
+    #[command(flatten)]
+    Lab(lab::Command),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -70,7 +70,8 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 fn parse() -> anyhow::Result<Command> {
-    let parser = settings::with_file(settings::with_environment(Command::command()))?;
+    let parser =
+        settings::with_file(settings::with_environment(lab::set_apart(Command::command())))?;
     let matches = parser.try_get_matches().map_err(|error| match lab::left_out(&error) {
         Some(word) => anyhow::anyhow!(
             "`{word}` is for trying tailcut out, and this build is for production\n\

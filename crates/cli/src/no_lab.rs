@@ -13,6 +13,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {}
 }
 
+pub fn set_apart(all: clap::Command) -> clap::Command {
+    all
+}
+
 /// The command or flag that was not understood, if a build with the lab would have it.
 pub fn left_out(error: &clap::Error) -> Option<String> {
     let word = error.get(InvalidSubcommand).or(error.get(InvalidArg))?.to_string();

@@ -61,7 +61,7 @@ impl Driver {
         workers: Workers,
         gate: Box<dyn Gate>,
     ) -> Self {
-        let room = settings.max_queued_mb.get().saturating_mul(1 << 20);
+        let room = settings.max_queued_bytes;
         Self {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
                 .measuring_outputs(Output::bytes)

@@ -156,7 +156,7 @@ fn compare_with_the_cpu(runtime: &mut Runtime, bundle: &Bundle, tolerance: f32) 
     let probes = probes::record(bundle, &mut Runtime::load(bundle)?, 0.0);
     for probe in probes.iter().filter(|probe| probe.role == Role::Model) {
         probe.check(bundle, tolerance, || Ok(runtime.run(probe.role, &probe.input)?)).context(
-            "the execution provider does not answer as the CPU does (see `--provider-tolerance`)",
+            "the execution provider does not answer as the CPU does (see `--tolerance`)",
         )?;
     }
     Ok(())

@@ -30,7 +30,7 @@ pub fn start<G: Gate + 'static>(
     gate: G,
 ) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<G>)> {
     let lanes = settings.lanes();
-    let backend = Backend::new(&settings.backend, lanes)?;
+    let backend = Backend::new(settings)?;
     // A thread that waits for a backend needs no core.
     let threads = if backend.is_some() { lanes.into() } else { settings.cores().min(lanes.into()) };
 
@@ -44,14 +44,12 @@ pub fn start<G: Gate + 'static>(
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
-    let inline_below = Duration::from_micros(settings.inline_below_us);
-    let timeout = Duration::from_millis(settings.inference_timeout_ms.get());
     let options = Options {
         device: settings.device,
-        tolerance: settings.provider_tolerance,
+        tolerance: settings.tolerance,
         workers: threads,
-        inline_below,
-        timeout,
+        inline_below: Duration::from_micros(settings.inline_below_us),
+        timeout: settings.timeout(),
     };
     let handle = Handle { mailbox, options, findings, backend, greeted };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))

@@ -1,6 +1,7 @@
 //! The flags that say how a server runs its models.
 
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::NonZeroU64;
+use std::time::Duration;
 
 use tailcut_bundle::Device;
 
@@ -16,30 +17,42 @@ pub struct Settings {
     /// A model that runs faster than this stays on the network thread, which saves two thread
     /// wake-ups a query but uses one core at most. 0 sends every model to worker threads.
     /// Such a model runs the queries in its lanes as one batch, if that takes no longer than this.
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 500)]
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 500, hide = true)]
     pub inline_below_us: u64,
-    /// An inference that takes longer than this is stopped, and if it cannot be the server exits.
-    /// A slow model gets 20 times its usual time. A backend has `--backend-timeout-ms` instead.
-    #[arg(long, value_name = "MS", default_value = "1000")]
-    pub inference_timeout_ms: NonZeroU64,
+    /// An inference that takes longer than this is given up. The embedded runtime allows a slow
+    /// model 20 times its usual time, and exits if it cannot stop it [default: 1000, or 5000 for a backend]
+    #[arg(long, alias = "backend-timeout-ms", value_name = "MS")]
+    pub inference_timeout_ms: Option<NonZeroU64>,
     /// Jobs are turned away while the inputs that wait for a lane take up this much memory. As
     /// much again may be large outputs that wait for their link.
-    #[arg(long, value_name = "MB", default_value = "256")]
-    pub max_queued_mb: NonZeroUsize,
+    #[arg(skip = 256_usize << 20)]
+    pub max_queued_bytes: usize,
     /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model
     /// together, and nothing else until all have ended. No job waits for a batch to fill.
     #[arg(long)]
     pub batches: bool,
     #[command(flatten)]
     pub device: Device,
-    /// How far an execution provider's scores may be from the CPU's, as a share of the largest score.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
-    pub provider_tolerance: f32,
+    /// How far the scores of a backend or an execution provider may be from those of the bundle's own
+    /// files, as a share of the largest score.
+    #[arg(long, aliases = ["backend-tolerance", "provider-tolerance"], value_name = "SHARE")]
+    #[arg(default_value_t = 0.001, value_parser = tolerance)]
+    pub tolerance: f32,
     #[command(flatten)]
     pub backend: BackendArgs,
 }
 
+fn tolerance(text: &str) -> Result<f32, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..1.0).contains(share));
+    share.ok_or("pass a share below 1, such as 0.001")
+}
+
 impl Settings {
+    pub(crate) fn timeout(&self) -> Duration {
+        let usual = if self.backend.backend.is_some() { 5000 } else { 1000 };
+        Duration::from_millis(self.inference_timeout_ms.map_or(usual, u64::from))
+    }
+
     pub fn lanes(&self) -> u16 {
         self.lanes.unwrap_or_else(|| u16::try_from(self.cores()).unwrap_or(u16::MAX))
     }

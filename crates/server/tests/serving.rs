@@ -26,9 +26,9 @@ fn one_lane() -> Settings {
         lanes: Some(1),
         inline_below_us: 500,
         device: tailcut_bundle::Device::ONE_CORE,
-        provider_tolerance: 0.0,
-        inference_timeout_ms: 60_000.try_into().unwrap(),
-        max_queued_mb: 1.try_into().unwrap(),
+        tolerance: 0.0,
+        inference_timeout_ms: 60_000.try_into().ok(),
+        max_queued_bytes: 1 << 20,
         batches: false,
         backend: Default::default(),
     }

@@ -46,7 +46,7 @@ server:
     metric: tailcut_server_demand
   # Queries that one server works on at once: its cores, or what its backend can hold.
   lanes: 2
-  # Any other flags of `tailcut server`, as `inline-below-us: 0`.
+  # Any other flags of `tailcut server`, as `inference-threads: 2`.
   flags: {}
   # A CPU limit freezes a pod for the rest of each 100 ms period, so the chart refuses one.
   resources:

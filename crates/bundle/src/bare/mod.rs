@@ -3,12 +3,13 @@
 
 mod input;
 mod outputs;
+mod triton;
 mod weights;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use prost::Message;
 
@@ -21,10 +22,10 @@ use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime, 
 #[group(skip)]
 #[command(next_help_heading = "For an ONNX file")]
 pub struct Args {
-    /// The name that clients ask for [default: the file's]
+    /// The name that clients ask for [default: the file's, or its Triton model folder's]
     #[arg(long)]
     name: Option<String>,
-    /// The version's name [default: 1]
+    /// The version's name [default: 1, or its Triton version folder's]
     #[arg(long)]
     version: Option<String>,
     /// A float input is (pixel - mean) / std, for pixels of 0-255: one number, or one for each
@@ -70,9 +71,25 @@ impl FormFlag {
     }
 }
 
-/// Writes the bundle into the folder `out`, and proves that it runs. Also returns what the user
-/// should know of how the model was read.
-pub fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> {
+/// Opens a bundle, or makes one in the folder `scratch` of an ONNX file or a Triton model folder.
+/// Also returns what the user should know of how the model was read.
+pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
+    if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
+        return write(path, args, scratch);
+    }
+    if let Some(file) = triton::model_file(path).filter(|_| !path.join(MANIFEST_FILE).exists()) {
+        return write(&file, args, scratch);
+    }
+    ensure!(
+        *args == Args::default(),
+        "`--name`, `--version` and the like are for an ONNX file, and a bundle never changes\n\
+         hint: leave them out, or pass them to `tailcut train`"
+    );
+    Ok((Bundle::open(path)?, Vec::new()))
+}
+
+/// Writes the bundle into the folder `out`, and proves that it runs.
+fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> {
     let write = || {
         let folder = path.parent().unwrap_or(path);
         let model = weights::as_one_file(&fs::read(path)?, folder).context(NOT_ONNX)?;
@@ -100,11 +117,12 @@ fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<Str
     }
     let output = outputs::scores(&mut session, &graph, &input, args, &mut notes)?;
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    let (name, version) = triton::names(path).unwrap_or_else(|| (stem.into(), "1".into()));
     let is_odd = |c: char| !c.is_ascii_alphanumeric() && c != '_';
     let manifest = Manifest {
         format: FORMAT,
-        model: args.name.clone().unwrap_or_else(|| stem.replace(is_odd, "-")),
-        version: args.version.clone().unwrap_or_else(|| "1".into()),
+        model: args.name.clone().unwrap_or_else(|| name.replace(is_odd, "-")),
+        version: args.version.clone().unwrap_or(version),
         input,
         other_outputs: outputs::others(&session, &output, &mut notes),
         output,

@@ -17,7 +17,7 @@ const FIRST_LOAD: Duration = Duration::from_secs(8);
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A folder written by `tailcut train`, whose manifest names the model and the version. Or an
-    /// ONNX file, which is served with no parity
+    /// ONNX file or a Triton model folder, which is served with no parity
     #[arg(value_name = "BUNDLE|MODEL.onnx")]
     bundle: PathBuf,
     #[command(flatten)]
@@ -30,27 +30,10 @@ pub struct Args {
     bare: bare::Args,
 }
 
-impl Args {
-    /// An ONNX file is made into a bundle in `scratch`.
-    fn open(&self, scratch: &Path) -> Result<Bundle> {
-        let Self { bundle: path, bare, .. } = self;
-        if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
-            let (bundle, notes) = bare::write(path, bare, scratch)?;
-            notes.iter().for_each(|note| eprintln!("note: {note}"));
-            return Ok(bundle);
-        }
-        ensure!(
-            *bare == bare::Args::default(),
-            "`--name`, `--version` and the like are for an ONNX file, and a bundle never changes\n\
-             hint: leave them out, or pass them to `tailcut train`"
-        );
-        Ok(Bundle::open(path)?)
-    }
-}
-
 pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::tempdir()?;
-    let bundle = args.open(scratch.path())?;
+    let (bundle, notes) = bare::open(&args.bundle, &args.bare, scratch.path())?;
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
     let model =
         super::block_on(deploy(&args.store.address(), &bundle, args.bundle_store.as_deref()))?;
     let (name, version) = (&model.name, &bundle.manifest().version);
@@ -142,8 +125,9 @@ fn check_same(bundle: &Bundle, taken: &str) -> Result<()> {
     ensure!(
         taken == digest,
         "version `{version}` of `{model}` is already another bundle ({taken:.12}, not {digest:.12}), \
-         and a name is never reused\nhint: give this one a new `--version`, or `version` in \
-         its manifest.json"
+         and a name is never reused, even after `undeploy`, since clients and logs go by it\n\
+         hint: give this one another name: `--version {version}.1` for an ONNX file, or `version` in \
+         a bundle's manifest.json"
     );
     Ok(())
 }

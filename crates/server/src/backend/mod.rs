@@ -22,6 +22,7 @@ use tailcut_core::Role;
 use crate::model::Engine;
 use crate::priority::Priority;
 use crate::probes;
+use crate::settings::Settings;
 use client::{Client, Name, Unreachable};
 use remote::Remote;
 
@@ -30,7 +31,7 @@ use remote::Remote;
 pub struct BackendArgs {
     /// Pass inference to this Open Inference Protocol server, as in `http://127.0.0.1:8000`.
     #[arg(long, value_name = "URL")]
-    backend: Option<String>,
+    pub(crate) backend: Option<String>,
     /// The backend's name for a bundle's model, with `/versions/V` if it has versions. `{model}`,
     /// `{version}` and `{digest}` are filled in from the bundle.
     #[arg(long, value_name = "NAME", default_value = "{model}-{digest}")]
@@ -49,13 +50,6 @@ pub struct BackendArgs {
     /// affect each other is given one request at a time.
     #[arg(long)]
     backend_never_batches: bool,
-    /// How far the backend's scores may be from the bundle's own, as a share of the largest score.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
-    backend_tolerance: f32,
-    /// An inference that takes the backend longer than this is lost. If a probe does, the backend is
-    /// out of service until it answers again.
-    #[arg(long, value_name = "MS", default_value_t = 5000)]
-    backend_timeout_ms: u64,
 }
 
 pub struct Backend {
@@ -64,20 +58,18 @@ pub struct Backend {
     /// Triton's configuration for each model, if we upload them.
     upload: Option<String>,
     lanes: u16,
+    tolerance: f32,
 }
 
 impl Backend {
     /// `None` without `--backend`.
-    pub fn new(args: &BackendArgs, lanes: u16) -> Result<Option<Arc<Self>>> {
+    pub fn new(settings: &Settings) -> Result<Option<Arc<Self>>> {
+        let (args, lanes, tolerance) =
+            (settings.backend.clone(), settings.lanes(), settings.tolerance);
         let Some(url) = &args.backend else { return Ok(None) };
-        let tolerance = args.backend_tolerance;
-        ensure!(
-            (0.0..1.0).contains(&tolerance),
-            "`--backend-tolerance` is {tolerance}; pass a share below 1, such as 0.001"
-        );
-        let client = Client::new(url, lanes, Duration::from_millis(args.backend_timeout_ms))?;
-        let upload = args.backend_upload.then(|| triton_config(args)).transpose()?;
-        Ok(Some(Arc::new(Self { args: args.clone(), client, upload, lanes })))
+        let client = Client::new(url, lanes, settings.timeout())?;
+        let upload = args.backend_upload.then(|| triton_config(&args)).transpose()?;
+        Ok(Some(Arc::new(Self { args, client, upload, lanes, tolerance })))
     }
 
     /// Waits for a backend that is down: an error here would stop the whole fleet's rollout.

@@ -77,7 +77,7 @@ impl Remote {
 
     fn check_one(&self, probe: &Probe) -> Result<()> {
         let ask = || with_tries(|| self.infer(probe.role, &probe.input));
-        probe.check(&self.bundle, self.backend.args.backend_tolerance, ask).with_context(|| {
+        probe.check(&self.bundle, self.backend.tolerance, ask).with_context(|| {
             let (name, version) = (&self.model(probe.role).name, &self.bundle.manifest().version);
             format!(
                 "the backend's `{name}` does not answer as version {version} does (load that \

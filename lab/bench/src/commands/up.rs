@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use tailcut_bundle::{bare, demo_dir};
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
 use tailcut_fleet::store::Address;
@@ -28,13 +29,17 @@ pub struct Args {
     /// played [default: five servers and a frontend, with no injected delay].
     workload: Option<PathBuf>,
     /// The folder for the fleet's store, for its logs, and for `fleet.json`, which appears once the fleet is ready.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", default_value = "runs/fleet")]
     state: PathBuf,
     /// How the frontends spend the spare servers.
     #[arg(long, default_value_t)]
     policy: Policy,
+    /// A bundle, an ONNX file or a Triton model folder to serve [default: the demo's bundle]. Repeat
+    /// it to add versions for rollouts.
+    #[arg(long = "bundle", value_name = "PATH")]
+    models: Vec<PathBuf>,
     #[command(flatten)]
-    bundles: BundleArgs,
+    bare: bare::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -42,12 +47,20 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload =
         args.workload.as_ref().map_or_else(|| SMALL_FLEET.parse(), Workload::load)?;
     workload.rollouts.clear();
-    let mut bundles = args.bundles.open(&workload)?;
+    let scratch = tempfile::tempdir()?;
+    let open = |path: &PathBuf| {
+        let (bundle, notes) =
+            bare::open(path, &args.bare, &tempfile::tempdir_in(&scratch)?.keep())?;
+        notes.iter().for_each(|note| eprintln!("note: {note}"));
+        Ok(bundle.dir().to_owned())
+    };
+    let dirs = args.models.iter().map(open).collect::<Result<_>>()?;
+    let mut bundles = BundleArgs { dirs }.open(&workload)?;
     let _lock = lock(&args.state)?;
     let mut model = bundles[0].manifest().model.clone();
     let stored = stored_models(&args.state)?;
     // Once deployed beside a user's own model, the demo's would stay for good.
-    if args.bundles.dirs.is_empty() && !stored.is_empty() && !stored.contains(&model) {
+    if args.models.is_empty() && !stored.is_empty() && !stored.contains(&model) {
         bundles.clear();
         model.clone_from(&stored[0]);
     }
@@ -75,10 +88,11 @@ pub fn run(args: Args) -> Result<()> {
     fs::rename(draft, &fleet_file)?;
     eprintln!(
         "{} servers are ready, and `{}` lists them. Ctrl-C stops the fleet. Try:\n  \
-         curl --data-binary @demo/photo.jpg http://{}/classify\n  \
+         curl --data-binary @{} http://{}/classify\n  \
          tailcut status --store {}",
         setup.servers(),
         fleet_file.display(),
+        photo_to_try().display(),
         cluster.frontends()[0],
         cluster.store(),
     );
@@ -89,6 +103,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     let _ = fs::remove_file(fleet_file);
     Ok(())
+}
+
+fn photo_to_try() -> PathBuf {
+    let photo = demo_dir().map_or_else(|_| "YOUR-PHOTO.jpg".into(), |demo| demo.join("photo.jpg"));
+    let here = std::env::current_dir().unwrap_or_default();
+    photo.strip_prefix(here).unwrap_or(&photo).to_owned()
 }
 
 /// The models that were deployed to an earlier fleet in `dir`.

@@ -75,14 +75,17 @@ export class Chart {
     this.add("text", { class: "limit-label", x: LEFT + 4, y: y - 5 }, label);
   }
 
-  /** Shades stretches of time, each `{ from, to, label }`. */
+  /** Shades stretches of time, each `{ from, to, label }`. A label gives way to a later one. */
   bands(bands, { labelled = false } = {}) {
-    for (const { from, to, label } of bands) {
+    let labelledFrom = Infinity;
+    for (const { from, to, label } of bands.toSorted((a, b) => b.to - a.to)) {
       const [x, width] = [this.x(from), this.x(to) - this.x(from)];
       if (width <= 0) continue;
       this.add("rect", { class: "band", x, y: TOP, width, height: this.base - TOP });
+      if (!labelled || x + width > labelledFrom) continue;
       const at = { class: "band-label", x: x + width, y: this.base - 6, "text-anchor": "end" };
-      if (labelled) this.add("text", at, label);
+      this.add("text", at, label);
+      labelledFrom = this.svg.lastChild.getBBox().x - 6;
     }
   }
 }
