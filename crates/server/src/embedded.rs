@@ -128,11 +128,6 @@ impl Engine for Embedded {
     fn check(&self, probes: &[&Probe]) -> Result<()> {
         let spare = &mut *self.spare.lock().unwrap();
         self.runtimes.iter().try_for_each(|runtime| {
-            if crate::priority::experiment("off") {
-                return Ok(());
-            } else if crate::priority::experiment("in-place") {
-                return self.check_copy(&mut runtime.lock().unwrap(), probes);
-            }
             std::mem::swap(spare, &mut runtime.lock().unwrap());
             Priority::low().run(|| self.check_copy(spare, probes))
         })

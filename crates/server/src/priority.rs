@@ -7,11 +7,6 @@ use std::{panic, thread};
 const PATIENCE: Duration = Duration::from_secs(20);
 const LOWEST: i32 = 19;
 
-/// Whether `TAILCUT_EXPERIMENT` names this alternative. The journal compares them.
-pub fn experiment(name: &str) -> bool {
-    std::env::var("TAILCUT_EXPERIMENT").is_ok_and(|it| it == name)
-}
-
 /// The priority of one piece of work, which is done in steps.
 #[derive(Clone, Copy)]
 pub struct Priority {
@@ -30,23 +25,12 @@ impl Priority {
     /// A thread cannot get its priority back, so each step has a new one. Nor can the threads that
     /// it starts, so `step` must start none that will serve queries.
     pub fn run<T: Send>(self, step: impl FnOnce() -> T + Send) -> T {
-        if Instant::now() >= self.low_until || experiment("normal") {
+        if Instant::now() >= self.low_until {
             return step();
         }
         let lowered = || {
             // On Linux this is the calling thread's alone. A sandbox may forbid it.
             let _ = rustix::process::setpriority_process(None, LOWEST);
-            if experiment("idle") {
-                #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
-                // SAFETY: the parameters outlive the call.
-                unsafe {
-                    libc::sched_setscheduler(
-                        0,
-                        libc::SCHED_IDLE,
-                        &libc::sched_param { sched_priority: 0 },
-                    );
-                }
-            }
             step()
         };
         thread::scope(|scope| scope.spawn(lowered).join())
