@@ -210,6 +210,54 @@ def test_the_window_follows_subjects_that_are_off_centre(tmp_path):
     assert report.agreement > 0.9 and top + height >= 68 and left <= 10
 
 
+def moderated(folder: Path, marks: int) -> tuple[Path, Path]:
+    """A model that flags a red mark anywhere, and photos of which a few have one at an edge."""
+
+    class Moderator(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.reds = nn.Conv2d(3, 4, 2, 2, bias=False)
+            self.reds.weight.data[:] = torch.tensor([1, -0.5, -0.5])[:, None, None] / 4
+
+        def forward(self, x):
+            flag = 8 * self.reds(x).relu().amax((1, 2, 3))[:, None] - 8
+            return torch.cat([-flag, flag], 1)
+
+    (folder / "photos").mkdir()
+    random = np.random.default_rng(0)
+    for index in range(600):
+        pixels = random.integers(120, size=(SIDE, SIDE, 3), dtype=np.uint8)
+        if index < marks:
+            pixels[index % 2 * (SIDE - 4) :, 4 * index :][:4, :4] = 255, 0, 0
+        Image.fromarray(pixels).save(folder / f"photos/{index}.png")
+    return export(folder, Moderator()), folder / "photos"
+
+
+def test_every_size_keeps_a_rare_class(tmp_path):
+    model, photos = moderated(tmp_path, marks=12)
+    summary = evaluate(build(model, photos, form="logits").bundle, photos)
+    assert min(size["agreement_balanced"] for size in summary["sizes"]) >= 0.9
+
+
+@pytest.mark.parametrize("marks", [0, 2])
+def test_a_class_too_rare_to_check_means_no_reconstructions(tmp_path, marks):
+    model, photos = moderated(tmp_path, marks)
+    report = build(model, photos, form="logits")
+    assert not (report.bundle / "parity.onnx").exists()
+    command = [TAILCUT, "eval", report.bundle, "--data", photos]
+    for said in (str(report), subprocess.run(command, capture_output=True, text=True).stderr):
+        assert f"would erase its rare answers: of {marks} other than `class 0`" in said
+
+
+def test_a_model_that_takes_bgr_is_given_it_in_training_and_in_serving(photos, tmp_path):
+    for index in range(120):
+        (folder := tmp_path / "photos" / str(2 - index % 3)).mkdir(parents=True, exist_ok=True)
+        (folder / f"{index}.png").symlink_to(photos / f"{index}.png")
+    report = build(export(tmp_path, Mobile()), tmp_path / "photos", channels="bgr")
+    summary = evaluate(report.bundle, tmp_path / "photos")
+    assert report.base_top1 > 0.9 and summary["base_top1"] > 0.9 and summary["rebuilt_top1"] > 0.9
+
+
 def test_a_graph_that_takes_one_size_is_quantised_whole(photos, tmp_path):
     report = build(export(tmp_path, Rigid()), photos)
     assert {tuple(size["tile"]) for size in report.sizes} == {(SIDE, SIDE)}

@@ -140,7 +140,8 @@ impl Bundle {
                  `tailcut train` again"
             ))
         } else if self.scheme.is_none() {
-            Some("it has no parity model".into())
+            let why = self.manifest.measured.why_exact_only.clone();
+            Some(why.unwrap_or_else(|| "it has no parity model".into()))
         } else {
             (agreement < floor).then(|| {
                 format!(

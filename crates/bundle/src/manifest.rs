@@ -50,7 +50,9 @@ pub struct InputSpec {
     /// One row, without the batch dimension, in the order that `layout` gives.
     pub shape: [usize; 3],
     pub layout: Layout,
-    /// One value for all channels, or one for each.
+    #[serde(default)]
+    pub channels: Channels,
+    /// One value for all channels, or one for each, in the order that `channels` gives.
     pub mean: Vec<f32>,
     pub std: Vec<f32>,
     #[serde(default)]
@@ -62,6 +64,16 @@ pub struct InputSpec {
     /// Nobody said how the model scales pixels, so a photo cannot be turned into a row.
     #[serde(default)]
     pub tensors_only: bool,
+}
+
+/// The order in which a model takes a photo's colours.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Channels {
+    #[default]
+    Rgb,
+    /// As OpenCV and Caffe have them.
+    Bgr,
 }
 
 /// How a photo of any shape is brought to the model's.
@@ -173,6 +185,9 @@ pub struct Measured {
     /// One query's time on one core of the machine that made the bundle.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_ms: Option<f64>,
+    /// Why training left out the parity model, if it made one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub why_exact_only: Option<String>,
 }
 
 impl Datatype {
@@ -298,7 +313,7 @@ impl Manifest {
         }
         self.files.keys().try_for_each(|file| check_name("a name in `files`", file))?;
 
-        let Measured { base_top1, agreement, model_ms } = self.measured;
+        let Measured { base_top1, agreement, model_ms, .. } = self.measured;
         require!(
             base_top1.into_iter().chain([agreement]).all(|share| (0.0..=1.0).contains(&share)),
             "`measured` must hold shares from 0 to 1"

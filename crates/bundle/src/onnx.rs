@@ -1,5 +1,7 @@
 //! The few fields of an ONNX file that we read. Protobuf skips the rest.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use prost::Message;
 
@@ -48,6 +50,21 @@ pub struct Graph {
     pub inputs: Vec<Port>,
     #[prost(message, repeated, tag = "12")]
     pub outputs: Vec<Port>,
+}
+
+impl Graph {
+    /// Whether it reads nothing from the graph around it.
+    pub fn is_closed(&self) -> bool {
+        let inputs = self.inputs.iter().map(|it| &it.name);
+        let weights = self.initializers.iter().map(|it| &it.name);
+        let made = self.nodes.iter().flat_map(|node| &node.outputs);
+        let own: HashSet<_> = inputs.chain(weights).chain(made).collect();
+        let is_flat = |node: &Node| node.attributes.iter().all(|it| it.graph.is_none());
+        let mut read = self.nodes.iter().flat_map(|node| &node.inputs);
+        self.nodes.iter().all(is_flat)
+            && read.all(|name| name.is_empty() || own.contains(name))
+            && self.outputs.iter().all(|it| own.contains(&it.name))
+    }
 }
 
 #[derive(Message)]

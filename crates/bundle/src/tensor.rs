@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use fearless_simd::{Level, dispatch};
 
-use crate::manifest::{Datatype, InputSpec, Layout};
+use crate::manifest::{Channels, Datatype, InputSpec, Layout};
 
 /// In one channel of a palette.
 const LEVELS: usize = 256;
@@ -144,11 +144,15 @@ impl InputSpec {
         }
     }
 
-    /// The row for an image of the model's size, given as interleaved (HWC) pixels.
+    /// The row for an image of the model's size, given as interleaved (HWC) pixels of grey or RGB.
     pub fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
+        let mut pixels = Cow::Borrowed(pixels);
+        if self.channels == Channels::Bgr {
+            pixels.to_mut().chunks_exact_mut(self.size().channels).for_each(<[u8]>::reverse);
+        }
         match (self.layout, self.size().channels) {
-            (Layout::Chw, 3) => colour_planes(pixels).into(),
-            _ => Bytes::copy_from_slice(pixels),
+            (Layout::Chw, 3) => colour_planes(&pixels).into(),
+            _ => pixels.into_owned().into(),
         }
     }
 

@@ -8,6 +8,7 @@ from . import Unusable, train
 from .codes import CODES, GRIDS
 from .forms import FORMS
 from .images import RESIZES
+from .model import CHANNELS
 from .outputs import EMBEDDING
 from .run import MINUTES, MINUTES_IN_INT8, PARITY_COST, STEPS, WEIGHTS
 
@@ -47,6 +48,7 @@ add("--no-quantise", dest="quantise", action="store_false", help="keep the model
 add = parser.add_argument_group("what the ONNX file does not say").add_argument
 add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
 add("--std", type=numbers, nargs="+", help="of 0-255: one number each, or one for each channel")
+add("--channels", choices=CHANNELS, help="the order of its colours, and of those (default: rgb)")
 add("--size", type=height_x_width, metavar="HxW", help="if the model takes any size")
 add("--resize", choices=RESIZES, help="stretch a photo, or take its middle (default: squeeze)")
 add("--output", metavar="NAME", help="the class scores, if the model has several outputs")

@@ -58,8 +58,16 @@ def write(
     _write(out, model, name, version, labels, files, coding)
 
 
-def write_exact_only(out: Path, model: Model, name: str, version: str) -> None:
-    _write(out, model, name, version, None, {"model.onnx": model.bytes}, {})
+def write_exact_only(
+    out: Path,
+    model: Model,
+    name: str,
+    version: str,
+    labels: list[str] | None = None,
+    why: str | None = None,
+) -> None:
+    measured = {"measured": {"agreement": 0, "why_exact_only": why}} if why else {}
+    _write(out, model, name, version, labels, {"model.onnx": model.bytes}, measured)
 
 
 def _write(
@@ -80,6 +88,7 @@ def _write(
             "datatype": model.datatype,
             "shape": model.sample_feed()[model.input_name].shape[1:],
             "layout": model.layout,
+            "channels": "bgr" if model.is_bgr else "rgb",
             "mean": model.mean,
             "std": model.std,
             "resize": model.resize,

@@ -102,12 +102,12 @@ class Form:
         tops = np.partition(shares, -2)
         return tops[..., -1] - tops[..., -2]
 
-    def divergence(self, logits: np.ndarray, exact: ArrayLike) -> float:
-        """How far estimated `logits` are from the model's `exact` scores, for the average row."""
+    def divergence(self, logits: np.ndarray, exact: ArrayLike) -> np.ndarray:
+        """How far each row of estimated `logits` is from the model's `exact` scores."""
         wanted, found = self.probabilities(exact), self.as_logits.probabilities(logits)
         if self.is_tags:
             wanted, found = (np.concatenate([x, 1 - x], -1) for x in (wanted, found))
-        return float((wanted * np.log((wanted + FLOOR) / (found + FLOOR))).sum(-1).mean())
+        return (wanted * np.log((wanted + FLOOR) / (found + FLOOR))).sum(-1)
 
     def shifts(self, logits: np.ndarray, exact: ArrayLike, temperatures: np.ndarray) -> np.ndarray:
         """For each temperature, what to add to `logits / temperature` for as many tags as `exact`.

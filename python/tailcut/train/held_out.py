@@ -1,11 +1,15 @@
 """Images with the model's outputs for them, and which are kept out of training to measure on."""
 
+import math
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+from .balance import Classes
 from .errors import Unusable
+from .forms import Form
 from .images import Images
 from .model import Model
 
@@ -13,6 +17,11 @@ FEWEST_IMAGES = 50
 MOST_IMAGES = 5000
 MOST_BYTES = 1 << 28
 ENOUGH_TO_CALIBRATE = 1000
+
+RARE = 20
+"""A class is rare if another is this many times as common."""
+ENOUGH_OF_A_RARE_CLASS = 40
+MOST_SEARCHED = 50_000
 
 
 def split(images: Images) -> tuple[np.ndarray, np.ndarray]:
@@ -28,22 +37,51 @@ def split(images: Images) -> tuple[np.ndarray, np.ndarray]:
     return order[:count], order[count:]
 
 
+def hold_out(
+    model: Model, images: Images, threads: int, seconds: float
+) -> tuple["Sample", np.ndarray]:
+    """A random sample, with more photos of any class that is rare in it; and the other indices."""
+    kept, rest = split(images)
+    sample = Sample(model, images, kept, threads, seconds)
+    counts = Classes(model.form, sample.exact).counts
+    wanted = (ENOUGH_OF_A_RARE_CLASS - counts) * (RARE * (counts + 1) < counts.max())
+    more: list[int] = []
+    if (wanted > 0).any():
+        for _, found, exact in _classify(model, images, rest[:MOST_SEARCHED], threads, seconds):
+            for index, given in zip(found, Classes(model.form, exact).given, strict=True):
+                if (wanted[given] > 0).any() and len(more) < len(sample) // 4:
+                    wanted -= given
+                    more.append(index)
+    if more:
+        random = len(sample)
+        sample = Sample(model, images, np.append(sample.indices, more), threads, math.inf)
+        sample.is_random[random:] = False
+    return sample, rest[~np.isin(rest, more)]
+
+
+def _classify(
+    model: Model, images: Images, indices: np.ndarray, threads: int, seconds: float
+) -> Iterator[tuple[np.ndarray, ...]]:
+    """Pixels, indices and scores, a few at a time, of as many images as about `seconds` allow."""
+    end = time.monotonic() + seconds
+
+    def classify(start: int) -> tuple[np.ndarray, ...] | None:
+        if start >= FEWEST_IMAGES and time.monotonic() > end:
+            return None
+        pixels, found = images.read(indices[start : start + 16])
+        return (pixels, found, model.run(pixels)) if len(found) else None
+
+    with ThreadPoolExecutor(threads) as pool:
+        yield from filter(None, pool.map(classify, range(0, len(indices), 16)))
+
+
 class Sample:
     def __init__(
         self, model: Model, images: Images, indices: np.ndarray, threads: int, seconds: float
     ):
         """Reads and classifies as many of `indices` as it can in about `seconds`."""
-        end = time.monotonic() + seconds
-
-        def classify(start: int) -> tuple[np.ndarray, ...] | None:
-            if start >= FEWEST_IMAGES and time.monotonic() > end:
-                return None
-            pixels, found = images.read(indices[start : start + 16])
-            return (pixels, found, model.run(pixels)) if len(found) else None
-
-        with ThreadPoolExecutor(threads) as pool:
-            parts = [part for part in pool.map(classify, range(0, len(indices), 16)) if part]
-        if len(images.unreadable) >= sum(len(part[0]) for part in parts):
+        parts = list(_classify(model, images, indices, threads, seconds))
+        if sum(len(part[0]) for part in parts) <= min(len(images.unreadable), len(indices) // 2):
             raise Unusable(
                 f"most images in `{images.folder}` cannot be read, such as "
                 f"`{min(images.unreadable)}`",
@@ -55,7 +93,9 @@ class Sample:
                 f"`{model.path}` gives NaN, infinity or the same scores for every image",
                 "check the images, and that `--mean` and `--std` are those it was trained with",
             )
-        self.labels = self.exact.argmax(1)
+        self.indices, self.labels = found, self.exact.argmax(1)
+        self.is_random = np.ones(len(found), bool)
+        """False for an image that was picked for its rare class."""
 
         # Folders may be albums or dates. They are classes only if the model mostly agrees.
         self.truth: np.ndarray | None = None
@@ -68,11 +108,18 @@ class Sample:
     def __len__(self) -> int:
         return len(self.pixels)
 
+    def rarest(self, form: Form, most: int) -> np.ndarray:
+        """The pixels of images whose class is far less common than the others."""
+        weights = Classes(form, self.exact).weights
+        order = np.argsort(-weights)[:most]
+        return self.pixels[order[weights[order] > 2]]
+
     def top1(self, labels: np.ndarray, images: np.ndarray | slice = slice(None)) -> float | None:
         return None if self.truth is None else float((labels == self.truth[images]).mean())
 
     def random_groups(self, members: int) -> np.ndarray:
-        return np.arange(len(self) // members * members).reshape(-1, members)
+        order = np.random.default_rng(0).permutation(len(self))
+        return order[: len(self) // members * members].reshape(-1, members)
 
     def one_class_groups(self, k: int) -> np.ndarray:
         classes = self.labels if self.truth is None else self.truth

@@ -21,12 +21,14 @@ CACHE_BYTES = 1 << 30
 class Images:
     """Images of one shape, as UINT8 [C, H, W], with their classes if the data set gives them."""
 
-    def __init__(self, folder: Path, shape: tuple[int, int, int], resize: str = "squeeze"):
+    def __init__(
+        self, folder: Path, shape: tuple[int, int, int], resize: str = "squeeze", bgr: bool = False
+    ):
         if resize not in RESIZES:
             raise Unusable(f"`--resize` is `{resize}`", f"pass {' or '.join(RESIZES)}")
         if not folder.is_dir():
             raise Unusable(f"`{folder}` is not a folder", "pass a folder of images or IDX files")
-        self.folder, self.shape, self.resize = folder, shape, resize
+        self.folder, self.shape, self.resize, self.bgr = folder, shape, resize, bgr
         self.labels: np.ndarray | None = None
         self.class_names: list[str] | None = None
         self.unreadable: set[Path] = set()
@@ -111,7 +113,7 @@ class Images:
         kept = middle(size, (width, height)) if self.resize == "crop" else (0, 0, *size)
         box = [start + edge / reduction for start, edge in zip(2 * corner, kept, strict=True)]
         image = image.resize((width, height), Image.Resampling.BILINEAR, box)
-        return np.atleast_3d(image).transpose(2, 0, 1)
+        return np.atleast_3d(image).transpose(2, 0, 1)[:: -1 if self.bgr else 1]
 
 
 def reduce_to(shape: tuple[int, int, int]) -> int:

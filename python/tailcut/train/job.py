@@ -52,6 +52,8 @@ class Size:
     geometry: dict
     """Its `tile` and `window` in the manifest."""
     multiply_adds: int
+    is_last_resort: bool = False
+    """It takes too long, and is only for when every quicker one erases rare classes."""
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,12 @@
 """Runs a candidate as a fleet would, on the held-out images, and calibrates each of its sizes."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 import onnxruntime as ort
 
+from .balance import Classes
 from .confidence import Curve, calibrate
 from .cost import Stopwatch
 from .job import Candidate, Job, Size
@@ -12,6 +14,13 @@ from .model import open_session
 
 AGREEMENT_FLOOR = 0.6
 """A frontend's default `--agreement-floor`."""
+
+UNCOMMON_FLOOR = 0.8
+"""A size must keep the uncommon classes this often, as a share of its agreement."""
+
+MOST_COMMON_TO_DISCOUNT = 0.1
+"""A discount mutes whichever class shares a place with a sibling's. If a class has more than this
+share of the photos, the same one is muted every time, and it may be too rare to show in any."""
 
 NOISE = 1.15
 """How far a second measurement of a time may exceed the first."""
@@ -33,19 +42,33 @@ class Rebuilt:
     gap: np.ndarray
     """How far the rebuilt scores are from giving another answer."""
     scores: np.ndarray
+    classes: Classes
+    """Those that the model gave."""
+    agreement: float
+    """With classes as common as they are in the data."""
+
+    @cached_property
+    def worth(self) -> float:
+        """Its agreement if a rare class counts as much as a common one. All choices go by this."""
+        return float(np.average(self.agrees.ravel(), weights=self.classes.weights))
+
+    @cached_property
+    def uncommon_kept(self) -> float:
+        return self.classes.uncommon_kept(self.scores)
 
     @property
-    def agreement(self) -> float:
-        return float(self.agrees.mean())
+    def erases(self) -> bool:
+        """Whether it would be served on the strength of the commonest class alone."""
+        return AGREEMENT_FLOOR <= self.agreement > self.uncommon_kept / UNCOMMON_FLOOR
 
     @property
     def curve(self) -> Curve:
-        return calibrate(self.gap, self.agrees)
+        return calibrate(self.gap, self.agrees, self.classes.weights)
 
     def is_worth_offering_after(self, better: "Rebuilt") -> bool:
         """By work and not by time, so that every run comes to the same choice."""
         is_cheaper = self.size.multiply_adds < 0.95 * better.size.multiply_adds
-        return is_cheaper and self.agreement >= AGREEMENT_FLOOR
+        return is_cheaper and self.agreement >= AGREEMENT_FLOOR and not self.erases
 
 
 @dataclass(frozen=True)
@@ -55,6 +78,7 @@ class Measured:
     """Those worth offering: full groups first, and for each number of members the best first."""
     one_class: Rebuilt | None
     is_in_time: bool
+    """Whether it can run a full group in time, even if only at a size that is not offered."""
 
     def best(self, members: int) -> Rebuilt:
         return next(rebuilt for rebuilt in self.sizes if rebuilt.size.members == members)
@@ -64,9 +88,15 @@ class Measured:
         return self.sizes[0]
 
     @property
+    def erasing(self) -> Rebuilt | None:
+        """A size that erases rare classes, and is the best that its number of members has."""
+        return next((rebuilt for rebuilt in reversed(self.sizes) if rebuilt.erases), None)
+
+    @property
     def merit(self) -> tuple:
         """A slow parity model is of some use, and one that is never served is of none."""
-        return self.full.agreement >= AGREEMENT_FLOOR, self.is_in_time, self.full.agreement
+        is_served = self.full.agreement >= AGREEMENT_FLOOR and not self.erasing
+        return is_served, self.is_in_time and not self.full.size.is_last_resort, self.full.worth
 
     def spec(self) -> dict:
         """Its part of the manifest's `code`."""
@@ -92,17 +122,24 @@ def _ratio(value: float) -> float:
 
 def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
     session, held_out = open_session(candidate.onnx), job.held_out
-    feeds = (size.encode(held_out.pixels[None, : size.members]) for size in candidate.sizes)
-    times = stopwatch.ratios(
-        [(session, feed) for feed in feeds], seconds=0.5 * len(candidate.sizes)
-    )
-    sizes = [
-        _rebuild(job, session, size, time, held_out.random_groups(size.members), job.code.discounts)
-        for size, time in zip(candidate.sizes, times, strict=True)
-    ]
+    commonest = Classes(job.model.form, held_out.exact).counts.max() / len(held_out)
+    discounts = job.code.discounts if commonest <= MOST_COMMON_TO_DISCOUNT else (0,)
+
+    def rebuild(sizes: list[Size]) -> list[Rebuilt]:
+        feeds = (size.encode(held_out.pixels[None, : size.members]) for size in sizes)
+        times = stopwatch.ratios([(session, feed) for feed in feeds], seconds=0.5 * len(sizes))
+        return [
+            _rebuild(job, session, size, time, held_out.random_groups(size.members), discounts)
+            for size, time in zip(sizes, times, strict=True)
+        ]
+
+    sizes = rebuild([size for size in candidate.sizes if not size.is_last_resort])
+    quickest = min(rebuilt.time for rebuilt in sizes if rebuilt.size.members == job.code.k)
+    covered = {rebuilt.size.members for rebuilt in sizes if not rebuilt.erases}
+    sizes += rebuild([x for x in candidate.sizes if x.is_last_resort and x.members not in covered])
 
     offered = []
-    sizes.sort(key=lambda x: (-x.size.members, -x.agreement, x.size.multiply_adds))
+    sizes.sort(key=lambda x: (-x.size.members, x.erases, -x.worth, x.size.multiply_adds))
     for rebuilt in sizes:
         last = offered[-1] if offered else None
         is_best = last is None or last.size.members != rebuilt.size.members
@@ -114,7 +151,8 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
     if len(albums):
         one_class = _rebuild(job, session, full.size, full.time, albums, (full.discount,))
     allowed = max(NOISE * job.most_time, job.most_time + SLACK_S / stopwatch.model_seconds)
-    return Measured(candidate, offered, one_class, full.time <= allowed)
+    time = quickest if full.size.is_last_resort else full.time
+    return Measured(candidate, offered, one_class, time <= allowed)
 
 
 def _rebuild(
@@ -137,6 +175,9 @@ def _rebuild(
     def decode(discount: float) -> Rebuilt:
         scores = job.code.decode(output, exact, discount)
         agrees = form.same_answer(scores, exact)
-        return Rebuilt(size, time, discount, groups, agrees, form.gap(scores), scores)
+        agreement = float(agrees[job.held_out.is_random[groups]].mean())
+        gap = form.gap(scores)
+        return Rebuilt(size, time, discount, groups, agrees, gap, scores, classes, agreement)
 
-    return max(map(decode, discounts), key=lambda rebuilt: rebuilt.agreement)
+    classes = Classes(form, exact)
+    return max(map(decode, discounts), key=lambda rebuilt: rebuilt.worth)

@@ -14,6 +14,7 @@ Feed = dict[str, np.ndarray]
 """A model's inputs, by name."""
 
 DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
+CHANNELS = ("rgb", "bgr")
 
 
 def open_session(model: bytes, gpu: bool = False, optimise: bool = True) -> ort.InferenceSession:
@@ -29,7 +30,8 @@ def open_session(model: bytes, gpu: bool = False, optimise: bool = True) -> ort.
 
 
 class Model:
-    """An ONNX image model. Its callers deal only in UINT8 pixels, [N, C, H, W]."""
+    """An ONNX image model. Its callers deal only in UINT8 pixels, [N, C, H, W], whose colours
+    are in the model's order."""
 
     def __init__(
         self,
@@ -41,8 +43,11 @@ class Model:
         resize: str = "squeeze",
         form: str | None = None,
         threshold: float | None = None,
+        channels: str = "rgb",
     ):
-        self.path, self.resize = path, resize
+        if channels not in CHANNELS:
+            raise Unusable(f"`--channels` is `{channels}`", f"pass {' or '.join(CHANNELS)}")
+        self.path, self.resize, self.is_bgr = path, resize, channels == "bgr"
         try:
             self.bytes = _as_one_file(path)
             self.session = open_session(self.bytes, gpu=True)

@@ -1,5 +1,6 @@
 """What a run ends with: its figures, and a picture of groups, parity queries and rebuilt labels."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,15 +19,17 @@ BLUE, RED, GREY = "#2a6fb0", "#c23b22", "#555555"
 
 @dataclass(frozen=True)
 class ExactOnly:
-    """How a run ends for a model that gives nothing that can be rebuilt."""
+    """How a run ends for a model that gives nothing that can be rebuilt, or not safely."""
 
     bundle: Path
+    warnings: Sequence[str] = ()
 
     def __str__(self) -> str:
-        return (
+        outcome = (
             f"Wrote {self.bundle}, with no parity model: it will serve exact answers only.\n"
             "A query whose server stalls is sent to another."
         )
+        return "\n".join([outcome, *self.warnings])
 
 
 @dataclass(frozen=True)
@@ -39,6 +42,8 @@ class Report:
     base_top1: float | None
     rebuilt_top1: float | None
     agreement: float
+    agreement_balanced: float
+    """The mean over the classes that the model gave."""
     agreement_partial: float
     agreement_one_class: float | None
     parity_work: float
@@ -59,6 +64,7 @@ class Report:
             "the model is right": self.base_top1,
             "a reconstruction is right": self.rebuilt_top1,
             "a reconstruction has the model's answer": self.agreement,
+            "  for the average class": self.agreement_balanced,
             "  in partial groups, at worst": self.agreement_partial,
             "  in groups of one class": self.agreement_one_class,
         }
@@ -135,7 +141,7 @@ def _draw_group(
     for axis in axes:
         axis.set(xticks=[], yticks=[], frame_on=False)
     for slot, image in enumerate(images):
-        _show(axes[slot], held_out.pixels[image])
+        _show(axes[slot], held_out.pixels[image], job)
         sure = confidence(curve, rebuilt.gap[group, slot])
         lines = [
             f"model: {form.describe(held_out.exact[image], names):.18}",
@@ -146,7 +152,7 @@ def _draw_group(
         colour = GREY if rebuilt.agrees[group, slot] else RED
         axes[slot].set_xlabel("\n".join(lines), fontsize=9, color=colour)
     [query] = rebuilt.size.encode(held_out.pixels[images][None])["parity"]
-    _show(axes[-1], query if query.ndim == 3 else _side_by_side(query, job.code.k))
+    _show(axes[-1], query if query.ndim == 3 else _side_by_side(query, job.code.k), job)
 
 
 def _side_by_side(tiles: np.ndarray, k: int) -> np.ndarray:
@@ -155,7 +161,8 @@ def _side_by_side(tiles: np.ndarray, k: int) -> np.ndarray:
     return np.block([list(row) for row in np.split(np.concatenate([tiles, blank]), rows)])
 
 
-def _show(axis: Axes, pixels: np.ndarray) -> None:
+def _show(axis: Axes, pixels: np.ndarray, job: Job) -> None:
+    pixels = pixels[::-1] if job.model.is_bgr else pixels
     axis.imshow(np.moveaxis(pixels, 0, 2), cmap="gray", vmin=0, vmax=255)
 
 

@@ -15,10 +15,10 @@ from .console import say
 from .cost import Stopwatch, multiply_adds
 from .derived import Cannot, Derived
 from .errors import Unusable
-from .held_out import Sample, split
+from .held_out import hold_out
 from .images import Images
 from .job import Candidate, Job
-from .measure import Measured, measure
+from .measure import UNCOMMON_FLOOR, Measured, Rebuilt, measure
 from .model import Model
 from .report import ExactOnly, Report
 
@@ -42,6 +42,7 @@ def train(
     std: float | Sequence[float] | None = None,
     size: tuple[int, int] | None = None,
     resize: str = "squeeze",
+    channels: str = "rgb",
     output: str | None = None,
     form: str | None = None,
     threshold: float | None = None,
@@ -71,7 +72,7 @@ def train(
     bundle.check_name("--version", version)
     bundle.check_free(out)
 
-    model = Model(Path(model), mean, std, size, output, resize, form, threshold)
+    model = Model(Path(model), mean, std, size, output, resize, form, threshold, channels)
     for note in model.outputs.notes:
         say(f"note: {note}")
     if model.form is None:
@@ -79,11 +80,10 @@ def train(
         bundle.write_exact_only(out, model, name, version)
         return ExactOnly(out)
     _check_fit(model, k, labels)
-    images = Images(Path(data), model.image_shape, resize)
-    kept, training = split(images)
+    images = Images(Path(data), model.image_shape, resize, model.is_bgr)
     say(f"{model}; {len(images)} images")
 
-    held_out = Sample(model, images, kept, threads, seconds=3 * limit)
+    held_out, training = hold_out(model, images, threads, seconds=3 * limit)
     if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
         say("warning: the model gives every image the same answer; check `--mean` and `--std`")
     if labels is None and held_out.truth is not None:
@@ -92,6 +92,7 @@ def train(
     settings = {
         "model": bundle.sha256(model.bytes),
         "preprocessing": [model.mean, model.std, model.image_shape, resize, model.output_name],
+        "channels": channels,
         "form": model.form.spec(),
         "data": images.fingerprint(),
         "code": code,
@@ -126,7 +127,7 @@ def train(
     if weights != "own":
         contest.try_new_weights()
     winner = contest.winner()
-    if not winner.is_in_time:
+    if winner.full.size.is_last_resort or not winner.is_in_time:
         doubts.append(
             f"warning: nothing useful fits a full group in {parity_cost} times the model's time\n"
             "hint: a smaller `--k` is quicker, and a busy machine measures longer times"
@@ -135,7 +136,14 @@ def train(
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
 
-    result = _finish(job, contest, winner, name, version, labels and list(labels), doubts)
+    labels = labels and list(labels)
+    if winner.erasing:
+        why = _erasure(winner.erasing, labels)
+        bundle.write_exact_only(out, model, name, version, labels, why)
+        hint = "add photos of the rare classes to `--data`, or try `--no-quantise`"
+        result = ExactOnly(out, [*doubts, f"warning: {why}\nhint: {hint}"])
+    else:
+        result = _finish(job, contest, winner, name, version, labels, doubts)
     for checkpoint in ("checkpoint.pt", "tuning.pt"):
         (out / checkpoint).unlink(missing_ok=True)
     return result
@@ -206,6 +214,17 @@ def _outcome(entry: Measured) -> str:
     )
 
 
+def _erasure(rebuilt: Rebuilt, labels: list[str] | None) -> str:
+    counts = rebuilt.classes.counts
+    usual = counts.argmax()
+    names = [*(labels or (f"class {n}" for n in range(rebuilt.scores.shape[-1]))), "no tags"]
+    return (
+        f"reconstructions would erase its rare answers: of {counts.sum() - counts[usual]} other "
+        f"than `{names[usual]}`, they can be relied on to keep {rebuilt.uncommon_kept:.0%} in "
+        f"groups of {rebuilt.size.members}, and must keep {UNCOMMON_FLOOR * rebuilt.agreement:.0%}"
+    )
+
+
 def _check_settings(code: str, k: int, weights: str, **counts: int) -> None:
     if code not in CODES:
         raise Unusable(f"there is no code `{code}`", f"pass one of {', '.join(CODES)}")
@@ -259,6 +278,7 @@ def _finish(
         base_top1=held_out.top1(held_out.labels),
         rebuilt_top1=held_out.top1(full.scores.argmax(-1), full.images),
         agreement=full.agreement,
+        agreement_balanced=full.classes.balanced(full.scores),
         agreement_partial=min(winner.best(members).agreement for members in range(1, k)),
         agreement_one_class=winner.one_class and winner.one_class.agreement,
         parity_work=full.size.multiply_adds / model_work,
@@ -275,6 +295,7 @@ def _finish(
     measured = {
         "base_top1": result.base_top1 and round(result.base_top1, 4),
         "agreement": round(result.agreement, 4),
+        "agreement_balanced": round(result.agreement_balanced, 4),
         "model_ms": round(1000 * contest.stopwatch.model_seconds, 3),
         "method": result.method,
         "notes": result.notes,

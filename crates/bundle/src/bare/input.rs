@@ -67,6 +67,7 @@ pub fn describe(session: &Session, args: &Args) -> Result<InputSpec> {
             Layout::Hwc => [height, width, channels as usize],
         },
         layout,
+        channels: args.channels.unwrap_or_default(),
         mean: or(&args.mean, 0.0),
         std: or(&args.std, 1.0),
         resize: args.resize.unwrap_or_default(),

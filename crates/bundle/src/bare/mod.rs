@@ -14,7 +14,7 @@ use clap::ValueEnum;
 use prost::Message;
 
 use crate::bundle::sha256;
-use crate::manifest::{FORMAT, Resize};
+use crate::manifest::{Channels, FORMAT, Resize};
 use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime, library, onnx};
 
 /// What an ONNX file does not say.
@@ -35,6 +35,9 @@ pub struct Args {
     /// See `--mean`
     #[arg(long, value_delimiter = ',', num_args = 1..=3)]
     std: Vec<f32>,
+    /// The order in which it takes a photo's colours, and that of `--mean` and `--std` [default: rgb]
+    #[arg(long)]
+    channels: Option<Channels>,
     /// How a photo is brought to the model's size [default: squeeze]
     #[arg(long)]
     resize: Option<Resize>,

@@ -27,6 +27,9 @@ pub struct Summary {
     pub rebuilt_top1: Option<f64>,
     /// In random full groups.
     pub agreement: f64,
+    /// The same as the mean over the classes that the model gave, so that a rare one counts as much
+    /// as a common one.
+    pub agreement_balanced: f64,
     /// In groups of one.
     pub agreement_alone: f64,
     /// The worst of groups with 1 to k-1 members.
@@ -53,6 +56,7 @@ pub struct SizeSummary {
     pub tile: Option<[usize; 2]>,
     pub rebuilt_top1: Option<f64>,
     pub agreement: f64,
+    pub agreement_balanced: f64,
     pub calibration_error: f64,
     pub parity_cost: f64,
 }
@@ -69,6 +73,10 @@ impl Summary {
         let manifest = bundle.manifest();
         let k = manifest.code.k;
         let agreement = |counts: &Counts| share(counts.agreed, counts.rebuilt);
+        let balanced = |Counts { by_class, .. }: &Counts| {
+            let shares = by_class.values().map(|&(given, kept)| share(kept, given));
+            shares.sum::<f64>() / by_class.len() as f64
+        };
 
         let images = random.labels.len();
         let labelled = data.label(0).is_some();
@@ -78,6 +86,7 @@ impl Summary {
             tile: spec.tile,
             rebuilt_top1: labelled.then(|| share(counts.right, counts.rebuilt)),
             agreement: agreement(counts),
+            agreement_balanced: balanced(counts),
             calibration_error: counts.calibration.error(counts.rebuilt),
             parity_cost,
         };
@@ -95,6 +104,7 @@ impl Summary {
             base_top1: labelled.then(|| share(right.count(), images)),
             rebuilt_top1: best(k).rebuilt_top1,
             agreement: best(k).agreement,
+            agreement_balanced: best(k).agreement_balanced,
             agreement_alone: best(1).agreement,
             agreement_partial: by_members[..k - 1].iter().copied().fold(1.0, f64::min),
             agreement_by_members: by_members,
@@ -132,6 +142,7 @@ impl fmt::Display for Summary {
 
         writeln!(f, "\nA reconstruction has the model's own label, or set of tags")?;
         row(f, "in full groups", Some(self.agreement))?;
+        row(f, "  for the average class", Some(self.agreement_balanced))?;
         row(f, "alone", Some(self.agreement_alone))?;
         row(f, "in partial groups, at worst", Some(self.agreement_partial))?;
         row(f, "in groups of one class", self.agreement_one_class)?;
@@ -143,10 +154,14 @@ impl fmt::Display for Summary {
             self.parity_cost
         )?;
 
-        writeln!(f, "\nMembers     Tile   Time   Agreement")?;
-        for SizeSummary { members, tile, agreement, parity_cost, .. } in &self.sizes {
+        writeln!(f, "\nMembers     Tile   Time   Agreement   Balanced")?;
+        for size @ SizeSummary { members, tile, parity_cost, .. } in &self.sizes {
+            let [plain, balanced] = [size.agreement, size.agreement_balanced].map(|it| 100.0 * it);
             let tile = tile.map_or("mosaic".into(), |[height, width]| format!("{height}x{width}"));
-            writeln!(f, "{members:>7} {tile:>8} {parity_cost:>6.2} {:>10.1}%", 100.0 * agreement)?;
+            writeln!(
+                f,
+                "{members:>7} {tile:>8} {parity_cost:>6.2} {plain:>10.1}% {balanced:>9.1}%"
+            )?;
         }
         Ok(())
     }

@@ -16,13 +16,16 @@ pub struct Tally {
     pub by_size: BTreeMap<usize, Counts>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Counts {
     pub rebuilt: usize,
     /// Those with the model's own label.
     pub agreed: usize,
     /// Those with the true label.
     pub right: usize,
+    /// For each class that the model gave: how often it did, and how often a reconstruction did too.
+    /// `None` stands for a tagger's giving no tag.
+    pub by_class: BTreeMap<Option<usize>, (usize, usize)>,
     pub calibration: Calibration,
 }
 
@@ -35,7 +38,17 @@ impl Tally {
             total.agreed += counts.agreed;
             total.right += counts.right;
             total.calibration.merge(&counts.calibration);
+            for (class, (given, kept)) in counts.by_class {
+                total.add_class(class, given, kept);
+            }
         }
+    }
+}
+
+impl Counts {
+    fn add_class(&mut self, class: Option<usize>, given: usize, kept: usize) {
+        let total = self.by_class.entry(class).or_default();
+        *total = (total.0 + given, total.1 + kept);
     }
 }
 
@@ -103,7 +116,15 @@ impl<'a> Worker<'a> {
             outputs[slot] = None;
             let rebuilt = self.bundle.decode(size, slot, &parity, &outputs);
             let label = top_class(&rebuilt.output);
-            let agreed = self.bundle.same_label(&rebuilt.output, &lost.output);
+            let [theirs, ours] =
+                [&lost.output, &rebuilt.output].map(|it| self.bundle.manifest().output.answer(it));
+            let agreed = ours == theirs;
+            for class in &theirs {
+                counts.add_class(Some(*class), 1, ours.contains(class).into());
+            }
+            if theirs.is_empty() {
+                counts.add_class(None, 1, agreed.into());
+            }
             counts.rebuilt += 1;
             counts.agreed += usize::from(agreed);
             counts.calibration.record(rebuilt.confidence, agreed);

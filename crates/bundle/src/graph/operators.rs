@@ -213,6 +213,7 @@ impl Call<'_> {
                     |&at: &usize| [at, rank + at].iter().any(|&at| pads.get(at) != Some(&0));
                 along(shape, (0..rank).filter(is_padded).map(|at| at as i64))
             }
+            "Scan" => self.scanned(shape),
             "Resize" if node.attribute("axes").is_none() => self.resized(shape),
             _ => None,
         }
@@ -230,6 +231,17 @@ impl Call<'_> {
             return None;
         }
         Some(output)
+    }
+
+    /// A scan that carries no state runs its body on each slice alone, whatever the body does.
+    fn scanned(&self, shape: &[Side]) -> Option<Vec<Side>> {
+        let body = self.node.attribute("body")?.graph.as_ref()?;
+        // Any third attribute changes an axis or a direction, and a second input is a state.
+        let is_plain = self.opset >= 9 && self.node.attributes.len() == 2 && self.inputs.len() == 1;
+        let [output] = &body.outputs[..] else { return None };
+        let sides = output.shape()?.into_iter().map(|_| Steady);
+        (is_plain && body.is_closed())
+            .then_some([*shape.first()?].into_iter().chain(sides).collect())
     }
 
     fn resized(&self, shape: &[Side]) -> Option<Vec<Side>> {

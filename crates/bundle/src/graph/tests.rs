@@ -3,7 +3,8 @@ use crate::onnx::{self, Attribute, Opset, Port, Tensor};
 
 /// A graph from `x`, which is [N, 4, 8, 8], to `y`. Each line is `OUTPUT = Operator INPUT...
 /// attribute=1,2`. An input such as `[0,-1]` is a constant, and `w:4,1,1` is weights of that shape.
-fn graph_of(lines: &str) -> Graph {
+/// The value `graph` is one that negates its own `x`, and `leaky` adds an outer `a` to that.
+fn parse(lines: &str) -> onnx::Graph {
     let numbers = |list: &str| list.split(',').flat_map(str::parse).collect::<Vec<i64>>();
     let (inputs, outputs) = (vec![Port::new("x", &[0, 4, 8, 8])], vec![Port::new("y", &[])]);
     let mut graph = onnx::Graph { inputs, outputs, ..Default::default() };
@@ -14,7 +15,9 @@ fn graph_of(lines: &str) -> Graph {
         let mut node = Node { domain, operator, outputs, ..Default::default() };
         for &word in &words[3..] {
             if let Some((name, value)) = word.split_once('=') {
-                let (ints, graph) = (numbers(value), (value == "graph").then(Default::default));
+                let body = [("graph", "y = Neg x"), ("leaky", "y = Sub a x")];
+                let graph = body.iter().find(|it| it.0 == value).map(|it| parse(it.1));
+                let ints = numbers(value);
                 let (name, int) = (name.into(), ints.first().copied().unwrap_or(0));
                 node.attributes.push(Attribute { name, int, ints, graph, tensor: None });
                 continue;
@@ -33,8 +36,12 @@ fn graph_of(lines: &str) -> Graph {
         }
         graph.nodes.push(node);
     }
+    graph
+}
+
+fn graph_of(lines: &str) -> Graph {
     let opsets = vec![Opset { domain: String::new(), version: 17 }];
-    Graph::of(&Model { graph: Some(graph), opsets, ..Default::default() })
+    Graph::of(&Model { graph: Some(parse(lines)), opsets, ..Default::default() })
 }
 
 #[test]
@@ -47,6 +54,7 @@ fn the_usual_layers_keep_rows_apart() {
         "a = Reshape x [-1,1,8,8]; b = Conv a w:2,1,3,3; y = Reshape b [-1,288]",
         "a = Transpose x perm=1,0,2,3; b = Gather a [2]; c = Transpose b perm=1,0,3,2; y = MatMul x c",
         "a = Pad x [0,0,1,1,0,0,1,1]; b = Slice a [0] [8] [2]; y = Concat b b axis=1",
+        "y = Scan x body=graph num_scan_inputs=1",
         "a = Reshape [1,1,1,1,0,0,0,0] [-1,2]; b = Slice a [-1] [-99] [0] [-1]; \
          c = Transpose b perm=1,0; d = Reshape c [-1]; y = Pad x d",
     ] {
@@ -60,6 +68,10 @@ fn whatever_could_mix_rows_is_named() {
         ("y = DynamicQuantizeLinear x", "DynamicQuantizeLinear"),
         ("y = com.microsoft.Relu x", "Relu"),
         ("y = If x then_branch=graph", "If"),
+        ("a = Relu x; y = Scan x body=leaky num_scan_inputs=1", "Scan"),
+        ("y = Scan w:4,8,8 x body=graph num_scan_inputs=1", "Scan"),
+        ("y = Scan x body=graph num_scan_inputs=1 scan_input_directions=1", "Scan"),
+        ("a = Transpose x perm=1,0,2,3; y = Scan a body=graph num_scan_inputs=1", "Scan"),
         ("a = ReduceMax x; y = Sub x a", "ReduceMax"),
         ("a = ReduceMean x axes=-4; y = Sub x a", "ReduceMean"),
         ("y = Softmax x axis=0", "Softmax"),

@@ -121,7 +121,10 @@ class Derived:
         """Without `view`, it is quantised for the whole image."""
         if not precision.operators:
             return network
-        tiles = (view or self.views.whole)(self.sample.pixels[:RANGE_PHOTOS])
+        # Ranges that have never seen a rare class would clip the very features that mark it.
+        rare = self.job.held_out.rarest(self.job.model.form, RANGE_PHOTOS // 8)
+        photos = np.concatenate([rare, self.sample.pixels[:RANGE_PHOTOS]])
+        tiles = (view or self.views.whole)(photos)
         return quantising.quantised(network, precision.operators, list(tiles))
 
     def _for_groups(self, network: onnx.ModelProto, precision: Precision) -> onnx.ModelProto:
@@ -204,6 +207,8 @@ class Derived:
             networks.softened(network, corrections), (model.channels, "h", "w")
         )
         sizes = [self._size(members, trial.view) for members, trial in plan]
+        whole = (self._size(members + 1, self.views.whole) for members in range(self.job.code.k))
+        sizes += [replace(size, is_last_resort=True) for size in whole]
         return Candidate(
             f"the model's own weights in {self.precision.name}, {tuning}", parity, sizes
         )

@@ -7,6 +7,7 @@ from functools import cache
 import numpy as np
 import onnx
 
+from ..balance import Classes
 from ..cost import Stopwatch
 from ..held_out import Sample
 from ..job import Job
@@ -131,7 +132,7 @@ class Search:
         form = self.job.model.form
         corrections = np.stack([TEMPERATURES, form.shifts(logits, exact, TEMPERATURES)], 1).tolist()
         errors = self.job.map(lambda x: form.divergence(logits / x[0] + x[1], exact), corrections)
-        errors = np.nan_to_num(errors, nan=np.inf)
+        errors = np.nan_to_num((errors * Classes(form, exact).weights).mean(1), nan=np.inf)
         return Trial(view, float(errors.min()), *corrections[errors.argmin()])
 
     def _logits(self, view: View, photos: int) -> np.ndarray:
