@@ -80,7 +80,7 @@ def photos() -> dict[str, bytes]:
         "WebP with alpha and XMP": saved("WEBP", picture().convert("RGBA"), xmp=XMP),
         "large PNG": saved("PNG", picture((1100, 600))),
     }
-    # Sides that no reduction divides.
+    # Decoded in full, at a quarter and at an eighth, with sides that leave a remainder.
     for size in [(701, 515), (1027, 1501), (2049, 2305)]:
         large = picture(size)
         files |= {f"{size} turned {n}": saved("JPEG", large, exif=exif(n)) for n in range(1, 9)}

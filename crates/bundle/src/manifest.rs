@@ -57,7 +57,7 @@ pub struct InputSpec {
     pub std: Vec<f32>,
     #[serde(default)]
     pub resize: Resize,
-    /// A large JPEG is decoded at a half, a quarter or an eighth of its size: the smallest that
+    /// A large JPEG is decoded at a quarter or an eighth of its size: the smaller that still
     /// leaves each side this many pixels. Without it, every photo is decoded in full.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reduce_to: Option<u32>,

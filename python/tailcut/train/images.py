@@ -130,7 +130,9 @@ def read_upright(
     with Image.open(path) as file:
         if file.mode.startswith("I"):
             raise ValueError("frontends refuse 16-bit greys, which Pillow would clip")
-        size, drafted = file.size, file.draft(None, (least, least))
+        size = file.size
+        # A frontend never decodes at a half, which would be no quicker.
+        drafted = file.draft(None, (least, least)) if min(size) >= 4 * least else None
         reduction = size[0] / drafted[1][2] if drafted else 1
         file.load()
         orientation = file.getexif().get(ExifTags.Base.Orientation)

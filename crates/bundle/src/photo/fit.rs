@@ -39,7 +39,7 @@ pub fn fit(
         let pixels = resize(&grey(image), PixelType::U8, from, to, &options);
         GrayImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
     } else {
-        let pixels = resize(&image.into_rgb8(), PixelType::U8x3, from, to, &options);
+        let pixels = resize(&rgb(image), PixelType::U8x3, from, to, &options);
         RgbImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
     };
     let mut fitted = fitted.expect("the resized pixels fill the image");
@@ -80,7 +80,19 @@ fn grey(image: DynamicImage) -> Vec<u8> {
         let [red, green, blue] = pixel.map(u32::from);
         ((19_595 * red + 38_470 * green + 7_471 * blue + (1 << 15)) >> 16) as u8
     };
-    image.into_rgb8().as_chunks().0.iter().map(luma).collect()
+    rgb(image).as_chunks().0.iter().map(luma).collect()
+}
+
+/// The `image` crate's own conversion takes several times as long as decoding did.
+fn rgb(image: DynamicImage) -> Vec<u8> {
+    let pixels: Vec<_> = match &image {
+        DynamicImage::ImageLuma8(greys) => greys.iter().map(|&grey| [grey; 3]).collect(),
+        DynamicImage::ImageRgba8(pixels) => {
+            pixels.as_chunks().0.iter().map(|&[red, green, blue, _]| [red, green, blue]).collect()
+        }
+        _ => return image.into_rgb8().into_raw(),
+    };
+    pixels.into_flattened()
 }
 
 fn resize(

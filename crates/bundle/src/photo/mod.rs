@@ -78,11 +78,11 @@ impl<'a> Photo<'a> {
     pub fn decoding_time(&self) -> Duration {
         // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
         let [byte, coded, decoded] = match self.header.encoding {
-            Encoding::Jpeg => [7.5, 0.3, 1.8],
-            Encoding::ProgressiveJpeg => [25.0, 1.5, 1.8],
-            Encoding::Png => [2.0, 0.0, 2.5],
-            Encoding::WebP => [50.0, 0.0, 6.0],
-            Encoding::LosslessWebP => [5.0, 0.0, 5.0],
+            Encoding::Jpeg => [7.5, 0.4, 1.3],
+            Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
+            Encoding::Png => [3.5, 0.0, 2.0],
+            Encoding::WebP => [60.0, 0.0, 8.0],
+            Encoding::LosslessWebP => [10.0, 0.0, 5.0],
         };
         let pixel = coded + decoded / f64::from(self.reduction().pow(2));
         let nanos = byte * self.file.len() as f64 + pixel * self.header.pixels() as f64;
@@ -106,7 +106,8 @@ impl<'a> Photo<'a> {
         let Header { encoding, width, height } = self.header;
         match (encoding, self.spec.reduce_to) {
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least)) => {
-                1 << (width.min(height) / least).clamp(1, 8).ilog2()
+                // A half is no quicker than the whole, whose transform the decoder vectorises.
+                [8, 4].into_iter().find(|times| width.min(height) / times >= least).unwrap_or(1)
             }
             _ => 1,
         }
@@ -125,7 +126,6 @@ impl<'a> Photo<'a> {
             .set_max_width(width as usize)
             .set_max_height(height as usize)
             .jpeg_set_scale(match reduction {
-                2 => Some(JpegScale::Half),
                 4 => Some(JpegScale::Quarter),
                 8 => Some(JpegScale::Eighth),
                 _ => None,

@@ -143,8 +143,8 @@ fn a_large_jpeg_is_reduced_only_if_the_bundle_says_so() {
     };
     let in_full = taking([3, 32, 32]).input_from_photo(&png).unwrap();
     assert_eq!(taking([3, 32, 32]).input_from_photo(&jpeg).unwrap(), in_full);
-    assert_eq!(reducing_to(151), in_full);
-    assert_ne!(reducing_to(150), in_full);
+    assert_eq!(reducing_to(76), in_full);
+    assert_ne!(reducing_to(75), in_full);
 }
 
 #[test]
