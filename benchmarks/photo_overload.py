@@ -23,21 +23,22 @@ from photos import CAMERA, TOLERANCE, WARMUP_S, album, play
 
 from fleets import running_fleet
 
-FLOOD_S, AFTER_S = 4, 3
+# Answers are counted in the flood's last seconds, when the queue is as long as it will get.
+FLOOD_S, COUNTED_S, AFTER_S = 5, 3, 2
 LOADS = [0.7, 1, 2, 5]
 DEADLINE_MS, MODEL_MS = 60, 15
 # A photo's size, about how many a core can decode in a second, and a `timeout` in ms, if any.
 SCENARIOS = {
     "640": ((640, 480), 600, 0),
-    "1080p": ((1920, 1080), 200, 0),
-    "camera": (CAMERA, 40, 0),
+    "1080p": ((1920, 1080), 160, 0),
+    "camera": (CAMERA, 36, 0),
     "640-patient": ((640, 480), 600, 2000),
-    "camera-patient": (CAMERA, 40, 2000),
+    "camera-patient": (CAMERA, 36, 2000),
 }
 
 
 def stream(address: str, photos: list[bytes], rate: float, seconds: int, timeout_ms: int):
-    """For each upload, when it was due and the ms that its answer took, or infinity."""
+    """For each upload, when it was sent and the ms that its answer took, or infinity."""
     expected, outcomes = [photo_model.probabilities(photo) for photo in photos], []
     path = b"/classify?timeout=%d" % (1000 * timeout_ms)
     for upload in play(address, path, photos, rate, seconds):
@@ -48,7 +49,8 @@ def stream(address: str, photos: list[bytes], rate: float, seconds: int, timeout
             took = 1000 * (upload.arrived - upload.uploaded)
         else:
             assert body["reason"] in ("overloaded", "deadline"), body
-        outcomes.append((upload.due, took))
+        # With too many open, the client sends later than it meant to.
+        outcomes.append((upload.uploaded, took))
     return outcomes
 
 
@@ -69,13 +71,15 @@ def run(name: str, policy: str, folder: Path):
                     for share, s in streams
                 ]
                 end = time.monotonic() + WARMUP_S + FLOOD_S
-                due, took = np.transpose([it for one in playing for it in one.result()])
+                sent, took = np.transpose([it for one in playing for it in one.result()])
                 in_time = took <= (timeout_ms or DEADLINE_MS)
+                before_end = end - sent - took / 1000
+                counted = in_time & (before_end > 0) & (before_end < COUNTED_S)
                 print(
-                    f"{name}: {(due < end).sum() / FLOOD_S:.0f}/s offered, "
-                    f"{(in_time & (due + took / 1000 < end)).sum() / FLOOD_S:.0f}/s in time, "
+                    f"{name}: {(sent < end).sum() / FLOOD_S:.0f}/s offered, "
+                    f"{counted.sum() / COUNTED_S:.0f}/s in time, "
                     f"{(np.isfinite(took) & ~in_time).sum()} late, "
-                    f"last miss {due[~in_time].max(initial=end) - end:.1f} s after, "
+                    f"last miss {sent[~in_time].max(initial=end) - end:.1f} s after, "
                     f"{peak_mb(frontend)} MB",
                     flush=True,
                 )

@@ -65,6 +65,8 @@ async fn collect(
         }
         whole.extend_from_slice(&chunk);
         if whole.len() > SMALL_BYTES {
+            // Growing by steps would copy it again and again, and leave holes in the heap.
+            whole.reserve_exact(body.size_hint().lower() as usize);
             // A fast uploader must not keep the thread from other queries.
             tokio::task::yield_now().await;
         }

@@ -9,6 +9,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::thread::sched_getaffinity;
 use tailcut_core::frontend::Tenant;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
@@ -73,15 +74,19 @@ impl Workers {
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (end_by, too_late) = (deadline - TIMER_SLACK, || Error::too_late("decoded"));
-        let start_by = end_by - takes;
-        let Some(slack) = start_by.checked_duration_since(Instant::now()) else {
+        let now = Instant::now();
+        if end_by < now + takes {
             return Err(too_late());
-        };
+        }
+        // A job that must wait is on a busy core, which may be half as quick.
+        let start_by = end_by - 2 * takes;
         let (sender, mut result) = oneshot::channel();
-        let job =
-            Job { run: Box::new(move || _ = sender.send(job())), stale_at: start_by - slack / 2 };
+        let run = Box::new(move || _ = sender.send(job()));
+        let job = Job { run, stale_at: now + start_by.saturating_duration_since(now) / 2 };
         let queue = self.queues.lock().unwrap().entry((tenant, work)).or_default().clone();
-        let place = queue.push(job, work, self.threads);
+        // Two jobs that shared a core could both be late, where one by one the first would not.
+        let cores = sched_getaffinity(None).map_or(usize::MAX, |cores| cores.count() as usize);
+        let place = queue.push(job, work, self.threads.min(cores));
 
         let result = match timeout_at(start_by.into(), &mut result).await {
             Ok(result) => result,
@@ -274,10 +279,10 @@ mod tests {
     #[tokio::test]
     async fn a_job_is_refused_once_it_could_no_longer_finish() {
         while_ann_is_busy(async |workers| {
-            let (takes, deadline) = (Duration::from_secs(599), in_ms(600_000));
+            let (takes, deadline) = (Duration::from_secs(299), in_ms(600_000));
             let result = workers.run_taking(takes, Work::LargeTensor, ANN, deadline, || Ok(()));
             assert_eq!(result.await.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
-            assert!(Instant::now() < deadline - takes / 2);
+            assert!(Instant::now() < deadline - takes);
         })
         .await;
     }
