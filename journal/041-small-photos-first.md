@@ -1,5 +1,7 @@
 # Small photos first, and no decoding at a reduced scale
 
+*Large JPEGs are now [decoded at a reduced size](165-decoding-at-a-reduced-size.md), and photos are [sorted by their time](166-one-deadline-for-a-photo.md).*
+
 **Problem.** A frontend on two cores should take 600 JPEGs a second, and a large upload should delay
 nobody. Tensors were already safe from photos, but photos were not safe from each other. Beside a
 flood of camera photos, small ones waited three seconds and a third were refused.

@@ -1,5 +1,7 @@
 # One client's costly requests spent another's deadline
 
+*[Entry 166](166-one-deadline-for-a-photo.md) gives each tenant plain queues, so that tenants no longer take turns.*
+
 **Problem.** An outside audit looped a 16 kB gzip bomb on two connections. Of another tenant's 150 five-row,
 1,000-class answers, 138 came as HTTP 200 after their 60 ms, and requests with a 5 s `timeout` were refused at 61 ms.
 

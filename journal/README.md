@@ -53,6 +53,8 @@ If you read only three, take 01, 72 and 81.
 - [95](095-costly-requests.md) One client's costly requests spent another's deadline
 - [97](097-a-photos-way.md) Pixels between nodes, and not floats or files
 - [111](111-what-a-photo-costs-a-frontend.md) A quicker resize that saved nothing
+- [165](165-decoding-at-a-reduced-size.md) Decoding large JPEGs at a reduced size, with the decoder that we had
+- [166](166-one-deadline-for-a-photo.md) One deadline for a photo, and more photos than a core can decode
 - [96](096-logs-and-clients-that-have-gone.md) Logs that block, and clients that have gone
 - [06](006-frames-not-grpc.md) Frames on TCP between nodes, and not gRPC
 - [07](007-one-loop-per-node.md) One loop for each node, which survives being frozen

@@ -21,7 +21,7 @@ use tailcut_transport::error::Error;
 /// thread has had a core to exit on, and one of low priority may wait long for that.
 const LINGER: Duration = Duration::from_millis(50);
 /// Each waiting job also holds a connection's buffers, which `--max-buffered-mb` does not count.
-const MOST_WAITING: usize = 512;
+const MOST_WAITING: usize = 384;
 /// A timer may fire this late: tokio rounds it up to a millisecond, and then its sleep as well.
 pub const TIMER_SLACK: Duration = Duration::from_millis(2);
 
