@@ -12,6 +12,7 @@ from backends.stand_in import StandIn
 from clients import json_request, request
 from fleets import Oracle, wait_until
 from linear_bundle import random_pixels
+from monitoring import metric
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
 
@@ -135,7 +136,7 @@ def test_nan_is_an_error_of_its_own_and_is_never_rebuilt(start_fleet, tmp_path, 
     bundle = Failing().write(tmp_path / "bundle")
     fleet = start_fleet(bundle=bundle, policy=policy, median_ms=200, deadline_ms=4000)
     code, body = ask(fleet, odd_pixels())
-    assert (code, body["reason"]) == (422, "model_failed") and "do not retry" in body["error"]
+    assert (code, body["reason"]) == (422, "model_failed") and "check the input" in body["error"]
 
     rows = np.concatenate([random_pixels(3), odd_pixels()])
     _, body = ask(fleet, rows, allow_partial=True)
@@ -160,29 +161,48 @@ def test_a_backend_that_gives_nan_for_everything_gets_no_input_blamed(nodes, dep
     wait_until(lambda: status(nodes)[0] == 2, "it to come back")
 
 
-@pytest.mark.parametrize("at_once", [1, 16])
-def test_an_input_that_crashes_backends_costs_two(nodes, deploy, at_once):
-    class Crashing(StandIn):
+class Crashing(StandIn):
+    def scores(self, name, inputs):
+        if next(iter(inputs.values())).min() == 255:
+            self.crash()
+        return super().scores(name, inputs)
+
+
+def test_an_input_that_crashes_backends_costs_four_at_most_through_any_frontend(nodes, deploy):
+    bundle = deploy(Odd())
+    start_behind(nodes, backends := [Crashing(bundle) for _ in range(10)])
+    first, *others = [nodes.frontend(policy="coded") for _ in range(4)]
+
+    def quarantines(fleet):
+        return metric(fleet.description["frontends"][0]["metrics"], "tailcut_quarantined_inputs")
+
+    began = time.monotonic()
+    wait_until(lambda: ask(first, odd_pixels())[1]["reason"] == "quarantined", "three strikes")
+    for other in others:
+        wait_until(lambda it=other: quarantines(it) > 0, "the others to hear")
+        assert ask(other, odd_pixels())[1]["reason"] == "quarantined"
+    # A slow machine may have outlasted a wait or two.
+    let_through = int(time.monotonic() - began) // 10
+    assert 3 <= sum(backend.crashed for backend in backends) <= 4 + let_through
+    assert ask(others[0], random_pixels(8))[0] == 200
+
+
+def test_a_good_input_that_was_on_three_lost_servers_is_soon_answered_again(nodes, deploy):
+    class Unlucky(StandIn):
         def scores(self, name, inputs):
-            if next(iter(inputs.values())).min() == 255:
+            is_row = name == "model" and np.array_equal(inputs["image"], row)
+            if is_row and sum(it.crashed for it in backends) < 3:
                 self.crash()
             return super().scores(name, inputs)
 
-    bundle = deploy(Odd())
-    start_behind(nodes, backends := [Crashing(bundle) for _ in range(6)])
-    first, second = nodes.frontend(policy="coded"), nodes.frontend(policy="coded")
-    for _ in range(4):
-        code, body = ask(first, odd_pixels(at_once))
-    assert sum(backend.crashed for backend in backends) == 2
-    # Its victims stay down, so it has no trial.
+    bundle, row, backends = deploy(Odd()), random_pixels(1), []
+    backends += [Unlucky(bundle) for _ in range(5)]
+    start_behind(nodes, backends)
+    fleet = nodes.frontend(policy="resend")
+    code, body = ask(fleet, row)
     assert (code, body["reason"]) == (503, "quarantined")
-
-    wait_until(lambda: status(nodes)[0] == 4, "two servers to withdraw")
-    wait_until(lambda: any((nodes.folder / "store/suspects").glob("frontend*")), "a warning")
-    time.sleep(2)
-    assert ask(second, odd_pixels())[1]["reason"] == "quarantined"
-    assert sum(backend.crashed for backend in backends) == 2
-    assert ask(second, random_pixels(8))[0] == 200
+    code, body = wait_until(lambda: (it := ask(fleet, row))[0] == 200 and it, "its wait to end")
+    Oracle(bundle).check_exact(row, body["outputs"][0]["data"])
 
 
 def test_a_proxy_takes_no_suspect_to_another_frontend(nodes, deploy):
@@ -194,25 +214,22 @@ def test_a_proxy_takes_no_suspect_to_another_frontend(nodes, deploy):
     with running_proxy([address for it in frontends for address in addresses(it)]) as proxy:
         code, body = ask(proxy, odd_pixels(), timeout=20_000_000)
     assert (code, body["reason"]) == (503, "quarantined")
-    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 2, "two exits")
+    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 3, "three exits")
 
 
-def test_an_input_that_hangs_the_model_costs_two_servers_a_moment(nodes, deploy):
+def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deploy):
     bundle = deploy(Hanging())
     servers = [nodes.server(f"--rack=r{i}", "--inference-timeout-ms=400") for i in range(5)]
     assert all(server.ready() for server in servers)
     fleet = nodes.frontend(policy="auto", deadline_ms=6000)
 
-    def verdict():
-        code, body = ask(fleet, odd_pixels())
-        return code == 422 and body
+    wait_until(lambda: ask(fleet, odd_pixels())[1].get("reason") == "quarantined", "three strikes")
 
-    body = wait_until(verdict, "its trial")
-    assert body["reason"] == "poison" and "do not retry" in body["error"]
-    assert all(verdict() for _ in range(4))
-    # The trial is on one of the same two.
-    hangs = [server.log.read_text().count("was stopped at") for server in servers]
-    assert sorted(hangs) == [0, 0, 0, 1, 2]
+    def hangs():
+        return sum(server.log.read_text().count("was stopped at") for server in servers)
+
+    wait_until(lambda: hangs() >= 3, "the hangs to be stopped")
+    assert hangs() == 3
 
     assert all(server.process.poll() is None for server in servers) and status(nodes)[0] == 5
     code, body = ask(fleet, rows := random_pixels(64), exact_only=True)
@@ -223,9 +240,9 @@ def test_an_input_that_hangs_the_model_costs_two_servers_a_moment(nodes, deploy)
 def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):
     deploy(Stuck())
     flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
-    servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(4)]
+    servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(5)]
     assert all(server.ready() for server in servers)
-    fleet = nodes.frontend(policy="auto", deadline_ms=3000)
+    fleet = nodes.frontend(policy="resend", deadline_ms=3000)
     assert {ask(fleet, odd_pixels())[0] for _ in range(3)} <= {503, 504}
-    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 2, "two exits")
+    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 3, "three exits")
     assert ask(fleet, random_pixels(8), timeout=20_000_000)[0] == 200

@@ -6,7 +6,7 @@ groups:
       - alert: TailcutMissingDeadlines
         # For a deadline promised at the 99.9th percentile.
         expr: |
-          sum by (model) (rate(tailcut_queries_total{kind="refused", reason!~"model_failed|poison"}[5m]))
+          sum by (model) (rate(tailcut_queries_total{kind="refused", reason!="model_failed"}[5m]))
             / sum by (model) (rate(tailcut_queries_total[5m])) > 0.001
         for: 5m
         labels: { severity: critical }
@@ -46,11 +46,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is out of service; `tailcut status` says why"
 
-      - alert: TailcutPoisonInput
-        expr: sum(delta(tailcut_poison_inputs[1h])) > 0
+      - alert: TailcutInputInQuarantine
+        expr: max(tailcut_quarantined_inputs) > 0
+        for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "An input crashed or hung two servers, and is now refused"
+          summary: "Servers keep being lost with one input, which is now refused"
 
       - alert: TailcutReconstructionsWithheld
         expr: max by (model, version) (tailcut_reconstructions_withheld) == 1
@@ -67,6 +68,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Agreement of {{ $labels.model }} {{ $labels.version }} is over halfway to its floor"
+
+      - alert: TailcutRebuildingForWantOfRoom
+        expr: sum(rate(tailcut_rebuilt_for_room_total[5m])) / sum(rate(tailcut_queries_total[5m])) > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of answers are approximate because the servers are full"
 
       - alert: TailcutManyReconstructions
         expr: |

@@ -190,6 +190,21 @@ tests:
         eval_time: 10m
         exp_samples: [{ labels: "tailcut:servers_needed", value: 739 }]
 
+  - name: Answers that are rebuilt for want of room raise an alert
+    interval: 1m
+    input_series:
+      - series: tailcut_queries_total{model="m", kind="exact"}
+        values: 0+1000x20
+      - series: tailcut_rebuilt_for_room_total
+        values: 0+40x20
+    alert_rule_test:
+      - alertname: TailcutRebuildingForWantOfRoom
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: 4% of answers are approximate because the servers are full
+
   - name: A server that was wrong, a disagreement and a poison each raise an alert
     interval: 1m
     input_series:
@@ -201,12 +216,12 @@ tests:
         values: 0x9 1x10
       - series: tailcut_server_withdrawn{instance="s"}
         values: 0x9 1x10
-      - series: tailcut_poison_inputs
+      - series: tailcut_quarantined_inputs
         values: 0x9 1x10
     alert_rule_test:
       - { alertname: TailcutServerWasWrong, eval_time: 9m }
       - { alertname: TailcutServersDisagree, eval_time: 9m }
-      - { alertname: TailcutPoisonInput, eval_time: 9m }
+      - { alertname: TailcutInputInQuarantine, eval_time: 9m }
       - { alertname: TailcutServerWithdrawn, eval_time: 11m }
       - alertname: TailcutServerWasWrong
         eval_time: 11m
@@ -220,12 +235,12 @@ tests:
           - exp_labels: { severity: warning, instance: s }
             exp_annotations:
               summary: Servers give different outputs for one input, and s most often
-      - alertname: TailcutPoisonInput
+      - alertname: TailcutInputInQuarantine
         eval_time: 11m
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: An input crashed or hung two servers, and is now refused
+              summary: Servers keep being lost with one input, which is now refused
       - alertname: TailcutServerWithdrawn
         eval_time: 13m
         exp_alerts:

@@ -1,6 +1,6 @@
 //! A bundle as the core sees it: its kinds of job, and its code at work on inputs and outputs.
 
-use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
+use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
 use crate::code::{Scheme, confidence};
 use crate::others::{self, Tensor};
@@ -119,12 +119,8 @@ impl Code for Bundle {
         likeness::distance(self, a, b)
     }
 
-    fn sample(&self, input: &Input) -> u64 {
-        likeness::sample(self.digest(), input.as_ref())
-    }
-
-    fn hash(&self, input: &Input) -> Digest {
-        likeness::hash(self.digest(), input.as_ref())
+    fn fingerprint(&self, input: &Input) -> Fingerprint {
+        likeness::fingerprint(self.digest(), input.as_ref())
     }
 
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).

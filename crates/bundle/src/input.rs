@@ -4,7 +4,6 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
-use crate::Bundle;
 use crate::code::Query;
 
 /// Members of up to this many bytes in all are encoded sooner than another thread could be woken.
@@ -24,8 +23,6 @@ pub struct Input {
 #[derive(Clone, Debug)]
 enum Data {
     Ready(Bytes),
-    /// A row that is shorter than the tensor that it stands for.
-    Packed(Bytes, Arc<Bundle>),
     Group(Arc<Group>),
 }
 
@@ -38,17 +35,8 @@ struct Group {
 }
 
 impl Input {
-    pub fn new(bundle: &Arc<Bundle>, data: Bytes, id: Option<Arc<str>>, row: u32) -> Self {
-        let is_packed = data.len() < bundle.manifest().input.row_bytes();
-        let data = if is_packed { Data::Packed(data, bundle.clone()) } else { Data::Ready(data) };
-        Self { data, id, row }
-    }
-
-    /// Makes a row into the model's own tensor, which is all that a server of release 0.1 takes.
-    pub fn unpack(&mut self) {
-        if let Data::Packed(row, bundle) = &self.data {
-            self.data = Data::Ready(bundle.manifest().input.tensor(row).into_owned().into());
-        }
+    pub fn new(data: Bytes, id: Option<Arc<str>>, row: u32) -> Self {
+        Self { data: Data::Ready(data), id, row }
     }
 
     pub(crate) fn parity(query: &Arc<Query>, members: &[Self]) -> Self {
@@ -63,7 +51,7 @@ impl Input {
     /// Whether reading its bytes takes no time. If not, read a clone's on another thread first.
     pub fn is_encoded(&self) -> bool {
         match &self.data {
-            Data::Ready(_) | Data::Packed(..) => true,
+            Data::Ready(_) => true,
             Data::Group(group) => group.encoded.get().is_some(),
         }
     }
@@ -78,7 +66,7 @@ impl From<Bytes> for Input {
 impl AsRef<[u8]> for Input {
     fn as_ref(&self) -> &[u8] {
         match &self.data {
-            Data::Ready(bytes) | Data::Packed(bytes, _) => bytes,
+            Data::Ready(bytes) => bytes,
             Data::Group(group) => group.encoded.get_or_init(|| group.query.encode(&group.members)),
         }
     }

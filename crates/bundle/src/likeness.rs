@@ -1,36 +1,21 @@
 //! Whether two inputs are the same, and how far apart two outputs are.
 
-use std::hash::Hasher;
-
-use rustc_hash::FxHasher;
-use tailcut_core::Digest;
-use twox_hash::XxHash3_128;
+use tailcut_core::{Digest, Fingerprint};
+use twox_hash::XxHash3_64;
 
 use crate::others::{ANY_SIZE, TensorSpec};
 use crate::{Bundle, Output};
 
-/// A sample reads this many cache lines, evenly spread, and so all of a tiny image.
-const STRETCHES: usize = 16;
-const STRETCH: usize = 64;
 /// Between two labels: more than rounding, and no more than another processor can account for.
 const FLIPPED: f32 = 0.25;
 /// An output is measured against no less than this. One near zero, such as a rare flag's, still has
 /// the rounding errors of the larger numbers that it came from.
 const NEAR_ZERO: f64 = 0.01;
 
-pub fn sample(bundle: Digest, input: &[u8]) -> u64 {
-    let mut hasher = FxHasher::default();
-    hasher.write(&bundle.0[..8]);
-    let stretches = input.chunks(STRETCH);
-    let step = stretches.len().div_ceil(STRETCHES).max(1);
-    stretches.step_by(step).for_each(|stretch| hasher.write(stretch));
-    hasher.finish()
-}
-
-/// A popular photo is hashed each time that it comes, which SHA-256 is ten times too slow for.
-pub fn hash(mut bundle: Digest, input: &[u8]) -> Digest {
-    bundle.0[..16].copy_from_slice(&XxHash3_128::oneshot(input).to_le_bytes());
-    bundle
+/// A 200 kB photo takes about 10 us, where SHA-256 would take 150.
+pub fn fingerprint(bundle: Digest, input: &[u8]) -> Fingerprint {
+    let seed = u64::from_le_bytes(*bundle.0.first_chunk().expect("a digest is longer"));
+    Fingerprint::new(XxHash3_64::oneshot_with_seed(seed, input))
 }
 
 /// Rounding can flip a whole number, a text or an open side of a shape in a near tie. So those count

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update, Version};
+use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
 use tailcut_core::{Output, Role};
 use tailcut_wire::{Link, now};
 use tempfile::TempDir;
@@ -130,7 +130,6 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         sent_at: now(),
         start_by: now() + start_within,
         extra: false,
-        alone: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
         keep: None,
@@ -263,14 +262,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     let server = std::thread::spawn(move || {
         loop {
             let mut link = Link::new(listener.accept().unwrap().0);
-            say(
-                &mut link,
-                Update::Serving {
-                    version: Version::NEWEST,
-                    lanes: 1,
-                    bundles: vec![job(0, PATIENCE).bundle],
-                },
-            );
+            say(&mut link, Update::Serving { lanes: 1, bundles: vec![job(0, PATIENCE).bundle] });
             let mut heard: Option<ToServer<Bytes>> = None;
             while link.receive(&mut [0], |message| heard = Some(message)).is_ok() {
                 if let Some(ToServer::Run(job)) = heard {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::Digest;
-use tailcut_core::protocol::{ToFrontend, ToServer, Update, Version};
+use tailcut_core::protocol::{ToFrontend, ToServer, Update};
 use tailcut_fleet::store::{Address, StoreArgs};
 use tailcut_fleet::{Host, Member, Node, NodeArgs};
 use tailcut_wire::Link;
@@ -42,11 +42,7 @@ impl Host for Impostor {}
 fn answer(socket: TcpStream, runtime: &mut Runtime, mark: Digest, jobs: &AtomicUsize) {
     socket.set_nodelay(true).unwrap();
     let mut link = Link::new(socket);
-    let mut replies = vec![Update::Serving {
-        version: Version::NEWEST,
-        lanes: 50,
-        bundles: vec![demo(1).digest()],
-    }];
+    let mut replies = vec![Update::Serving { lanes: 50, bundles: vec![demo(1).digest()] }];
     loop {
         for update in replies.drain(..) {
             let _ = link.send(&ToFrontend { load: Default::default(), update });

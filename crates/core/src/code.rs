@@ -1,3 +1,5 @@
+use serde::{Deserialize, Serialize};
+
 use crate::{Digest, Role, SizeId};
 
 /// One model version's parity code. The core decides when to encode and decode; this does the
@@ -47,11 +49,8 @@ pub trait Code {
     /// The largest difference between two outputs, as a share of the largest value in them.
     fn distance(&self, a: &Self::Output, b: &Self::Output) -> f32;
 
-    /// A hash of a few parts of a query and of this bundle, cheap enough to take of every one.
-    fn sample(&self, input: &Self::Input) -> u64;
-
-    /// A hash of the whole query and of this bundle, which no other query shares by chance.
-    fn hash(&self, input: &Self::Input) -> Digest;
+    /// Of the whole query and of this bundle. It is taken of every query, so it must be quick.
+    fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
     /// The parity query of as many members as `size` is for, in slot order.
     fn encode(&self, size: SizeId, members: &[Self::Input]) -> Self::Input;
@@ -65,6 +64,28 @@ pub trait Code {
         parity: &Self::Output,
         outputs: &[Option<Self::Output>],
     ) -> Rebuilt<Self::Output>;
+}
+
+/// A job that takes less than this share of a query's time is worth running in its place, or ahead of it.
+pub(crate) const SMALLER: f32 = 0.8;
+
+/// Tells one version's query from every other, but for chance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(u64);
+
+impl Fingerprint {
+    pub fn new(hash: u64) -> Self {
+        Self(hash << 1)
+    }
+
+    /// The same query as the parity model gets it, which can be harmed where the model is not.
+    pub(crate) fn in_parity(self) -> Self {
+        Self(self.0 | 1)
+    }
+
+    pub(crate) fn is_in_parity(self) -> bool {
+        self == self.in_parity()
+    }
 }
 
 /// One way to run the parity model. With fewer members, or more time, each can have more pixels.

@@ -15,7 +15,8 @@ pub mod server;
 mod time;
 
 pub use clock::PeerClock;
-pub use code::{Code, ParitySize, Rebuilt};
+use code::SMALLER;
+pub use code::{Code, Fingerprint, ParitySize, Rebuilt};
 pub use point::Point;
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;

@@ -17,12 +17,10 @@ use crate::Time;
 pub struct Version(pub u8);
 
 impl Version {
-    /// Release 0.1's.
-    pub const V2: Self = Self(2);
-    /// Release 0.2's.
+    /// That of releases 0.2 and 0.3.
     pub const V3: Self = Self(3);
 
-    pub const OLDEST: Self = Self::V2;
+    pub const OLDEST: Self = Self::V3;
     pub const NEWEST: Self = Self::V3;
 }
 
@@ -52,6 +50,10 @@ pub enum Role {
 impl Role {
     pub fn is_parity(self) -> bool {
         self != Self::Model
+    }
+
+    pub fn size(self) -> Option<SizeId> {
+        if let Self::Parity(size) = self { Some(size) } else { None }
     }
 }
 
@@ -95,6 +97,11 @@ impl<S: Into<Arc<[f32]>>> From<S> for Output {
     }
 }
 
+/// One connection, as the end that dialled it knows it. A reconnection gets a new id, so stale events
+/// do no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
 /// Chosen by the frontend, and never used twice on one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
@@ -126,8 +133,6 @@ pub struct Job<I> {
     pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
-    /// Its input is suspected of harming servers, so no other job may run beside it.
-    pub alone: bool,
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
     pub keep: Option<Keep>,
@@ -135,19 +140,8 @@ pub struct Job<I> {
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self {
-            id,
-            bundle,
-            role,
-            input,
-            sent_at,
-            start_by,
-            patience,
-            extra,
-            alone,
-            heartbeat,
-            keep,
-        } = self;
+        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep } =
+            self;
         Job {
             id,
             bundle,
@@ -157,7 +151,6 @@ impl<I> Job<I> {
             start_by,
             patience,
             extra,
-            alone,
             heartbeat,
             keep,
         }
@@ -187,8 +180,6 @@ pub struct ToFrontend<O> {
 pub struct Load {
     /// Jobs running or queued for other frontends. Each frontend knows its own better.
     pub others: u16,
-    /// Whether it holds any of this frontend's. Release 0.1 does not say.
-    pub holds_yours: bool,
     /// The recent share of lane time spent on any job, in percent.
     pub busy_percent: u8,
     /// The recent share of lane time spent on redundant jobs, in percent.
@@ -196,7 +187,6 @@ pub struct Load {
     /// By how many percent a query slows when twice as many lanes are in use, roughly. Noise can
     /// make it negative.
     pub crowding_percent: i8,
-    /// Release 0.1 does not say.
     pub opening: Option<Opening>,
 }
 
@@ -214,8 +204,6 @@ pub struct Opening {
 pub enum Update<O> {
     /// What the server can run, sent again whenever that changes. A draining server lists no bundles.
     Serving {
-        /// What the server understands on this link.
-        version: Version,
         lanes: u16,
         bundles: Vec<Digest>,
     },
@@ -249,8 +237,6 @@ pub enum DropReason {
     NotServing,
     /// The model raised an error or gave NaN for this input.
     Failed,
-    /// The same, from a backend that there was no time to ask again, so it may be what is at fault.
-    FailedOnce,
     /// The model hung, or its backend died, while it had this input.
     Lost,
 }

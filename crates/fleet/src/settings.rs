@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tailcut_core::frontend::Config;
 
 use crate::Member;
 use crate::store::{Section, Store};
@@ -35,6 +36,8 @@ pub struct Defaults {
     /// `None` leaves it to each frontend.
     pub deadline_us: Option<u64>,
     pub min_confidence: f32,
+    /// The largest share of its answers that may be rebuilt for want of room.
+    pub most_rebuilt: Option<f32>,
 }
 
 /// Labels, racks and names of servers. A server that matches any of them holds the model, and so
@@ -43,6 +46,10 @@ pub struct Defaults {
 pub struct Placement(pub BTreeSet<String>);
 
 impl Defaults {
+    pub fn most_rebuilt(&self) -> f32 {
+        self.most_rebuilt.unwrap_or(Config::DEFAULT_MOST_REBUILT)
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         self.deadline_us.map(Duration::from_micros)
     }
@@ -100,10 +107,16 @@ impl Settings {
 
     /// Those that differ from a new model's, in words.
     pub fn summary(&self) -> Option<String> {
-        let Self { defaults: Defaults { deadline_us, min_confidence }, placement, .. } = self;
+        let Self {
+            defaults: Defaults { deadline_us, min_confidence, most_rebuilt },
+            placement,
+            ..
+        } = self;
         let parts = [
             deadline_us.map(|micros| format!("default deadline {} ms", micros as f64 / 1e3)),
             (*min_confidence > 0.0).then(|| format!("default min_confidence {min_confidence}")),
+            most_rebuilt
+                .map(|share| format!("at most {share} of answers rebuilt for want of room")),
             (!placement.is_everywhere()).then(|| format!("placed on {placement}")),
             self.moving_from.as_ref().map(|old| format!("still moving from {old}")),
         ];

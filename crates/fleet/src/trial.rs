@@ -128,7 +128,7 @@ impl Sum for Counts {
 
 impl Tally {
     fn count(&mut self, refusal: Option<Refusal>) {
-        let harmful = matches!(refusal, Some(Refusal::Quarantined | Refusal::Poison)).into();
+        let harmful = (refusal == Some(Refusal::Quarantined)).into();
         *self = self.plus(Self { all: 1, missed: refusal.is_some().into(), harmful });
     }
 

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Claim, Config, Policy, Ring, ServerInfo};
-use tailcut_core::protocol::{Job, JobId, Load, Tag, ToFrontend, ToServer, Update, Version};
+use tailcut_core::protocol::{Job, JobId, Load, Tag, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Role};
 use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request, Tracking};
 use tailcut_wire::{Link, LinkError};
@@ -74,10 +74,7 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
         link.send(&ToFrontend { load: Load::default(), update })?;
         link.flush()
     };
-    say(
-        &mut link,
-        Update::Serving { version: Version::NEWEST, lanes: 100, bundles: vec![bundle.digest()] },
-    )?;
+    say(&mut link, Update::Serving { lanes: 100, bundles: vec![bundle.digest()] })?;
     loop {
         let mut messages: Vec<ToServer<Bytes>> = Vec::new();
         link.receive(&mut [0; 4096], |message| messages.push(message))?;
@@ -159,11 +156,12 @@ impl Frontend {
         let data = vec![pixel; self.bundle.input_bytes(Role::Model)].into();
         Request {
             bundle: Arc::clone(&self.bundle),
-            input: Input::new(&self.bundle, data, Some("album".into()), pixel.into()),
+            input: Input::new(data, Some("album".into()), pixel.into()),
             deadline: Instant::now() + timeout,
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
+            most_rebuilt: Config::DEFAULT_MOST_REBUILT,
             trace_parent: None,
             tracking: None,
             opens_batch: None,

@@ -148,7 +148,6 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         sent_at: now(),
         start_by: now() + HOUR,
         extra: false,
-        alone: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
         keep: None,

@@ -62,7 +62,7 @@ impl Reason {
                 (Http::SERVICE_UNAVAILABLE, Code::Unavailable)
             }
             Self::Refused(Refusal::Deadline) => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
-            Self::Refused(Refusal::ModelFailed | Refusal::Poison) => {
+            Self::Refused(Refusal::ModelFailed) => {
                 (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition)
             }
             Self::Undecoded(refusal) => Self::Refused(refusal).statuses(),

@@ -4,7 +4,7 @@
 //! many bytes follow. So decoding allocates no more than it was sent.
 //!
 //! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
-//! written and read only `if version >= Version::V3`, and decodes to what the older release did
+//! written and read only `if version >= Version::V4`, say, and decodes to what the older release did
 //! without it. A new message names its first version in [`Encode::since`].
 
 use std::sync::Arc;
@@ -43,18 +43,12 @@ const HEARTBEAT: u8 = 6;
 const COLLECT: u8 = 20;
 const COLLECTED: u8 = 21;
 const RELOAD: u8 = 14;
-/// Only bundles of format 2 have other outputs, so a peer that predates this is never sent one.
 const DONE_WITH_OTHERS: u8 = 15;
+/// In place of a flag that only release 0.2 has a use for.
+const UNUSED: u8 = 0;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
-    fn since(&self) -> Version {
-        match self {
-            Self::Run(_) | Self::Cancel(_) => Version::OLDEST,
-            Self::Collect(_) | Self::Reload => Version::V3,
-        }
-    }
-
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -62,8 +56,6 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_slice(&job.bundle.0);
                 out.put_u8(match job.role {
                     Role::Model => 0,
-                    // Version 2 knows only bundles whose sizes are all the same computation.
-                    Role::Parity(_) if version < Version::V3 => 1,
                     Role::Parity(size) => size.0.saturating_add(1),
                 });
                 out.put_u64_le(job.sent_at.as_nanos());
@@ -74,13 +66,11 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 if let Some(heartbeat) = job.heartbeat {
                     put_duration(out, heartbeat);
                 }
-                if version >= Version::V3 {
-                    out.put_u8(job.alone.into());
-                    out.put_u8(job.keep.is_some().into());
-                    if let Some(Keep { tag, until }) = job.keep {
-                        out.put_slice(&tag.0);
-                        out.put_u64_le(until.as_nanos());
-                    }
+                out.put_u8(UNUSED);
+                out.put_u8(job.keep.is_some().into());
+                if let Some(Keep { tag, until }) = job.keep {
+                    out.put_slice(&tag.0);
+                    out.put_u64_le(until.as_nanos());
                 }
                 out.put_slice(job.input.as_ref());
             }
@@ -101,7 +91,7 @@ impl Decode for ToServer<Bytes> {
     /// Room for a 1,024 x 1,024 colour image in floats.
     const MAX_BYTES: usize = 16 << 20;
 
-    fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(_: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
         let message = match rest.try_get_u8()? {
             RUN => Self::Run(Job {
@@ -109,7 +99,6 @@ impl Decode for ToServer<Bytes> {
                 bundle: get_digest(rest)?,
                 role: match rest.try_get_u8()? {
                     0 => Role::Model,
-                    2.. if version < Version::V3 => return Err(LinkError::Malformed),
                     size => Role::Parity(SizeId(size - 1)),
                 },
                 sent_at: Time::from_nanos(rest.try_get_u64_le()?),
@@ -117,8 +106,7 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
-                alone: version >= Version::V3 && get_flag(rest)?,
-                keep: if version >= Version::V3 && get_flag(rest)? {
+                keep: if get_flag(rest).and_then(|_unused| get_flag(rest))? {
                     let tag = get_tag(rest)?;
                     Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })
                 } else {
@@ -126,8 +114,8 @@ impl Decode for ToServer<Bytes> {
                 },
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
-            COLLECT if version >= Version::V3 => Self::Collect(get_tag(rest)?),
-            RELOAD if version >= Version::V3 => Self::Reload,
+            COLLECT => Self::Collect(get_tag(rest)?),
+            RELOAD => Self::Reload,
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };
@@ -136,10 +124,10 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
-        put_load(out, &self.load, version);
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+        put_load(out, &self.load);
         match &self.update {
-            Update::Serving { lanes, bundles, version: _ } => {
+            Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
                 out.put_u16_le(*lanes);
                 out.extend(bundles.iter().flat_map(|bundle| bundle.0));
@@ -152,7 +140,6 @@ impl Encode for ToFrontend<Output> {
                 put_duration(out, *ran);
                 put_output(out, output);
             }
-            // It only ever answers a `Collect`, so the peer knows it.
             Update::Collected { tag, found } => {
                 out.put_u8(COLLECTED);
                 out.put_slice(&tag.0);
@@ -170,9 +157,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Busy => 0,
                     DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
-                    DropReason::Lost if version >= Version::V3 => 4,
-                    DropReason::FailedOnce if version >= Version::V3 => 5,
-                    DropReason::Failed | DropReason::FailedOnce | DropReason::Lost => 3,
+                    DropReason::Lost => 4,
+                    DropReason::Failed => 3,
                 });
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
@@ -184,12 +170,11 @@ impl Decode for ToFrontend<Output> {
     /// Room for a million scores.
     const MAX_BYTES: usize = 4 << 20;
 
-    fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(_: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = get_load(rest, version)?;
+        let load = get_load(rest)?;
         let update = match rest.try_get_u8()? {
             SERVING => Update::Serving {
-                version,
                 lanes: rest.try_get_u16_le()?,
                 bundles: get_chunks(rest).map(Digest).collect(),
             },
@@ -200,7 +185,7 @@ impl Decode for ToFrontend<Output> {
                 ran: get_duration(rest)?,
                 output: get_output(tag == DONE_WITH_OTHERS, rest)?,
             },
-            COLLECTED if version >= Version::V3 => Update::Collected {
+            COLLECTED => Update::Collected {
                 tag: get_tag(rest)?,
                 found: if get_flag(rest)? {
                     Some((get_digest(rest)?, get_output(get_flag(rest)?, rest)?))
@@ -214,9 +199,8 @@ impl Decode for ToFrontend<Output> {
                     0 => DropReason::Busy,
                     1 => DropReason::Cancelled,
                     2 => DropReason::NotServing,
-                    3 => DropReason::Failed,
-                    4 if version >= Version::V3 => DropReason::Lost,
-                    5 if version >= Version::V3 => DropReason::FailedOnce,
+                    3 | 5 => DropReason::Failed,
+                    4 => DropReason::Lost,
                     _ => return Err(LinkError::Malformed),
                 },
             },
@@ -244,38 +228,30 @@ fn get_tag(rest: &mut &[u8]) -> Result<Tag, LinkError> {
     Ok(Tag(rest.try_get_u128_le()?.to_le_bytes()))
 }
 
-fn put_load(out: &mut Vec<u8>, load: &Load, version: Version) {
+fn put_load(out: &mut Vec<u8>, load: &Load) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
-    if version >= Version::V3 {
-        out.put_u8(load.holds_yours.into());
-        out.put_i8(load.crowding_percent);
-        out.put_u8(load.opening.is_some().into());
-        if let Some(Opening { wait, room, is_batch }) = load.opening {
-            put_duration(out, wait);
-            out.put_u16_le(room);
-            out.put_u8(is_batch.into());
-        }
+    out.put_u8(UNUSED);
+    out.put_i8(load.crowding_percent);
+    out.put_u8(load.opening.is_some().into());
+    if let Some(Opening { wait, room, is_batch }) = load.opening {
+        put_duration(out, wait);
+        out.put_u16_le(room);
+        out.put_u8(is_batch.into());
     }
 }
 
-fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
-    let mut load = Load {
-        others: rest.try_get_u16_le()?,
-        busy_percent: rest.try_get_u8()?,
-        extra_percent: rest.try_get_u8()?,
-        ..Load::default()
-    };
-    if version >= Version::V3 {
-        load.holds_yours = get_flag(rest)?;
-        load.crowding_percent = rest.try_get_i8()?;
-        if get_flag(rest)? {
-            let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
-            load.opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
-        }
+fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
+    let others = rest.try_get_u16_le()?;
+    let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
+    let (_unused, crowding_percent) = (get_flag(rest)?, rest.try_get_i8()?);
+    let mut opening = None;
+    if get_flag(rest)? {
+        let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
+        opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
     }
-    Ok(load)
+    Ok(Load { others, busy_percent, extra_percent, crowding_percent, opening })
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {

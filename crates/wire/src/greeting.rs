@@ -4,10 +4,6 @@
 //! server:    "tailcut", its oldest version, then an offer frame with its newest
 //! frontend:  "tailcut", the newest version that both speak
 //! ```
-//!
-//! Release 0.1 knows nothing of this. It greets with version 2 at once, and hangs up on any other
-//! greeting or any frame that it does not know. So the offer is shaped like a heartbeat, which it
-//! ignores, and a server whose first frame is no offer speaks only the version that it greeted with.
 
 use std::ops::RangeInclusive;
 

@@ -88,7 +88,6 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
-            alone: !extra,
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
             keep: keep.map(|(tag, until)| Keep { tag, until: Time::from_nanos(until) }),
@@ -106,11 +105,8 @@ fn reply() -> impl Strategy<Value = Reply> {
     let digest = || any::<[u8; 32]>().prop_map(Digest);
     let job = || any::<u64>().prop_map(JobId);
     let update = prop_oneof![
-        (any::<u16>(), vec(digest(), 0..4)).prop_map(|(lanes, bundles)| Update::Serving {
-            version: Version::NEWEST,
-            lanes,
-            bundles
-        }),
+        (any::<u16>(), vec(digest(), 0..4))
+            .prop_map(|(lanes, bundles)| Update::Serving { lanes, bundles }),
         (job(), digest(), output(), duration(), duration()).prop_map(
             |(job, bundle, output, queued, ran)| Update::Done { job, bundle, output, queued, ran }
         ),
@@ -128,7 +124,6 @@ fn reply() -> impl Strategy<Value = Reply> {
     let load = (any::<(u16, u8, u8, i8)>(), prop::option::of(opening)).prop_map(
         |((others, busy_percent, extra_percent, crowding_percent), opening)| Load {
             others,
-            holds_yours: others % 2 == 0,
             busy_percent,
             extra_percent,
             crowding_percent,
@@ -179,7 +174,10 @@ proptest! {
             if let Ok(message) = M::decode(version, frame) {
                 let mut again = Vec::new();
                 message.encode(version, &mut again);
-                assert_eq!(again, frame);
+                // But for what only release 0.2 sends: one flag, and one reason for a failure.
+                let changed = Vec::from_iter(frame.iter().zip(&again).filter(|(was, is)| was != is));
+                assert_eq!(again.len(), frame.len());
+                assert!(matches!(changed[..], [] | [(1, 0)] | [(5, 3)] | [(1, 0), (5, 3)]), "{changed:?}");
             }
         }
         for length in 0..=frame.len() {

@@ -31,7 +31,6 @@ fn megabyte(id: u64) -> Request {
         sent_at: Time::ZERO,
         start_by: Time::ZERO,
         extra: false,
-        alone: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
         keep: None,

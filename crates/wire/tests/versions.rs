@@ -1,10 +1,10 @@
-//! Release 0.1's bytes, written out by hand. If a change breaks these tests, it breaks upgrades:
+//! Release 0.2's bytes, written out by hand. If a change breaks these tests, it breaks upgrades:
 //! mend the codec, and leave the bytes alone.
 
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update, Version};
+use tailcut_core::protocol::{DropReason, JobId, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Digest, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
 
@@ -12,32 +12,34 @@ type Request = ToServer<Bytes>;
 type Reply = ToFrontend<Output>;
 
 const DIGEST: &str = "abababababababababababababababababababababababababababababababab";
-const SERVING: &str = "0100 02 03  03 0400 DIGEST";
+const SERVING: &str = "LOAD  03 0400 DIGEST";
 const CANCEL: &str = "02 0700000000000000";
-const HEARTBEAT: &str = "0100 02 03  06";
+const HEARTBEAT: &str = "LOAD  06";
+const LOAD: &str = "0100 02 03 00 fc 01 0500000000000000 0600 01";
+const OFFER: &str = "0300 00 00  06";
 
 fn hex(text: &str) -> Vec<u8> {
-    let digits = text.replace("DIGEST", DIGEST).replace(' ', "");
+    let digits = text.replace("DIGEST", DIGEST).replace("LOAD", LOAD).replace(' ', "");
     let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
     (0..digits.len()).step_by(2).map(byte).collect()
 }
 
-/// Decodes version 2's bytes, and checks that they encode as they were.
+/// Decodes version 3's bytes, and checks that they encode as they were.
 fn old<M: Decode + Encode>(text: &str) -> M {
-    let (message, mut again) = (M::decode(Version::V2, &hex(text)).unwrap(), Vec::new());
-    message.encode(Version::V2, &mut again);
+    let (message, mut again) = (M::decode(Version::V3, &hex(text)).unwrap(), Vec::new());
+    message.encode(Version::V3, &mut again);
     assert_eq!(again, hex(text));
     message
 }
 
 #[test]
-fn requests_keep_their_version_2_bytes() {
+fn requests_keep_their_version_3_bytes() {
     let times = "0100000000000000 0200000000000000 0300000000000000";
     let run = |role, tail| match old(&format!("01 0700000000000000 DIGEST {role} {times} {tail}")) {
         Request::Run(job) => job,
         other => panic!("{other:?}"),
     };
-    let job = run("00", "00 00 0809");
+    let job = run("00", "00 00 00 00 0809");
     assert_eq!((job.id, job.bundle, job.role), (JobId(7), Digest([0xab; 32]), Role::Model));
     assert_eq!(
         (job.sent_at.as_nanos(), job.start_by.as_nanos(), job.patience.as_nanos()),
@@ -45,38 +47,48 @@ fn requests_keep_their_version_2_bytes() {
     );
     assert_eq!((job.extra, job.heartbeat, &job.input[..]), (false, None, &[8, 9][..]));
 
-    let job = run("01", "01 01 0400000000000000 0809");
-    assert!(job.role != Role::Model && job.extra);
+    let job = run(
+        "04",
+        &format!("01 01 0400000000000000 00 01 {} 0500000000000000 0809", "cd".repeat(16)),
+    );
+    assert!(
+        job.role == Role::Parity(SizeId(3)) && job.extra && job.keep.unwrap().until.as_nanos() == 5
+    );
     assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
 
-    let mut bytes = Vec::new();
-    Request::Run(Job { role: Role::Parity(SizeId(3)), ..job.clone() })
-        .encode(Version::V2, &mut bytes);
-    assert_eq!(Request::decode(Version::V2, &bytes).unwrap(), Request::Run(job));
+    // Release 0.2 could ask for a job to run alone.
+    let alone = hex(&format!("01 0700000000000000 DIGEST 00 {times} 00 00 01 00 0809"));
+    assert!(
+        matches!(Request::decode(Version::V3, &alone), Ok(Request::Run(job)) if job.input[..] == [8, 9])
+    );
 }
 
 #[test]
-fn replies_keep_their_version_2_bytes() {
+fn replies_keep_their_version_3_bytes() {
     let Reply { load, update, .. } = old(SERVING);
     assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));
-    assert!(matches!(update, Update::Serving { version: Version::V2, lanes: 4, bundles, .. }
+    assert!(matches!(update, Update::Serving { lanes: 4, bundles, .. }
         if bundles == [Digest([0xab; 32])]));
 
-    let done = "0100 02 03  04 0700000000000000 DIGEST 0500000000000000 0600000000000000 0000803f";
+    let done = "LOAD  04 0700000000000000 DIGEST 0500000000000000 0600000000000000 0000803f";
     assert!(
         matches!(old::<Reply>(done).update, Update::Done { job: JobId(7), output, queued, ran, .. }
         if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
     );
 
-    use DropReason::{Busy, Cancelled, Failed, NotServing};
-    for (byte, reason) in [Busy, Cancelled, NotServing, Failed].into_iter().enumerate() {
-        let dropped: Reply = old(&format!("0100 02 03  05 0700000000000000 0{byte}"));
+    use DropReason::{Busy, Cancelled, Failed, Lost, NotServing};
+    for (byte, reason) in [Busy, Cancelled, NotServing, Failed, Lost].into_iter().enumerate() {
+        let dropped: Reply = old(&format!("LOAD  05 0700000000000000 0{byte}"));
         assert!(
             matches!(dropped.update, Update::Dropped { job: JobId(7), why, .. } if why == reason)
         );
     }
     old::<Reply>(HEARTBEAT);
+
+    // Release 0.2 could say that it held our jobs, and that a failure was not confirmed.
+    let unsure = Reply::decode(Version::V3, &hex("0100 02 03 01 00 00  05 0700000000000000 05"));
+    assert_eq!(unsure.unwrap().update, Update::Dropped { job: JobId(7), why: Failed });
 }
 
 /// A peer that says its script a byte at a time, and then waits.
@@ -129,19 +141,18 @@ fn converse<M: Decode>(
 }
 
 #[test]
-fn a_frontend_speaks_version_2_to_a_server_that_makes_no_offer() {
+fn a_frontend_speaks_version_3_to_a_server_of_release_0_2() {
     let (heard, wrote) =
-        converse::<Reply>(Link::dialled, said(2, &[SERVING]), old::<Request>(CANCEL)).unwrap();
-    assert_eq!((heard, wrote), (vec![old(SERVING)], said(2, &[CANCEL])));
+        converse::<Reply>(Link::dialled, said(2, &[OFFER, SERVING]), old::<Request>(CANCEL))
+            .unwrap();
+    assert_eq!((heard, wrote), (vec![old(SERVING)], said(3, &[CANCEL])));
 }
 
 #[test]
-fn a_server_says_nothing_to_an_old_frontend_that_it_cannot_read() {
-    let offer = format!("0{}00 00 00  06", Version::NEWEST.0);
-    old::<Reply>(&offer);
+fn a_server_speaks_version_3_to_a_frontend_of_release_0_2() {
     let (_, wrote) =
-        converse::<Request>(Link::accepted, said(2, &[]), old::<Reply>(SERVING)).unwrap();
-    assert_eq!(wrote, said(2, &[&offer, SERVING]));
+        converse::<Request>(Link::accepted, said(3, &[]), old::<Reply>(SERVING)).unwrap();
+    assert_eq!(wrote, said(3, &[OFFER, SERVING]));
 }
 
 #[test]
@@ -156,8 +167,8 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
     let ends = [
         converse::<Reply>(Link::dialled, said(98, &["6300 00 00  06"]), old::<Request>(CANCEL))
             .err(),
-        converse::<Reply>(Link::dialled, said(1, &[SERVING]), old::<Request>(CANCEL)).err(),
-        converse::<Request>(Link::accepted, said(1, &[]), old::<Reply>(HEARTBEAT)).err(),
+        converse::<Reply>(Link::dialled, said(2, &[SERVING]), old::<Request>(CANCEL)).err(),
+        converse::<Request>(Link::accepted, said(2, &[]), old::<Reply>(HEARTBEAT)).err(),
     ];
     for end in ends {
         assert!(end.unwrap().to_string().contains("one release at a time"));
@@ -169,12 +180,12 @@ fn a_message_that_the_peer_is_too_old_for_is_left_out() {
     struct Novelty;
     impl Encode for Novelty {
         fn since(&self) -> Version {
-            Version::V3
+            Version(Version::NEWEST.0 + 1)
         }
         fn encode(&self, _: Version, out: &mut Vec<u8>) {
             out.push(99);
         }
     }
-    let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[SERVING]), Novelty).unwrap();
-    assert_eq!(wrote, said(2, &[]));
+    let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER, SERVING]), Novelty).unwrap();
+    assert_eq!(wrote, said(3, &[]));
 }

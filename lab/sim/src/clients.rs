@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tailcut_core::frontend::{Answer, Refusal};
+use tailcut_core::frontend::{Answer, Miss, Refusal};
 use tailcut_workload::{Arrivals, Ending, Tally, Workload};
 
 use crate::frontends::Accepted;
+use crate::poison;
 use crate::symbols::{Symbol, SymbolCode, digest_of, image_of, query_of};
 use crate::world::{Event, START, World};
 
@@ -57,8 +58,7 @@ impl World<'_> {
         let request =
             Request { home, due: self.elapsed(), input: query_of(image, self.rng.random()) };
         if !self.proxies.is_empty() {
-            self.call_proxy(request);
-            return self.schedule_next_query(home);
+            return self.call_proxy(request);
         }
         let count = self.frontends.len();
         let ready = |index: &usize| {
@@ -68,14 +68,13 @@ impl World<'_> {
         let from = if ready(&home) { home } else { request.input as usize % count };
         let frontend = (from..count).chain(0..from).find(ready).unwrap_or(home);
         self.agenda.add(self.now + HOP, Event::Request { frontend, request });
-        self.schedule_next_query(home);
     }
 
     pub fn take_response(
         &mut self,
         frontend: usize,
         input: u64,
-        outcome: Result<Answer<SymbolCode>, Refusal>,
+        outcome: Result<Answer<SymbolCode>, Miss>,
     ) {
         let Some(Accepted { request, version, proxy_call }) =
             self.frontends[frontend].accepted.remove(&input)
@@ -90,9 +89,14 @@ impl World<'_> {
         {
             self.violation(frontend, "responded after the deadline");
         }
-        let refusal = outcome.as_ref().err().copied();
-        let is_poison = self.settings.poison == Some(image_of(input));
-        if refusal == Some(Refusal::ModelFailed) || refusal == Some(Refusal::Poison) && !is_poison {
+        let refusal = outcome.as_ref().err().map(|miss| miss.refusal);
+        if let (Err(miss), true) = (&outcome, self.clients.tally.measures(request.due)) {
+            *self.counters.refused_by.entry(miss.cause.name()).or_default() += 1;
+        }
+        if refusal == Some(Refusal::Quarantined) && image_of(input) != poison::IMAGE {
+            self.counters.last_wrongly_quarantined = Some(self.elapsed());
+        }
+        if refusal == Some(Refusal::ModelFailed) {
             self.violation(frontend, "blamed an input that is harmless");
         }
         let ending = outcome.map_or(Ending::Refused, |answer| {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Code;
-use tailcut_core::frontend::Policy;
-use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, table};
+use tailcut_core::frontend::{Config, Policy};
+use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, share, table};
 
 use crate::{Settings, simulate};
 
@@ -50,6 +50,9 @@ pub struct Assumptions {
     /// The mean of a random extra delay on each message.
     #[arg(long, value_name = "MS", default_value = "0.05", value_parser = milliseconds)]
     jitter_ms: Duration,
+    /// The largest share of answers that may be rebuilt because no server has room for the model itself.
+    #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_MOST_REBUILT, value_parser = share)]
+    most_rebuilt: f32,
     /// Assume that a running inference can be aborted, which frees its lane.
     #[arg(long)]
     abortable: bool,
@@ -121,6 +124,7 @@ impl Assumptions {
             sizes: bundle.sizes().iter().copied().zip(jobs).collect(),
             round_trip: self.round_trip_ms,
             jitter: self.jitter_ms,
+            most_rebuilt: self.most_rebuilt,
             abortable: self.abortable,
             repeat_images: self.repeat_images,
             poison: None,

@@ -61,7 +61,9 @@ impl World<'_> {
             Event::Rollout(node) => ([Some(node), None], node),
             Event::Finished { server, .. } => ([None; 2], Node::Server(server)),
             Event::Tick(node) | Event::Boot(node) => ([None; 2], node),
-            Event::Due { .. } | Event::ProxyTick(_) | Event::Fault(..) => return None,
+            Event::Due { .. } | Event::Poison(_) | Event::ProxyTick(_) | Event::Fault(..) => {
+                return None;
+            }
         };
         let cut = crosses.into_iter().flatten().find(|&node| self.condition(node).cut);
         cut.or_else(|| self.condition(reaches).paused.then_some(reaches))

@@ -91,6 +91,7 @@ impl World<'_> {
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
+            most_rebuilt: self.settings.most_rebuilt,
         };
         node.accepted.insert(request.input, Accepted { request, version, proxy_call });
         self.tell_frontend(index, Event::Query(query))
@@ -119,7 +120,7 @@ impl World<'_> {
                     self.connections.push(Connection::new(index, link, server));
                     self.transmit(self.connections.len() - 1, Packet::Open);
                 }
-                Action::CrossedFloor(_) | Action::Convicted { .. } => {}
+                Action::CrossedFloor(_) | Action::Differed { .. } => {}
                 Action::Share(suspects) => {
                     self.frontends[index].suspects = suspects;
                     for other in (0..self.frontends.len()).filter(|&other| other != index) {

@@ -10,6 +10,7 @@ mod faults;
 mod frontends;
 mod network;
 pub mod plan;
+mod poison;
 mod proxies;
 pub mod random;
 mod rollout;
@@ -17,8 +18,10 @@ mod servers;
 mod symbols;
 mod world;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use poison::{Harm, Poison};
 use serde::Serialize;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
@@ -39,12 +42,13 @@ pub struct Settings {
     pub round_trip: Duration,
     /// The mean of an exponential extra delay on each message.
     pub jitter: Duration,
+    /// The largest share of answers that may be rebuilt for want of room.
+    pub most_rebuilt: f32,
     /// Whether cancelling a job also stops it once it has started.
     pub abortable: bool,
     /// Whether queries of one image have the same input. Real uploads never do.
     pub repeat_images: bool,
-    /// The image, by its rank in popularity, that crashes the model.
-    pub poison: Option<u32>,
+    pub poison: Option<Poison>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -53,6 +57,10 @@ pub struct Report {
     pub summary: Summary,
     /// Messages that only said that a server was alive, per query offered.
     pub health_messages: f64,
+    /// Jobs sent, and so copies of an input on the network, per query offered.
+    pub jobs: f64,
+    /// What the frontends gave as the causes of their refusals.
+    pub refused_by: BTreeMap<&'static str, u64>,
     /// All messages between frontends and servers, per query offered.
     pub messages: f64,
     /// With tailcut's client: its pings, and the calls that it sent again with a receipt and
@@ -62,8 +70,12 @@ pub struct Report {
     pub resent: f64,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
+    /// When a server took the poison.
     #[serde(skip)]
-    pub poisoned_servers: usize,
+    pub poisonings: Vec<Duration>,
+    /// The last time that any other input was refused as `quarantined`.
+    #[serde(skip)]
+    pub last_wrongly_quarantined: Option<Duration>,
     /// The first few broken promises, in words.
     pub violation_examples: Vec<String>,
 }

@@ -54,6 +54,7 @@ impl World<'_> {
             let heartbeat =
                 matches!(packet, Packet::ToFrontend(ToFrontend { update: Update::Heartbeat, .. }));
             self.counters.messages += 1;
+            self.counters.jobs += u64::from(matches!(packet, Packet::ToServer(ToServer::Run(_))));
             self.counters.heartbeats += u64::from(heartbeat);
         }
         let legs = if matches!(packet, Packet::Open) { LEGS_TO_OPEN } else { 1 };

@@ -38,6 +38,8 @@ struct Started {
     lane: usize,
     job: Job,
     result: Outcome,
+    /// How long it takes if it has poison in it.
+    harm: Option<Duration>,
 }
 
 impl World<'_> {
@@ -78,12 +80,10 @@ impl World<'_> {
                         Role::Model => Job::Query,
                         Role::Parity(size) => self.settings.sizes[size.index()].1,
                     };
-                    let mut result = Ok((bundle, input.infer(bundle)));
-                    if role == Role::Model && self.settings.poison == Some(input.image()) {
-                        self.counters.poisoned.insert(index);
-                        result = Err(DropReason::Lost);
-                    }
-                    batch.push(Started { lane, job, result });
+                    let harm = input.has_poison().then(|| self.harm(index));
+                    let result =
+                        harm.map_or(Ok((bundle, input.infer(bundle))), |_| Err(DropReason::Lost));
+                    batch.push(Started { lane, job, result, harm });
                     if !self.workload.service.batches {
                         self.start_together(index, &mut batch);
                     }
@@ -103,6 +103,7 @@ impl World<'_> {
         let lanes_in_use = node.lanes.iter().flatten().count() + jobs.len();
         let slowdown = node.condition.slowdown.unwrap_or(1.0);
         let time = self.workload.service.time(&jobs, lanes_in_use, slowdown, &mut self.rng);
+        let time = batch.iter().find_map(|started| started.harm).unwrap_or(time);
         if is_measuring {
             self.counters.spent.add(&jobs, time);
         }

@@ -6,9 +6,9 @@
 
 use std::rc::Rc;
 
-use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId};
+use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
-use crate::Settings;
+use crate::{Settings, poison};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Symbol {
@@ -19,8 +19,12 @@ pub enum Symbol {
 
 /// A query's highest bits say which image it is.
 const IMAGE_SHIFT: u32 = 48;
+/// The poison has more bits that are fixed, so that no sum of queries passes for it.
+const POISON_SHIFT: u32 = 24;
 
 pub fn query_of(image: u32, random: u64) -> u64 {
+    let random =
+        if image == poison::IMAGE { random >> (IMAGE_SHIFT - POISON_SHIFT) } else { random };
     u64::from(image) << IMAGE_SHIFT | random >> (64 - IMAGE_SHIFT)
 }
 
@@ -29,8 +33,14 @@ pub fn image_of(query: u64) -> u32 {
 }
 
 impl Symbol {
-    pub fn image(&self) -> u32 {
-        image_of(sum([self].into_iter()))
+    /// Whether it is that input, or keeps it apart from the others of its group.
+    pub fn has_poison(&self) -> bool {
+        match self {
+            Self::One(value) => {
+                *value >> POISON_SHIFT == query_of(poison::IMAGE, 0) >> POISON_SHIFT
+            }
+            Self::Slots(slots) => slots.iter().any(Self::has_poison),
+        }
     }
 
     /// What either of a bundle's models gives for this input.
@@ -86,7 +96,8 @@ impl SymbolCode {
 
     /// What a frontend would tell this input from others by.
     fn identity(&self, input: &Symbol) -> u64 {
-        if self.repeat_images { input.image().into() } else { sum([input].into_iter()) }
+        let query = sum([input].into_iter());
+        if self.repeat_images || input.has_poison() { image_of(query).into() } else { query }
     }
 }
 
@@ -130,14 +141,8 @@ impl Code for SymbolCode {
         f32::from(a != b)
     }
 
-    fn sample(&self, input: &Symbol) -> u64 {
-        self.identity(input) ^ version_of(self.digest) << 32
-    }
-
-    fn hash(&self, input: &Symbol) -> Digest {
-        let mut hash = self.digest;
-        hash.0[8..16].copy_from_slice(&self.identity(input).to_le_bytes());
-        hash
+    fn fingerprint(&self, input: &Symbol) -> Fingerprint {
+        Fingerprint::new(self.identity(input) ^ version_of(self.digest) << 32)
     }
 
     fn encode(&self, _: SizeId, members: &[Symbol]) -> Symbol {

@@ -1,6 +1,6 @@
 //! The simulated cluster, and the loop that moves it through time.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ pub enum Event {
         message: Relayed,
     },
     ProxyTick(usize),
+    /// The poison is due, having been sent this many times.
+    Poison(usize),
     /// `job` tells this inference from a later one on its lane, after an abort or a restart.
     Finished {
         server: usize,
@@ -60,9 +62,12 @@ pub enum Event {
 #[derive(Default)]
 pub struct Counters {
     pub spent: Spent,
-    pub poisoned: BTreeSet<usize>,
+    pub poisonings: Vec<Duration>,
+    pub last_wrongly_quarantined: Option<Duration>,
     pub heartbeats: u64,
     pub messages: u64,
+    pub jobs: u64,
+    pub refused_by: BTreeMap<&'static str, u64>,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
 }
@@ -127,6 +132,7 @@ impl<'a> World<'a> {
             self.start_proxies();
         }
         (0..self.frontends.len()).for_each(|frontend| self.schedule_next_query(frontend));
+        self.agenda.add(START, Event::Poison(0));
 
         let end = START + self.workload.end() + 2 * self.workload.deadline();
         while let Some((at, event)) = self.agenda.pop().filter(|(at, _)| *at <= end) {
@@ -145,7 +151,11 @@ impl<'a> World<'a> {
             return None;
         }
         match event {
-            Event::Due { home, image } => self.send_query(home, image),
+            Event::Due { home, image } => {
+                self.send_query(home, image);
+                self.schedule_next_query(home);
+            }
+            Event::Poison(turn) => self.send_poison(turn),
             Event::Suspects(frontend) => return self.read_suspects(frontend),
             Event::Request { frontend, request } => return self.take_request(frontend, request),
             Event::Packet { connection, packet } => return self.receive(connection, packet),
@@ -216,12 +226,15 @@ impl<'a> World<'a> {
                 / all().map(|it| it.calls).sum::<u64>().max(1) as f64
         };
         Report {
-            poisoned_servers: self.counters.poisoned.len(),
             pings: per_call(|stats| stats.pings),
             collected: per_call(|stats| stats.collected),
             resent: per_call(|stats| stats.resent),
             health_messages: summary.counts.per_query(self.counters.heartbeats as f64),
             messages: summary.counts.per_query(self.counters.messages as f64),
+            jobs: summary.counts.per_query(self.counters.jobs as f64),
+            refused_by: self.counters.refused_by,
+            poisonings: self.counters.poisonings,
+            last_wrongly_quarantined: self.counters.last_wrongly_quarantined,
             most_frontend_links: self.counters.most_frontend_links,
             most_server_links: self.counters.most_server_links,
             violation_examples: self.clients.violation_examples,

@@ -11,10 +11,14 @@ use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
-use tailcut_sim::{Report, Settings, simulate};
+use tailcut_sim::{Harm, Poison, Report, Settings, simulate};
 use tailcut_workload::{Client, Job, Workload};
 
 const SCHEDULES: u64 = 400;
+/// From this seed on, servers are CPUs, slow down as they fill, or run batches.
+const FIRST_WITH_OTHER_HARDWARE: u64 = 1000;
+const OTHER_HARDWARE: [&str; 3] =
+    ["fixed_share = 0.1", "fixed_share = 0.1, crowding = 0.5", "fixed_share = 0.5, batches = true"];
 /// Faults and rollouts are over by 6 s, and by the last second the fleet must have recovered.
 const DURATION_S: u64 = 11;
 
@@ -26,13 +30,16 @@ fn scenario(seed: u64) -> (String, Settings) {
     let rng = &mut Pcg64Mcg::seed_from_u64(seed);
     let (servers, frontends) = (rng.random_range(1..=24), rng.random_range(1..=5));
     let (lanes, median_ms) = (pick(rng, &[1, 2, 10]), pick(rng, &[3.0, 20.0, 32.0, 40.0]));
+    let hardware = seed
+        .checked_sub(FIRST_WITH_OTHER_HARDWARE)
+        .map_or("fixed_share = 1.0", |it| OTHER_HARDWARE[it as usize % 3]);
     let capacity = f64::from(servers * lanes) * 1000.0 / median_ms;
     let [busy, calm] =
         [pick(rng, &[0.05, 0.6, 0.9, 2.0]), 0.3].map(|load| (load * capacity).min(2500.0));
     let mut text = format!(
         "seed = {seed}\nduration_s = {DURATION_S}\nwarmup_s = 0.2\ndeadline_ms = 60\n\
          fleet = {{ servers = {servers}, spare = 0.25, frontends = {frontends}, racks = {} }}\n\
-         service = {{ lanes = {lanes}, median_ms = {median_ms:?}, sigma = 0.1 }}\n\
+         service = {{ lanes = {lanes}, median_ms = {median_ms:?}, sigma = 0.1, {hardware} }}\n\
          [traffic]\nqps = [[0, {busy:.1}], [6, {busy:.1}], [6.1, {calm:.1}]]\nfrontend_zipf = {}\n\
          [[faults]]\nkind = 'stalls'\nshare = {}\nmedian_ms = {}\nsigma = 0.8\nfor_s = 6\n",
         rng.random_range(1..=servers.min(8)),
@@ -60,8 +67,10 @@ fn scenario(seed: u64) -> (String, Settings) {
     }
 
     let group_size = pick(rng, &[2, 3, 4, 9]);
-    let job = Job::Parity { size: 1.0, measured_cost: 1.0 };
-    let size = |members| (ParitySize { members, time: 1.0, agreement: 0.9 }, job);
+    let size = |members| {
+        let job = Job::Parity { size: members as f64 / group_size as f64, measured_cost: 1.0 };
+        (ParitySize { members, time: 1.0, agreement: 0.9 }, job)
+    };
     let settings = Settings {
         policy: if rng.random_bool(0.5) { Policy::Auto } else { pick(rng, &Policy::ALL) },
         group_size,
@@ -71,7 +80,8 @@ fn scenario(seed: u64) -> (String, Settings) {
         round_trip: Duration::from_micros(pick(rng, &[0, 200, 2300])),
         jitter: Duration::from_micros(pick(rng, &[0, 50, 500])),
         abortable: rng.random_bool(0.2),
-        repeat_images: true,
+        repeat_images: false,
+        most_rebuilt: if seed.is_multiple_of(3) { 1.0 } else { 0.05 },
         poison: None,
         client: Client::Stock,
     };
@@ -83,15 +93,30 @@ fn play(seed: u64, client: Client) -> Report {
     simulate(&text.parse().unwrap(), &Settings { client, ..settings })
 }
 
-fn complaint(report: &Report) -> Option<String> {
-    let last = report.summary.seconds.last().unwrap();
+fn complaint(text: &str, settings: &Settings) -> Option<String> {
+    let mut workload: Workload = text.parse().unwrap();
+    let report = simulate(&workload, settings);
     if report.summary.violations > 0 {
-        Some(report.violation_examples.join("\n"))
-    } else if last.offered >= 200 && last.missed() > 0.1 {
-        Some(format!("it never recovered: the last second was {last:?}"))
-    } else {
-        None
+        return Some(report.violation_examples.join("\n"));
     }
+    let last = report.summary.seconds.last().unwrap();
+    if last.missed() <= 0.1 {
+        return None;
+    } else if last.offered >= 200 && workload.service.crowding == 0.0 {
+        return Some(format!("it never recovered: the last second was {last:?}"));
+    }
+    // A small or crowded fleet can miss that much with no faults at all. So it plays on until it has
+    // had enough queries to tell, and is held to what it would have missed of them with none.
+    workload.duration_s += 400.0 / workload.traffic.qps.last().unwrap().1;
+    let faulty = simulate(&workload, settings);
+    workload.faults.clear();
+    let [(missed, offered), (calm, _)] = [faulty, simulate(&workload, settings)].map(|report| {
+        let last = report.summary.seconds.iter().skip(DURATION_S as usize - 1);
+        last.fold((0, 0), |sum, it| (sum.0 + it.refused + it.late + it.broken, sum.1 + it.offered))
+    });
+    (missed > calm + offered / 10).then(|| {
+        format!("it never recovered: it missed {missed} of the last {offered}, and {calm} with no faults")
+    })
 }
 
 #[test]
@@ -105,23 +130,32 @@ fn the_promises_hold_across_frontends() {
 }
 
 #[test]
-fn the_promises_hold_when_every_input_is_new() {
+fn the_promises_hold_when_inputs_repeat() {
     (2 * SCHEDULES..2 * SCHEDULES + 100).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        let settings = Settings { repeat_images: false, ..settings };
-        assert_eq!(complaint(&simulate(&text.parse().unwrap(), &settings)), None, "seed {seed}");
+        // An input that was on three lost servers is refused for 10 s.
+        let text = text.replace(
+            &format!("duration_s = {DURATION_S}"),
+            &format!("duration_s = {}", DURATION_S + 10),
+        );
+        assert_eq!(
+            complaint(&text, &Settings { repeat_images: true, ..settings }),
+            None,
+            "seed {seed}"
+        );
     });
 }
 
 fn check_every_schedule(client: Client) {
     let replay = std::env::var("TAILCUT_SEED").ok().map(|seed| seed.parse().unwrap());
-    let seeds = replay.map_or(0..SCHEDULES, |seed| seed..seed + 1);
+    let others = FIRST_WITH_OTHER_HARDWARE..FIRST_WITH_OTHER_HARDWARE + SCHEDULES * 3 / 4;
+    let seeds = replay.map_or_else(|| (0..SCHEDULES).chain(others).collect(), |seed| vec![seed]);
     let failure = |seed| {
         let panicked = |_| Some("it panicked".to_owned());
-        let why =
-            std::panic::catch_unwind(|| complaint(&play(seed, client))).unwrap_or_else(panicked)?;
         let (text, settings) = scenario(seed);
         let settings = Settings { client, ..settings };
+        let why =
+            std::panic::catch_unwind(|| complaint(&text, &settings)).unwrap_or_else(panicked)?;
         Some(format!("replay with TAILCUT_SEED={seed}: {why}\n{settings:?}\n{text}"))
     };
     let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
@@ -129,19 +163,12 @@ fn check_every_schedule(client: Client) {
 }
 
 #[test]
-fn a_poison_input_reaches_few_servers_and_no_other_is_blamed() {
+fn the_promises_hold_while_poison_is_sent() {
     (SCHEDULES..SCHEDULES + 60).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        // About one query in 200.
-        let settings = Settings { poison: Some(20), ..settings };
-        let mut workload: Workload = text.parse().unwrap();
-        assert_eq!(complaint(&simulate(&workload, &settings)), None, "seed {seed}");
-
-        // A frontend that is restarted may have forgotten, and a server that is cut off does not count.
-        workload.faults.clear();
-        workload.rollouts.clear();
-        let reached = simulate(&workload, &settings).poisoned_servers;
-        assert!(reached <= (2 * workload.fleet.frontends).min(7), "seed {seed}: {reached}");
+        let poison = Some(Poison { harm: Harm::CrashesModel, every: Duration::from_secs(1) });
+        let report = simulate(&text.parse().unwrap(), &Settings { poison, ..settings });
+        assert_eq!(report.violation_examples, [""; 0], "seed {seed}");
     });
 }
 

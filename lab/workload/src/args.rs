@@ -29,6 +29,14 @@ impl WorkloadArgs {
     }
 }
 
+/// Parses a flag that takes a share.
+pub fn share(text: &str) -> Result<f32, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|it| (0.0..=1.0).contains(it))
+        .ok_or("give a share from 0 to 1, such as 0.05")
+}
+
 impl Workload {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, WorkloadError> {
         Self::load_with(path, &[]).map(|(workload, _)| workload)

@@ -18,7 +18,7 @@ mod tally;
 mod validate;
 mod work_log;
 
-pub use args::WorkloadArgs;
+pub use args::{WorkloadArgs, share};
 pub use arrivals::{Arrival, Arrivals};
 pub use client::Client;
 pub use file::{Count, Fault, FaultKind, Fleet, Rollout, Target, Traffic, Workload, WorkloadError};

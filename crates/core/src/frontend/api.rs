@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use super::{Claim, Ring, ServerInfo, Suspect, Tenant, VersionStatus};
-use crate::protocol::{ToFrontend, ToServer};
+use super::collection::Claim;
+use super::servers::{Disconnect, Ring, ServerInfo};
+use super::status::VersionStatus;
+use super::tenants::Tenant;
+use super::trust::Suspect;
+use crate::protocol::{LinkId, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
-
-/// One connection to a server. A reconnection gets a new id, so stale events do no harm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
 
 /// A query that has passed validation.
 ///
@@ -25,6 +25,8 @@ pub struct Query<C: Code, T> {
     pub deadline: Time,
     pub exact_only: bool,
     pub min_confidence: f32,
+    /// The largest share of its model's answers that may be rebuilt for want of room.
+    pub most_rebuilt: f32,
     /// For a client that takes receipts.
     pub claim: Option<Claim>,
 }
@@ -62,46 +64,17 @@ pub enum Action<C: Code, T> {
     },
     Respond {
         client: T,
-        outcome: Result<Answer<C>, Refusal>,
+        outcome: Result<Answer<C>, Miss>,
     },
     /// A version's reconstructions have just been stopped or resumed. Only the operator cares.
     CrossedFloor(VersionStatus<C>),
     /// The inputs that other frontends should beware of. It replaces the last list.
     Share(Vec<Suspect>),
-    /// A server gave a wrong output. It has been ejected, unless too many are out already.
-    Convicted {
-        server: ServerInfo,
+    /// Two servers gave different outputs for one input, and have been told to reload.
+    Differed {
+        servers: Vec<ServerInfo>,
         code: Arc<C>,
-        ejected: bool,
     },
-}
-
-/// Why a link is closed from our side.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Disconnect {
-    #[error("nearer servers are enough")]
-    Unneeded,
-    #[error("it did not say in time what it serves")]
-    NoGreeting,
-    #[error("it still holds a job long past its deadline; it is frozen, or out of reach")]
-    Stuck,
-    #[error("it answered with another bundle than the one asked for; check what it runs")]
-    WrongBundle,
-    #[error("it sent a malformed output, or news of a job that it never got; check what it runs")]
-    Garbage,
-}
-
-impl Disconnect {
-    /// The word that programs read.
-    pub fn reason(self) -> &'static str {
-        match self {
-            Self::Unneeded => "unneeded",
-            Self::NoGreeting => "no_greeting",
-            Self::Stuck => "stuck",
-            Self::WrongBundle => "wrong_bundle",
-            Self::Garbage => "garbage",
-        }
-    }
 }
 
 pub struct Answer<C: Code> {
@@ -124,6 +97,46 @@ pub struct Reconstruction<I> {
     pub arrived: Vec<bool>,
 }
 
+/// A query that has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Miss {
+    /// For its client.
+    pub refusal: Refusal,
+    /// For the operator.
+    pub cause: Cause,
+}
+
+/// Where a missed query's time went, as far as the core can see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// No server could have started it in time.
+    NoRoom,
+    /// It waited for a lane, and then had too little time left.
+    ServerQueue,
+    /// It ran on a live server, for longer than the deadline allows.
+    SlowModel,
+    /// Its server fell silent or was lost, or there was none.
+    StalledServer,
+    /// This frontend was not running.
+    OwnPause,
+    /// The model fails on it, or it is in quarantine.
+    Input,
+}
+
+impl Cause {
+    /// The word that programs read.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NoRoom => "no_room",
+            Self::ServerQueue => "server_queue",
+            Self::SlowModel => "slow_model",
+            Self::StalledServer => "stalled_server",
+            Self::OwnPause => "frontend_pause",
+            Self::Input => "input",
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("the model servers are full, or this frontend is; retry later, or add more of them")]
@@ -132,25 +145,19 @@ pub enum Refusal {
     Unavailable,
     #[error("no answer was ready by the deadline; retry, or allow a longer `timeout`")]
     Deadline,
-    #[error("the model fails on this input, or gives NaN or infinity for it; do not retry it")]
+    #[error(
+        "the model raised an error or gave NaN or infinity on each server that ran this input; check the input"
+    )]
     ModelFailed,
     #[error(
-        "model servers failed while they ran this input, which may be innocent; retry in a few seconds"
+        "several model servers were lost while they ran this input, which may be innocent; retry in a minute"
     )]
     Quarantined,
-    #[error("model servers crashed or hung while they ran this input; do not retry it")]
-    Poison,
 }
 
 impl Refusal {
-    pub const ALL: [Self; 6] = [
-        Self::Overloaded,
-        Self::Unavailable,
-        Self::Deadline,
-        Self::ModelFailed,
-        Self::Quarantined,
-        Self::Poison,
-    ];
+    pub const ALL: [Self; 5] =
+        [Self::Overloaded, Self::Unavailable, Self::Deadline, Self::ModelFailed, Self::Quarantined];
 
     /// The word that programs read.
     pub fn reason(self) -> &'static str {
@@ -160,7 +167,6 @@ impl Refusal {
             Self::Deadline => "deadline",
             Self::ModelFailed => "model_failed",
             Self::Quarantined => "quarantined",
-            Self::Poison => "poison",
         }
     }
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Policy;
+use super::plan::Policy;
 use crate::Time;
 
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ impl Config {
     pub const DEFAULT_MARGIN: Duration = Duration::from_micros(2500);
     /// Below this a reconstruction is more of a guess than an answer.
     pub const DEFAULT_AGREEMENT_FLOOR: f32 = 0.6;
+    /// For [`Query::most_rebuilt`](super::Query::most_rebuilt).
+    pub const DEFAULT_MOST_REBUILT: f32 = 0.05;
 
     /// A client with a long deadline can spare more of it against hiccups on the way back.
     pub(super) fn expiry(&self, deadline: Time, now: Time) -> Time {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Checks;
-use super::ServerInfo;
+use super::servers::{Health, ServerInfo};
+use super::trust::Checks;
 
 /// Counts since the frontend started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,18 +31,10 @@ pub struct Stats {
     pub checks: Checks,
     /// Inputs that are in quarantine now.
     #[serde(default)]
-    pub poisons: usize,
-}
-
-/// The lanes that can run one bundle.
-#[derive(Clone, Copy, Debug)]
-pub struct Room {
-    /// This frontend's part of them, if all frontends had equal parts.
-    pub lanes: f32,
-    /// Those of the servers that we use, which other frontends may use too.
-    pub reached: f32,
-    /// Everyone's jobs for each lane, at the servers that we use.
-    pub in_use: f32,
+    pub quarantined: usize,
+    /// Answers that a smaller job gave, because no server had room for the query's own.
+    #[serde(default)]
+    pub rebuilt_for_room: u64,
 }
 
 impl Stats {
@@ -66,17 +58,6 @@ pub struct Status<C> {
     pub cover: f32,
     pub servers: Vec<(ServerInfo, Health)>,
     pub versions: Vec<VersionStatus<C>>,
-}
-
-/// From best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Health {
-    Healthy,
-    Slow,
-    Silent,
-    /// Not connected, draining, or still loading.
-    Out,
 }
 
 pub struct VersionStatus<C> {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::agreement::{Agreement, Stance};
-use super::budget::Budget;
+use super::config::Config;
 use super::groups::Group;
-use super::latency::{Latency, Schedule};
-use super::plan::{Plan, Planner, Tools};
-use super::tenants::Tenants;
-use super::{Config, Policy, Tenant, VersionStatus};
-use crate::{Code, Digest, Role, SizeId, Time};
+use super::plan::{Budget, Latency, Plan, Planner, Rebuilt, Rules, Schedule, Tools, Use};
+use super::servers::Usage;
+use super::status::VersionStatus;
+use super::tenants::{Tenant, Tenants};
+use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
 
 /// One query in this many begins a group of the next size in turn, needed or not. Otherwise a size
 /// that no plan uses would never be timed, and where parity is rare, agreement would go unchecked.
@@ -19,6 +19,8 @@ const TRIAL_EVERY: u64 = 512;
 pub struct Version<C> {
     pub code: Arc<C>,
     pub latency: Latency,
+    pub budget: Budget,
+    pub rebuilt: Rebuilt,
     pub tenants: Tenants,
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
@@ -27,12 +29,14 @@ pub struct Version<C> {
 
 /// What a query's plan depends on, besides its version.
 pub struct Occasion<'a> {
-    pub policy: Policy,
+    pub rules: Rules,
     pub tenant: Tenant,
     pub exact_only: bool,
     pub schedule: &'a Schedule,
-    pub budget: &'a Budget,
+    pub most_rebuilt: f32,
     pub stall_risk: f32,
+    /// The size that the tenant's group is filling up to try, if any.
+    pub trial: Option<SizeId>,
 }
 
 impl<C: Code> Version<C> {
@@ -42,37 +46,79 @@ impl<C: Code> Version<C> {
         !self.code.sizes().is_empty() && stance != Stance::Withhold
     }
 
+    fn tools(&self) -> Option<Tools<'_>> {
+        Tools::new(&*self.code, &self.latency, self.least_agreement, self.budget.room().unplaced)
+    }
+
     /// The most faithful job for this many members that fits the time left. For one member, that
     /// may be a copy.
     pub fn best_role(&self, members: usize, left: Duration) -> Option<Role> {
-        match Tools::new(&*self.code, &self.latency, self.least_agreement) {
+        match self.tools() {
             Some(tools) => Some(tools.best(members, left.as_secs_f32())?.role),
             None if members == 1 => Some(Role::Model),
             None => self.code.best_size(members).map(Role::Parity),
         }
     }
 
-    pub fn plan(&mut self, occasion: &Occasion, now: Time) -> Plan {
-        let Occasion { policy, tenant, exact_only, schedule, budget, stall_risk } = *occasion;
-        let k = if exact_only { 1 } else { self.code.group_size() };
+    /// Whether a query alone can have a job that is much quicker than its own.
+    pub fn has_smaller(&self) -> bool {
+        self.smaller().next().is_some()
+    }
+
+    /// The best of those for the time left.
+    pub fn best_smaller(&self, left: Duration) -> Option<Role> {
+        let (tools, left) = (self.tools()?, left.as_secs_f32());
+        let smaller = tools.backups().filter(|tool| self.smaller().any(|role| role == tool.role));
+        Some(smaller.min_by(|a, b| a.failure(left).total_cmp(&b.failure(left)))?.role)
+    }
+
+    fn smaller(&self) -> impl Iterator<Item = Role> {
+        let sizes = self.code.sizes_for(1).filter(|(_, it)| it.agreement >= self.least_agreement);
+        let is_timed = self.latency.measured(Role::Model).is_some();
+        sizes
+            .map(|(size, _)| Role::Parity(size))
+            .filter(move |&it| is_timed && self.latency.cost(it) < SMALLER)
+    }
+
+    /// Counts a new query, and gives it its plan.
+    pub fn admit(&mut self, occasion: &Occasion) -> Plan {
+        let mut plan = self.plan(occasion);
+        let may_try = occasion.rules.chooses_sizes() && !occasion.exact_only;
+        if may_try && let Some(size) = occasion.trial.or_else(|| self.size_to_try()) {
+            plan =
+                plan.trying(size, self.code.sizes()[size.index()].members, occasion.schedule.slack);
+        }
+        self.budget.admitted(plan.cover);
+        self.rebuilt.allow(occasion.most_rebuilt);
+        plan
+    }
+
+    fn plan(&mut self, occasion: &Occasion) -> Plan {
+        let Occasion { mut rules, tenant, exact_only, schedule, stall_risk, .. } = *occasion;
+        let (now, k) = (schedule.began, self.code.group_size());
+        if exact_only {
+            rules.parity = Use::Never;
+        }
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
         // A trial of agreement needs groups, whatever they are worth.
-        let is_on_trial = stream.agreement.stance(now) == Stance::Try && k > 1;
-        let can_plan = self.latency.knows_its_shape() && !is_on_trial;
-        let Some(limits) = policy.limits(k).filter(|_| can_plan) else {
-            return policy.standing_plan(k, schedule);
-        };
+        let is_on_trial = stream.agreement.stance(now) == Stance::Try && !exact_only;
+        if !rules.is_planned() || !self.latency.knows_its_shape() || is_on_trial {
+            return Plan::standing(occasion.rules, if exact_only { 1 } else { k }, schedule);
+        }
         let arrivals = stream.arrivals();
         stream.plan(schedule.expires - now, exact_only, now, || {
-            let floor = if limits.parity { self.least_agreement } else { f32::INFINITY };
-            let tools = Tools::new(&*self.code, &self.latency, floor).expect("it has been timed");
-            Planner::new(tools, schedule, arrivals, budget.room(), stall_risk, limits).plan()
+            let room = self.budget.room();
+            let floor =
+                if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
+            let tools = Tools::new(&*self.code, &self.latency, floor, room.unplaced)
+                .expect("it has been timed");
+            Planner::new(tools, schedule, arrivals, room, stall_risk, rules).plan()
         })
     }
 
     /// The size to try with this query, if it is time for one.
-    pub fn size_to_try(&mut self) -> Option<SizeId> {
+    fn size_to_try(&mut self) -> Option<SizeId> {
         self.queries += 1;
         let turn =
             self.queries.is_multiple_of(TRIAL_EVERY).then_some(self.queries / TRIAL_EVERY)?;
@@ -105,11 +151,13 @@ impl<C: Code> Version<C> {
 pub struct Versions<C> {
     list: Vec<Version<C>>,
     chosen_floor: Option<f32>,
+    spare: f64,
 }
 
 impl<C: Code> Versions<C> {
-    pub fn new(chosen_floor: Option<f32>) -> Self {
-        Self { list: Vec::new(), chosen_floor }
+    pub fn new(config: &Config) -> Self {
+        let spare = if config.policy.rules().is_budgeted() { config.spare } else { 1.0 };
+        Self { list: Vec::new(), chosen_floor: config.agreement_floor, spare }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Version<C>> {
@@ -130,6 +178,8 @@ impl<C: Code> Versions<C> {
             self.list.push(Version {
                 code: code.clone(),
                 latency: Latency::new(code.sizes()),
+                budget: Budget::new(self.spare),
+                rebuilt: Rebuilt::default(),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 queries: 0,
                 tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
@@ -139,8 +189,13 @@ impl<C: Code> Versions<C> {
         &mut self.list[index]
     }
 
-    /// A version that nobody else refers to can get no more queries.
-    pub fn forget_unused(&mut self) {
+    /// Each has a budget of its own, since models may be placed on different servers.
+    pub fn review(&mut self, usage: impl Fn(Digest) -> Usage) {
+        // A version that nobody else refers to can get no more queries.
         self.list.retain(|version| Arc::strong_count(&version.code) > 1);
+        for version in &mut self.list {
+            version.budget.review(usage(version.code.digest()));
+            version.rebuilt.review();
+        }
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::Held;
 use super::times::{Kind, RunTimes};
-use crate::Time;
 use crate::protocol::{Load, Opening};
+use crate::{Role, Time};
 
 /// About how far back the usage figures look.
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
@@ -62,7 +62,6 @@ impl Lanes {
     /// How many jobs may start together now.
     pub fn room(&self) -> usize {
         match (self.batches, self.in_use()) {
-            (_, 1) if self.jobs().any(|job| job.alone) => 0,
             (true, 0) => self.count(),
             (true, _) => 0,
             (false, in_use) => usize::from(in_use < self.count()),
@@ -90,9 +89,12 @@ impl Lanes {
         let running = self.slots.get_mut(lane)?.take()?;
         self.busy.change(-1, now);
         self.extra.change(-isize::from(running.job.extra), now);
-        if !running.job.extra {
-            self.demand += now - running.started;
-        }
+        self.demand += match running.kind {
+            _ if running.job.extra => Duration::ZERO,
+            (_, Role::Model) => now - running.started,
+            // It ran in place of a query that there was no room for.
+            (bundle, Role::Parity(_)) => self.times.usual((bundle, Role::Model)),
+        };
         Some(running)
     }
 
@@ -174,7 +176,6 @@ impl Lanes {
         let percent = |usage: &Usage| (100.0 * usage.average / self.count() as f32).round() as u8;
         Load {
             others: others.try_into().unwrap_or(u16::MAX),
-            holds_yours: self.in_use() + queue.len() > others,
             busy_percent: percent(&self.busy),
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding()).round() as i8,

@@ -15,8 +15,8 @@ use lanes::{Lanes, is_same_model};
 use retained::Retained;
 use times::Kind;
 
-use crate::protocol::{DropReason, Job, JobId, Keep, Tag, ToFrontend, ToServer, Update, Version};
-use crate::{Digest, PeerClock, Role, Time};
+use crate::protocol::{DropReason, Job, JobId, Keep, Tag, ToFrontend, ToServer, Update};
+use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
 const QUEUED_PER_LANE: usize = 256;
@@ -66,7 +66,6 @@ struct Held {
     id: JobId,
     received: Time,
     extra: bool,
-    alone: bool,
     heartbeat: Option<Duration>,
     /// On our own clock.
     keep: Option<Keep>,
@@ -181,7 +180,8 @@ impl<I, O: Clone> Server<I, O> {
         self.retained.bytes()
     }
 
-    /// For how long the whole server would have been busy, had there been no redundant jobs.
+    /// For how long the whole server would have been busy, had there been no redundant jobs, and had
+    /// every query had its own.
     pub fn demand(&self) -> Duration {
         self.lanes.demand()
     }
@@ -205,18 +205,27 @@ impl<I, O: Clone> Server<I, O> {
                 now,
             );
         }
+        // A smaller job is for a query that is late already, and it holds the others up very little.
+        let usual = self.lanes.usual((job.bundle, job.role));
+        let is_larger = |it: &Queued<I>| {
+            it.kind() == (job.bundle, Role::Model)
+                && usual < self.lanes.usual(it.kind()).mul_f32(SMALLER)
+        };
+        let place = self.queue.iter().position(is_larger).unwrap_or(self.queue.len());
         let (room, bytes_of) = self.room;
         let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
         let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();
         // Saying no at once leaves the frontend time to ask elsewhere.
         if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
             || queued_bytes >= room
-            // If one of two such jobs killed us, their frontends could not tell which had started.
-            || job.alone && self.lanes.jobs().chain(self.queue.iter().map(|it| &it.job)).any(|it| it.alone)
             || now
                 + self
                     .lanes
-                    .opening(Some((job.bundle, job.role)), self.queue.iter().map(Queued::kind), now)
+                    .opening(
+                        Some((job.bundle, job.role)),
+                        self.queue.iter().take(place).map(Queued::kind),
+                        now,
+                    )
                     .wait
                 > start_by
         {
@@ -225,31 +234,20 @@ impl<I, O: Clone> Server<I, O> {
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let held = Held {
-            peer: from,
-            id: job.id,
-            received: now,
-            extra: job.extra,
-            alone: job.alone,
-            heartbeat,
-            keep,
-        };
+        let held =
+            Held { peer: from, id: job.id, received: now, extra: job.extra, heartbeat, keep };
         // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
-        let overrun =
-            if job.extra { Duration::ZERO } else { self.lanes.usual((job.bundle, job.role)) / 2 };
+        let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
-        self.queue.push_back(Queued { job: held, bundle, role, input, start_by });
+        self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
     fn start_oldest(&mut self, now: Time) {
-        let Some(first) = self.queue.front() else { return };
-        let (oldest, alone) = (first.kind(), first.job.alone);
-        let room = if alone { usize::from(self.lanes.in_use() == 0) } else { self.lanes.room() };
-        for place in 0..room {
-            let fits = |it: &Queued<I>| is_same_model(it.kind(), oldest) && it.job.alone == alone;
-            let next = self.queue.iter().position(fits);
+        let Some(oldest) = self.queue.front().map(Queued::kind) else { return };
+        for place in 0..self.lanes.room() {
+            let next = self.queue.iter().position(|it| is_same_model(it.kind(), oldest));
             let Some(Queued { job, bundle, role, input, .. }) =
                 next.and_then(|at| self.queue.remove(at))
             else {
@@ -327,11 +325,7 @@ impl<I, O: Clone> Server<I, O> {
 
     fn announce(&mut self, peer: PeerId, now: Time) {
         let lanes = self.lanes.count() as u16;
-        self.tell(
-            peer,
-            Update::Serving { version: Version::NEWEST, lanes, bundles: self.bundles.clone() },
-            now,
-        );
+        self.tell(peer, Update::Serving { lanes, bundles: self.bundles.clone() }, now);
     }
 
     /// Any message shows that we are alive, so each one puts off the peer's next heartbeat.

@@ -31,7 +31,6 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         start_by: at(SKEW_MS + start_by_ms),
         patience: Duration::MAX,
         extra: false,
-        alone: false,
         heartbeat: Some(Duration::from_millis(50)),
         keep: None,
     };
@@ -287,26 +286,4 @@ fn the_wait_behind_a_slow_model_is_known_beside_a_quick_one() {
     server.handle(run(103, 201, 236), at(201));
     server.handle(run(104, 201, 236), at(201));
     assert_eq!(drain(&mut server, 201), ["Busy 101", "Busy 104"]);
-}
-
-#[test]
-fn a_suspect_runs_alone_and_one_at_a_time() {
-    for mut server in [server(4), connected(Server::with_batches(4))] {
-        let suspect = |id| {
-            let Event::Message { peer, message: ToServer::Run(job) } = run(id, 0, 90) else {
-                unreachable!()
-            };
-            Event::Message { peer, message: ToServer::Run(Job { alone: true, ..job }) }
-        };
-        for event in [run(1, 0, 90), suspect(2), suspect(3)] {
-            server.handle(event, at(0));
-        }
-        assert_eq!(drain(&mut server, 0), ["start 1", "Busy 3"]);
-        server.handle(run(4, 0, 90), at(0));
-        assert!(drain(&mut server, 0).is_empty());
-        server.handle(finished(), at(1));
-        assert_eq!(drain(&mut server, 1), ["start 2", "done 1"]);
-        server.handle(finished(), at(2));
-        assert_eq!(drain(&mut server, 2), ["start 4", "done 2"]);
-    }
 }

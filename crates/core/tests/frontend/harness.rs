@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::*;
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, ToFrontend, ToServer, Update, Version};
-use tailcut_core::{Code, Digest, ParitySize, Rebuilt, Role, SizeId, Time};
+use tailcut_core::protocol::{DropReason, Job, JobId, Load, ToFrontend, ToServer, Update};
+use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
 const CHECK_TIME: Duration = Duration::from_secs(1);
@@ -71,15 +71,8 @@ impl Code for Multiply {
         a.abs_diff(*b) as f32 / *a.max(b).max(&1) as f32
     }
 
-    /// Coarse, so that different inputs often share one.
-    fn sample(&self, input: &i64) -> u64 {
-        *input as u64 % 7
-    }
-
-    fn hash(&self, input: &i64) -> Digest {
-        let mut hash = self.digest();
-        hash.0[..8].copy_from_slice(&input.to_le_bytes());
-        hash
+    fn fingerprint(&self, input: &i64) -> Fingerprint {
+        Fingerprint::new((*input as u64) << 8 | u64::from(self.version))
     }
 
     fn encode(&self, _: SizeId, members: &[i64]) -> i64 {
@@ -118,8 +111,9 @@ pub struct Harness {
     pub disconnected: Vec<(LinkId, Disconnect)>,
     /// Whether spot checks are among the jobs `sent`. If not, they get true answers at once.
     pub shows_checks: bool,
-    pub ejected: Vec<usize>,
+    pub reloaded: Vec<usize>,
     pub shared: Vec<Suspect>,
+    pub causes: BTreeMap<i64, Cause>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
     pub outcomes: BTreeMap<i64, (Outcome, u64)>,
 }
@@ -152,8 +146,9 @@ impl Harness {
             load: Load::default(),
             disconnected: Vec::new(),
             shows_checks: false,
-            ejected: Vec::new(),
+            reloaded: Vec::new(),
             shared: Vec::new(),
+            causes: BTreeMap::new(),
             outcomes: BTreeMap::new(),
         };
         let server = |index: usize| ServerInfo {
@@ -182,6 +177,7 @@ impl Harness {
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
+            most_rebuilt: Config::DEFAULT_MOST_REBUILT,
             claim: None,
         };
         adjust(&mut query);
@@ -270,10 +266,7 @@ impl Harness {
                 Action::Connect { link, address } => {
                     self.servers.insert(link, address.parse().unwrap());
                     let bundles = self.versions.iter().map(|code| code.digest()).collect();
-                    self.tell(
-                        link,
-                        Update::Serving { version: Version::NEWEST, lanes: LANES, bundles },
-                    );
+                    self.tell(link, Update::Serving { lanes: LANES, bundles });
                 }
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {
@@ -290,15 +283,18 @@ impl Harness {
                     self.asked_to_collect.push(link)
                 }
                 Action::Send { link, message: ToServer::Reload } => {
-                    self.ejected.push(self.servers[&link])
+                    self.reloaded.push(self.servers[&link])
                 }
                 Action::Share(suspects) => self.shared = suspects,
-                Action::CrossedFloor(_) | Action::Convicted { .. } => {}
+                Action::CrossedFloor(_) | Action::Differed { .. } => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {
                         Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),
                         Ok(Answer { output, .. }) => Outcome::Rebuilt(output),
-                        Err(refusal) => Outcome::Refused(refusal),
+                        Err(Miss { refusal, cause }) => {
+                            self.causes.insert(client, cause);
+                            Outcome::Refused(refusal)
+                        }
                     };
                     let entry = (outcome, self.now_ms());
                     assert!(self.outcomes.insert(client, entry).is_none(), "answered twice");

@@ -3,13 +3,13 @@
 
 mod coding;
 mod collection;
-mod crosscheck;
 mod harness;
 mod planning;
-mod quarantine;
 mod recovery;
 mod rescue;
 mod routing;
 mod spending;
+mod spot_checks;
+mod strikes;
 mod subsets;
 mod tenants;

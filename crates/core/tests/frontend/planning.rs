@@ -131,7 +131,7 @@ fn redundancy_keeps_to_a_quarter_of_the_lanes_however_much_more_would_help() {
 }
 
 #[test]
-fn a_query_whose_parity_is_running_is_sent_again_to_that_server_and_no_third() {
+fn a_query_whose_parity_is_running_is_sent_again_to_a_third_server() {
     let mut stream = Stream::new(32.0, ACCELERATOR, half_busy());
     let input = stream.next_input;
     stream.play(4);
@@ -141,7 +141,7 @@ fn a_query_whose_parity_is_running_is_sent_again_to_that_server_and_no_third() {
     let again = h.jobs(input);
     let has_parity =
         |link| stream.running.iter().any(|it| it.link == link && it.job.role.is_parity());
-    assert!(again.len() == 1 && has_parity(again[0].link));
+    assert!(again.len() == 1 && again[0].link != first && !has_parity(again[0].link));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::frontend::{Event, Health, Policy, Tenant};
-use tailcut_core::protocol::{DropReason, Update, Version};
+use tailcut_core::protocol::{DropReason, Update};
 
 use crate::harness::{Harness, LANES, Outcome, Sent};
 
@@ -35,10 +35,7 @@ fn odd_ending(h: &mut Harness, sent: &Sent, rng: &mut Pcg32) {
         4 => h.handle(Event::LinkDown(sent.link)),
         5 => h.reply(sent, sent.job.bundle, -1),
         6 => {
-            h.tell(
-                sent.link,
-                Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: Vec::new() },
-            );
+            h.tell(sent.link, Update::Serving { lanes: LANES, bundles: Vec::new() });
             h.handle(Event::LinkDown(sent.link));
         }
         7 => {}

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Health, LinkId, Policy, Refusal};
-use tailcut_core::protocol::{DropReason, Update, Version};
+use tailcut_core::protocol::{DropReason, Update};
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome, Sent};
 
@@ -88,10 +88,7 @@ fn a_model_that_has_slowed_is_relearned_even_if_most_servers_are_out() {
     let mut h = Harness::new(Policy::Resend, 5, 5);
     let mut now = h.warm_up(10);
     for link in (1..=3).map(LinkId) {
-        h.tell(
-            link,
-            Update::Serving { version: Version::NEWEST, lanes: LANES, bundles: Vec::new() },
-        );
+        h.tell(link, Update::Serving { lanes: LANES, bundles: Vec::new() });
     }
     for input in 1..100 {
         h.query(input);

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Policy, Refusal};
-use tailcut_core::protocol::{Load, Update, Version};
+use tailcut_core::protocol::{Load, Update};
 
 use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent};
 
@@ -88,14 +88,7 @@ fn an_idle_fleet_uses_a_server_with_fewer_lanes_too() {
     h.query(0);
     let small = h.jobs(0)[0].link;
     h.answer(0);
-    h.tell(
-        small,
-        Update::Serving {
-            version: Version::NEWEST,
-            lanes: 2,
-            bundles: vec![h.versions[0].digest()],
-        },
-    );
+    h.tell(small, Update::Serving { lanes: 2, bundles: vec![h.versions[0].digest()] });
     for input in 1..50 {
         h.query(input);
         h.answer(input);

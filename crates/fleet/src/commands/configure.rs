@@ -27,6 +27,10 @@ pub struct Args {
     /// The `min_confidence` of a request that sets none, from 0 to 1
     #[arg(long, alias = "min-confidence", value_name = "SHARE", value_parser = super::share)]
     default_min_confidence: Option<f64>,
+    /// The largest share of its answers that may be rebuilt because no server has room for the model
+    /// itself, from 0 to 1. It begins at 0.05
+    #[arg(long, value_name = "SHARE", value_parser = super::share)]
+    most_rebuilt: Option<f64>,
     /// Hold it only on the servers with one of these labels, racks or names, or else on `all`
     #[arg(long, value_name = "PLACE,...", value_delimiter = ',')]
     place_on: Option<Vec<String>>,
@@ -70,7 +74,9 @@ impl Args {
                     Settings::update(store, name, |it| it.placement = placement.clone()).await?,
                 ),
             }
-        } else if self.default_deadline_ms.is_none() && self.default_min_confidence.is_none() {
+        } else if self.default_deadline_ms.is_none()
+            && self.default_min_confidence.or(self.most_rebuilt).is_none()
+        {
             return Settings::of(store, name).await;
         }
         let settings = Settings::update(store, name, |Settings { defaults, .. }| {
@@ -79,6 +85,9 @@ impl Args {
             }
             if let Some(share) = self.default_min_confidence {
                 defaults.min_confidence = share as f32;
+            }
+            if let Some(share) = self.most_rebuilt {
+                defaults.most_rebuilt = Some(share as f32);
             }
         })
         .await?;

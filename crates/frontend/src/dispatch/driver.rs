@@ -10,7 +10,7 @@ use tailcut_core::frontend::{
     Action, Admitted, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId,
     Shares, Suspect,
 };
-use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer, Version};
+use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer};
 use tailcut_core::{Digest, Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::Exporter;
@@ -293,20 +293,13 @@ impl Driver {
                     }
                 }
                 Action::Share(suspects) => _ = self.suspects.send_replace(suspects),
-                Action::Convicted { server, code, ejected } => {
-                    self.reporter.convicted(&server, &code, ejected)
-                }
+                Action::Differed { servers, code } => self.reporter.differed(&servers, &code),
                 Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
-                Action::Send { link, mut message } => {
-                    if let ToServer::Run(job) = &mut message
-                        && self.links.version(link.0) == Some(Version::V2)
-                    {
-                        job.input.unpack();
-                    }
+                Action::Send { link, message } => {
                     if let (Some(tracer), ToServer::Run(job)) = (&mut self.tracer, &message)
                         && let Some(status) = self.core.job_status(link, job.id)
                     {
-                        tracer.sent(link, job.id, status, now);
+                        tracer.sent(link, (job.id, job.role), status, now);
                     }
                     if let ToServer::Run(Job { id, keep: Some(_), .. }) = message {
                         self.tracked.push((link, id));
@@ -318,7 +311,7 @@ impl Driver {
                 Action::Respond { client, outcome } => {
                     let made = outcome.as_ref().ok().and_then(|it| it.reconstruction.as_ref());
                     let written = made.and_then(|made| self.audit.record(&client.bundle, made));
-                    let response = outcome.map(|answer| self.prediction(answer));
+                    let response = outcome.map(|it| self.prediction(it)).map_err(|it| it.refusal);
                     if let Some(tracer) = &mut self.tracer {
                         tracer.answered(client.ticket, &client.bundle, &response, &self.audit, now);
                     }

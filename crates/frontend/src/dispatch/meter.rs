@@ -15,13 +15,12 @@ use tailcut_observe::metrics::{Histogram, Outcomes};
 use super::{Prediction, Refusal};
 
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
-const ERRORS: [&str; 14] = [
+const ERRORS: [&str; 13] = [
     "overloaded",
     "unavailable",
     "deadline",
     "model_failed",
     "quarantined",
-    "poison",
     "unauthenticated",
     "bad_input",
     "too_large",

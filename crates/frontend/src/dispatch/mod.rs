@@ -44,6 +44,7 @@ pub struct Request {
     pub deadline: Instant,
     pub exact_only: bool,
     pub min_confidence: f32,
+    pub most_rebuilt: f32,
     pub trace_parent: Option<Parent>,
     /// For a client that takes receipts.
     pub tracking: Option<Tracking>,
@@ -110,6 +111,7 @@ impl Dispatcher {
             deadline,
             exact_only,
             min_confidence,
+            most_rebuilt,
             trace_parent,
             tracking,
         } = request;
@@ -129,6 +131,7 @@ impl Dispatcher {
             deadline: tailcut_wire::time_of(deadline),
             exact_only,
             min_confidence,
+            most_rebuilt,
             claim,
         };
         self.send(Command::Query(query, opens_batch));

@@ -44,14 +44,16 @@ impl Reporter {
         }
     }
 
-    pub fn convicted(&self, server: &ServerInfo, bundle: &Bundle, ejected: bool) {
+    pub fn differed(&self, servers: &[ServerInfo], bundle: &Bundle) {
         let Manifest { model, version, .. } = bundle.manifest();
-        let fate = match ejected {
-            true => "it is out until it is restarted; check its hardware and its backend",
-            false => "too many are out already, so it stays; check what they have in common",
-        };
-        let server = &*server.name;
-        tracing::error!(server, model, version, "two servers showed an output to be wrong: {fate}");
+        let servers = Vec::from_iter(servers.iter().map(|server| &*server.name)).join(", ");
+        tracing::warn!(
+            servers,
+            model,
+            version,
+            "two servers gave different outputs for one input, and both will reload; if one keeps \
+             being named, check its hardware and its backend"
+        );
     }
 
     pub fn crossed_floor(&self, status: &VersionStatus<Bundle>) {

@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::json;
 use tailcut_bundle::Bundle;
-use tailcut_core::Time;
 use tailcut_core::frontend::{JobStatus, LinkId, Refusal, ServerInfo};
 use tailcut_core::protocol::{DropReason, JobId, Update};
+use tailcut_core::{Role, Time};
 use tailcut_observe::trace::{Exporter, Parent, Span, Trace};
 
 use super::Prediction;
@@ -39,6 +39,7 @@ struct Job {
     link: LinkId,
     id: JobId,
     server: ServerInfo,
+    role: Role,
     /// The number on its query's ticket. `None` for a parity query.
     query: Option<u64>,
     group: Option<u64>,
@@ -75,7 +76,7 @@ impl Tracer {
     pub fn sent(
         &mut self,
         link: LinkId,
-        id: JobId,
+        (id, role): (JobId, Role),
         status: JobStatus<impl AsRef<Ticket>>,
         now: Time,
     ) {
@@ -84,7 +85,17 @@ impl Tracer {
             self.jobs.pop_front();
         }
         let (server, query) = (server.clone(), client.map(|client| client.as_ref().number));
-        self.jobs.push_back(Job { link, id, server, query, group, slot, sent: now, ended: None });
+        self.jobs.push_back(Job {
+            link,
+            id,
+            server,
+            role,
+            query,
+            group,
+            slot,
+            sent: now,
+            ended: None,
+        });
     }
 
     pub fn heard<O>(&mut self, link: LinkId, update: &Update<O>, now: Time) {
@@ -142,7 +153,10 @@ impl Tracer {
             ("tailcut.version", json!(manifest.version)),
             ("tailcut.kind", json!(kind)),
             ("tailcut.reason", json!(reason)),
-            ("tailcut.group", json!(group.map(|group| audit.group_name(group)))),
+            (
+                "tailcut.group",
+                json!(rebuilt.map(|it| it.group.clone()).or(group.map(|it| audit.group_name(it)))),
+            ),
             ("tailcut.confidence", json!(rebuilt.map(|rebuilt| rebuilt.confidence))),
         ];
         let query = Span {
@@ -167,9 +181,9 @@ impl Tracer {
 impl Job {
     fn name(&self, traced: u64) -> &'static str {
         match self.query {
+            _ if self.role.is_parity() => "parity job",
             Some(query) if query == traced => "own job",
-            Some(_) => "member's job",
-            None => "parity job",
+            _ => "member's job",
         }
     }
 
@@ -180,7 +194,7 @@ impl Job {
             Some(Ending::Dropped(DropReason::Busy)) => ("busy", None),
             Some(Ending::Dropped(DropReason::Cancelled)) => ("cancelled", None),
             Some(Ending::Dropped(DropReason::NotServing)) => ("not_serving", None),
-            Some(Ending::Dropped(DropReason::Failed | DropReason::FailedOnce)) => ("failed", None),
+            Some(Ending::Dropped(DropReason::Failed)) => ("failed", None),
             Some(Ending::Dropped(DropReason::Lost)) => ("lost", None),
         };
         let ms = |time: Duration| time.as_secs_f64() * 1e3;

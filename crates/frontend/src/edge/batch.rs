@@ -75,11 +75,8 @@ impl Batch {
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> {
-        let Question { bundle, id, .. } = &self.question;
-        self.rows
-            .iter()
-            .zip(0..)
-            .map(|(data, row)| Input::new(bundle, data.clone(), id.clone(), row))
+        let Question { id, .. } = &self.question;
+        self.rows.iter().zip(0..).map(|(data, row)| Input::new(data.clone(), id.clone(), row))
     }
 }
 

@@ -69,8 +69,7 @@ impl Edge {
         deadline: Instant,
     ) -> Vec<Result<Prediction, Refusal>> {
         let Question { bundle, options, .. } = &batch.question;
-        let min_confidence =
-            options.min_confidence.unwrap_or_else(|| self.defaults(bundle).min_confidence);
+        let defaults = self.defaults(bundle);
         let submit = |input: Input| {
             self.dispatcher.submit(Request {
                 bundle: bundle.clone(),
@@ -83,7 +82,8 @@ impl Edge {
                 tenant: caller.tenant,
                 deadline,
                 exact_only: options.exact_only,
-                min_confidence,
+                min_confidence: options.min_confidence.unwrap_or(defaults.min_confidence),
+                most_rebuilt: defaults.most_rebuilt(),
                 trace_parent: options.trace_parent,
             })
         };

@@ -63,6 +63,7 @@ impl Edge {
                 deadline: by,
                 exact_only: true,
                 min_confidence: 0.0,
+                most_rebuilt: 0.0,
                 trace_parent: None,
                 tracking: None,
                 opens_batch: None,

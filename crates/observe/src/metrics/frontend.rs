@@ -127,6 +127,11 @@ impl FrontendSnapshot {
             .with(&[("kind", "parity")], self.stats.groups_by_size.iter().sum::<u64>())
             .with(&[("kind", "copy")], self.stats.copies)
             .with(&[("kind", "resend")], self.stats.resends);
+        text.counter(
+            "tailcut_rebuilt_for_room_total",
+            "Answers that a smaller job gave, as the servers were full.",
+        )
+        .value(self.stats.rebuilt_for_room);
         text.counter("tailcut_reroutes_total", "Jobs sent on because a server had no room.")
             .value(self.stats.reroutes);
         text.counter(
@@ -160,14 +165,12 @@ impl FrontendSnapshot {
         let checks = &self.stats.checks;
         text.counter("tailcut_cross_checks_total", "Comparisons of servers' outputs, by result.")
             .with(&[("result", "agreed")], checks.agreed)
-            .with(&[("result", "differed")], checks.differed)
-            .with(&[("result", "unsettled")], checks.unsettled)
-            .with(&[("result", "convicted")], checks.convicted);
+            .with(&[("result", "differed")], checks.differed);
         text.gauge(
-            "tailcut_poison_inputs",
-            "Inputs that have been shown to crash or hang the model.",
+            "tailcut_quarantined_inputs",
+            "Inputs that are refused for now, having cost servers.",
         )
-        .value(self.stats.poisons);
+        .value(self.stats.quarantined);
     }
 
     fn write_servers(&self, text: &mut Text) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 use tailcut_fleet::store::{Address, LocalEtcd};
-use tailcut_fleet::{Kind, Model, Report};
+use tailcut_fleet::{Kind, Model, Report, Settings};
 use tailcut_workload::{Change, FaultEvent, Node};
 use tokio::runtime::Runtime;
 
@@ -73,6 +73,11 @@ impl ControlPlane {
                     base.display()
                 )
             })?;
+        }
+        if let (Some(share), Some(bundle)) = (setup.most_rebuilt, setup.bundles.first()) {
+            let (store, model) = (control.address.open()?, &bundle.manifest().model);
+            let allow = |settings: &mut Settings| settings.defaults.most_rebuilt = Some(share);
+            control.runtime.block_on(Settings::update(&*store, model, allow))?;
         }
         Ok(control)
     }

@@ -37,6 +37,8 @@ const READY_LIMIT: Duration = Duration::from_secs(60);
 pub struct Setup<'a> {
     pub workload: &'a Workload,
     pub policy: Policy,
+    /// As for `tailcut configure`.
+    pub most_rebuilt: Option<f32>,
     pub client: Client,
     /// A shell command that stands in for `tailcut proxy`.
     pub other_proxy: Option<&'a str>,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tailcut_core::frontend::Policy;
-use tailcut_workload::{Client, WorkloadArgs};
+use tailcut_workload::{Client, WorkloadArgs, share};
 
 use crate::assets::{BundleArgs, Images};
 use crate::cluster::Setup;
@@ -18,6 +18,10 @@ pub struct Args {
     /// How the frontends spend the spare servers.
     #[arg(long, default_value_t)]
     policy: Policy,
+    /// The largest share of answers that may be rebuilt because no server has room for the model
+    /// itself [default: 0.05].
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    most_rebuilt: Option<f32>,
     /// Who sends the queries.
     #[arg(long, value_enum, default_value_t)]
     client: Client,
@@ -68,6 +72,7 @@ pub fn run(args: Args) -> Result<()> {
     let setup = Setup {
         workload: &workload,
         policy: args.policy,
+        most_rebuilt: args.most_rebuilt,
         client: args.client,
         other_proxy: args.proxy.as_deref(),
         bundles: &bundles,

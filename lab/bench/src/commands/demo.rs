@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<()> {
         let setup = Setup {
             workload: &workload,
             policy,
+            most_rebuilt: None,
             bundles: &bundles,
             dir: dir.path(),
             audited: true,

@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<()> {
     let setup = Setup {
         workload: &workload,
         policy: args.policy,
+        most_rebuilt: None,
         bundles: &bundles,
         dir: &args.state,
         audited: false,

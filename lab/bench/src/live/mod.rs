@@ -71,6 +71,7 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
     let setup = Setup {
         workload: &workload,
         policy: Default::default(),
+        most_rebuilt: None,
         bundles: &bundles,
         dir: dir.path(),
         audited: false,

@@ -12,7 +12,7 @@ use links::Links;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Action, Answer, Disconnect, LinkId, Query, Refusal, Ring};
+use super::{Action, Answer, Cause, Disconnect, LinkId, Miss, Query, Refusal, Ring};
 use crate::point::stable_hash;
 use crate::protocol::{Tag, ToServer, Update};
 use crate::{Code, Digest, Point, Role, Time};
@@ -156,7 +156,11 @@ impl<C: Code, T> Collection<C, T> {
         };
         let Query { client, deadline, .. } = self.wanted.remove(&tag).expect("it is there").query;
         let answer = Answer { output, reconstruction: None };
-        let outcome = if now > deadline { Err(Refusal::Deadline) } else { Ok(answer) };
+        let outcome = if now > deadline {
+            Err(Miss { refusal: Refusal::Deadline, cause: Cause::OwnPause })
+        } else {
+            Ok(answer)
+        };
         self.collected += u64::from(outcome.is_ok());
         out.push_back(Action::Respond { client, outcome });
     }
@@ -176,7 +180,7 @@ impl<C: Code, T> Collection<C, T> {
     /// has stalled too, and its link is closed in case the trouble is on the way there.
     pub fn tick(&mut self, now: Time, out: &mut Actions<C, T>) {
         for (_, wanted) in self.wanted.extract_if(|_, wanted| now >= wanted.expires) {
-            let outcome = Err(Refusal::Deadline);
+            let outcome = Err(Miss { refusal: Refusal::Deadline, cause: Cause::StalledServer });
             out.push_back(Action::Respond { client: wanted.query.client, outcome });
         }
         let mut done = self.links.sweep(now);

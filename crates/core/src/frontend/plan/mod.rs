@@ -5,20 +5,29 @@
 //! that seals late, with the few members still waiting. Where it is not, groups fill at once. Where
 //! there is time to ask twice, stragglers get an exact copy.
 
+mod budget;
+mod latency;
+mod overflow;
 mod planner;
+mod policy;
+mod rebuilt;
 mod tools;
 
 use std::time::Duration;
 
-pub use planner::{Arrivals, Limits, Planner};
+pub use budget::Budget;
+pub use latency::{Latency, Sample, Schedule};
+pub use planner::{Arrivals, Planner};
+pub use policy::{Policy, Rules, UnknownPolicy, Use};
+pub use rebuilt::Rebuilt;
 pub use tools::Tools;
 
 use crate::SizeId;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Plan {
-    /// An exact copy, if it is still unanswered then.
-    pub copy_after: Option<Duration>,
+    /// A second job of its own, if it is still unanswered then.
+    pub backup_after: Option<Duration>,
     pub seat: Option<Seat>,
     /// How long its servers may stay silent. With `None`, nobody looks out for stalls.
     pub heartbeat: Option<Duration>,
@@ -38,18 +47,38 @@ pub struct Seat {
 }
 
 impl Plan {
-    pub const NONE: Self = Self { copy_after: None, seat: None, heartbeat: None, cover: 1.0 };
+    pub const NONE: Self = Self { backup_after: None, seat: None, heartbeat: None, cover: 1.0 };
 
-    /// When an unanswered query gets its copy or its seat.
+    /// The plan that needs no odds, and so is also the one for a model that is still being timed.
+    /// `k` is 1 for a query that takes no reconstruction.
+    pub fn standing(rules: Rules, k: usize, schedule: &Schedule) -> Self {
+        let Schedule { slack, timing, .. } = *schedule;
+        let beats = if rules.copies == Use::Sparingly { 8 } else { 2 };
+        let bare = Self {
+            heartbeat: rules.resends.then(|| (slack / beats).max(timing.grace)),
+            ..Self::NONE
+        };
+        let seal_after = if rules.is_blind { Duration::MAX } else { slack };
+        let seat = Seat { join_after: Duration::ZERO, seal_after, members: k, trial: None };
+        match (rules.parity, rules.copies) {
+            (Use::AsPlanned, _) if slack >= timing.nearly_all => bare,
+            (Use::AsPlanned | Use::Always, _) if k > 1 => Self { seat: Some(seat), ..bare },
+            (_, Use::AsPlanned) => Self { backup_after: Some(slack), ..bare },
+            (_, Use::Always) => Self { backup_after: Some(Duration::ZERO), ..bare },
+            _ => bare,
+        }
+    }
+
+    /// When an unanswered query gets its second job or its seat.
     pub fn cover_after(&self) -> Option<Duration> {
-        self.seat.map(|seat| seat.join_after).or(self.copy_after)
+        self.seat.map(|seat| seat.join_after).or(self.backup_after)
     }
 
     /// The plan for a member of a group that tries `size`.
     pub fn trying(self, size: SizeId, members: usize, slack: Duration) -> Self {
         let seal_after = self.seat.map_or(slack, |seat| seat.seal_after.min(slack));
         let seat = Seat { join_after: Duration::ZERO, seal_after, members, trial: Some(size) };
-        Self { copy_after: None, seat: Some(seat), ..self }
+        Self { backup_after: None, seat: Some(seat), ..self }
     }
 
     /// For a query with a little more or less time. What is to happen at once still does.
@@ -61,6 +90,6 @@ impl Plan {
             seal_after: shift(seat.seal_after),
             ..seat
         });
-        Self { copy_after: self.copy_after.map(shift), seat, ..self }
+        Self { backup_after: self.backup_after.map(shift), seat, ..self }
     }
 }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::budget::Room;
+use super::latency::Schedule;
+use super::policy::{Rules, Use};
 use super::tools::{Tool, Tools};
 use super::{Plan, Seat};
-use crate::frontend::budget::Room;
-use crate::frontend::latency::Schedule;
 
 /// One more inference for every query is worth it if it saves this share of them.
 const PRICE_OF_WORK: f32 = 1e-4;
@@ -15,17 +16,17 @@ const PRICE_OF_WORK: f32 = 1e-4;
 const PRICE_OF_HEARTBEAT: f32 = 1e-5;
 /// Queries that find no room are taken to grow as this power of the load.
 const OVERFLOW_POWER: f32 = 10.0;
-/// More work slows the slowest jobs by more than the median, and a plan that overshoots must flee its
-/// own effects. So the slowing that a plan adds counts this many times.
-const CAUTION: f32 = 2.5;
 /// The moments tried for sending a job: those at which this share of such jobs would be late.
 const LATE_SHARES: [f32; 7] = [0.0003, 0.002, 0.01, 0.03, 0.1, 0.25, 0.5];
-/// The waits tried for a group, as multiples of the mean time that it takes to fill.
-const FILL_TIMES: [f32; 3] = [1.0, 1.6, 2.5];
+/// A group waits for this many times the mean time that it takes to fill.
+const FILL_TIMES: f32 = 1.6;
 /// The heartbeats tried, as shares of the slack.
 const HEARTBEATS: [f32; 4] = [1.0, 0.5, 0.25, 0.125];
 /// A stall is as likely to begin at any of these shares of an inference.
 const ONSETS: [f32; 5] = [0.1, 0.3, 0.5, 0.7, 0.9];
+
+/// A copy is for stragglers if no more than this share of queries get one.
+const STRAGGLERS: f32 = 0.16;
 
 /// How the queries that may share a group come.
 #[derive(Clone, Copy)]
@@ -36,28 +37,16 @@ pub struct Arrivals {
     pub companions: f32,
 }
 
-/// What a policy rules out.
-#[derive(Clone, Copy)]
-pub struct Limits {
-    pub parity: bool,
-    /// Only stragglers are copied: no more than this share of queries.
-    pub most_copied: f32,
-    /// If set, every query joins a group of this many at once.
-    pub always_group: Option<usize>,
-    pub heartbeats: bool,
-}
-
 #[derive(Clone, Copy)]
 struct Draft {
     cover: Cover,
     heartbeat: Option<f32>,
 }
 
-/// Never both a copy and a seat, since an input that may be poison must not reach three servers.
 #[derive(Clone, Copy)]
 enum Cover {
     Bare,
-    Copy(f32),
+    Backup(f32),
     Group(Grouping),
 }
 
@@ -72,7 +61,7 @@ pub struct Planner<'a> {
     tools: Tools<'a>,
     arrivals: Arrivals,
     room: Room,
-    limits: Limits,
+    rules: Rules,
     /// The chance that a job's server stalls under it.
     stall_risk: f32,
     /// From admission to expiry.
@@ -89,13 +78,13 @@ impl<'a> Planner<'a> {
         arrivals: Arrivals,
         room: Room,
         stall_risk: f32,
-        limits: Limits,
+        rules: Rules,
     ) -> Self {
         Self {
             tools,
             arrivals,
             room,
-            limits,
+            rules,
             stall_risk,
             allowed: (schedule.expires - schedule.began).as_secs_f32(),
             slack: schedule.slack.as_secs_f32(),
@@ -107,9 +96,9 @@ impl<'a> Planner<'a> {
     /// Chooses a cover for the quickest heartbeat and one for the slowest, and then the heartbeat.
     /// Trying every pair would take too long.
     pub fn plan(&self) -> Plan {
-        let Self { slack, grace, overdue, limits, .. } = *self;
+        let Self { slack, grace, overdue, rules, .. } = *self;
         let heartbeats =
-            HEARTBEATS.map(|share| limits.heartbeats.then_some((slack * share).max(grace)));
+            HEARTBEATS.map(|share| rules.resends.then_some((slack * share).max(grace)));
         let covers = self.covers();
         let drafts = |heartbeat| covers.iter().map(move |&cover| Draft { cover, heartbeat });
         let [slowest, .., quickest] = heartbeats;
@@ -131,10 +120,10 @@ impl<'a> Planner<'a> {
         match draft.cover {
             Cover::Bare => plan,
             // With no other way to notice a stall, a copy does not wait longer than it must.
-            Cover::Copy(age) if !limits.heartbeats => {
-                Plan { copy_after: Some(time(age.min(2.0 * overdue))), ..plan }
+            Cover::Backup(age) if !rules.resends => {
+                Plan { backup_after: Some(time(age.min(2.0 * overdue))), ..plan }
             }
-            Cover::Copy(age) => Plan { copy_after: Some(time(age)), ..plan },
+            Cover::Backup(age) => Plan { backup_after: Some(time(age)), ..plan },
             Cover::Group(Grouping { join, seal, members }) => {
                 let seat =
                     Seat { join_after: time(join), seal_after: time(seal), members, trial: None };
@@ -161,17 +150,18 @@ impl<'a> Planner<'a> {
         let mut groupings = self.groupings();
         groupings.sort_by_key(|grouping| std::cmp::Reverse(grouping.members));
         let groups = groupings.into_iter().map(Cover::Group);
-        if self.limits.always_group.is_some() && groups.len() > 0 {
+        if self.rules.parity == Use::Always && groups.len() > 0 {
             return groups.collect();
         }
         let query = &self.tools.query;
         let stragglers = [0.15, 0.05, 0.01].map(|share| query.time_leaving(share));
-        let ages = self.moments(self.tools.copy()).chain(stragglers);
-        let few_enough = |&age: &f32| query.unfinished(age) <= self.limits.most_copied;
+        let ages = self.tools.backups().flat_map(|tool| self.moments(tool)).chain(stragglers);
+        let few_enough =
+            |&age: &f32| self.rules.copies != Use::Sparingly || query.unfinished(age) <= STRAGGLERS;
         [Cover::Bare]
             .into_iter()
             .chain(groups)
-            .chain(ages.filter(few_enough).map(Cover::Copy))
+            .chain(ages.filter(few_enough).map(Cover::Backup))
             .collect()
     }
 
@@ -190,25 +180,18 @@ impl<'a> Planner<'a> {
     }
 
     fn groupings(&self) -> Vec<Grouping> {
-        let (rate, limits) = (self.arrivals.rate, self.limits);
-        let is_allowed = |tool: &&Tool| limits.always_group.is_none_or(|k| tool.members == k);
+        let (rate, always) = (self.arrivals.rate, self.rules.parity == Use::Always);
+        let largest = self.tools.sizes().iter().map(|tool| tool.members).max().unwrap_or(0);
+        let is_allowed = |tool: &&Tool| tool.members >= if always { largest } else { 2 };
         let mut groupings = Vec::new();
         for tool in self.tools.sizes().iter().filter(is_allowed) {
             for seal in self.moments(tool) {
                 let members = tool.members;
                 let fill_time = (members - 1) as f32 / (rate * self.waiting(seal));
-                let mut joins =
-                    SmallVec::from(FILL_TIMES.map(|times| (seal - times * fill_time).max(0.0)));
+                let join = (seal - FILL_TIMES * fill_time).max(0.0);
                 // A query that joins at once can be sent apart from its group.
-                let is_early = |join| members > 1 && self.waiting(join) > 0.95;
-                for join in joins
-                    .iter_mut()
-                    .filter(|join| limits.always_group.is_some() || is_early(**join))
-                {
-                    *join = 0.0;
-                }
-                joins.dedup();
-                groupings.extend(joins.into_iter().map(|join| Grouping { join, seal, members }));
+                let join = if always || self.waiting(join) > 0.95 { 0.0 } else { join };
+                groupings.push(Grouping { join, seal, members });
             }
         }
         groupings
@@ -216,11 +199,11 @@ impl<'a> Planner<'a> {
 
     /// What the plan loses, as a share of queries: its misses and its price.
     fn regret(&self, draft: Draft) -> f32 {
-        let Room { allowance, spent, crowding, scarcity, .. } = self.room;
+        let Room { allowance, spent, crowding, .. } = self.room;
         let cost = self.cost(draft.cover);
         let spend = cost.min(allowance);
         let growth = (spend - spent) / (1.0 + spent);
-        let pace = (1.0 + crowding * growth.max(growth * CAUTION)).max(0.5);
+        let pace = (1.0 + crowding * growth).max(0.5);
         let mut misses = self.misses(draft, pace);
         if spend < cost {
             let bare = self.misses(Draft { cover: Cover::Bare, ..draft }, pace);
@@ -228,7 +211,7 @@ impl<'a> Planner<'a> {
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
         misses += self.room.overflow * ((1.0 + spend) / (1.0 + spent)).powf(OVERFLOW_POWER);
-        misses + PRICE_OF_WORK * scarcity * spend + PRICE_OF_HEARTBEAT * heartbeats
+        misses + PRICE_OF_WORK * spend + PRICE_OF_HEARTBEAT * heartbeats
     }
 
     /// The share of queries that are unanswered at this age.
@@ -238,18 +221,17 @@ impl<'a> Planner<'a> {
 
     /// Extra inferences for each query.
     fn cost(&self, cover: Cover) -> f32 {
+        let cost = |members, age| {
+            self.tools.best(members, self.left(age, 1.0)).map_or(0.0, |tool| {
+                tool.cost * if tool.role.is_parity() { self.room.parity_weight } else { 1.0 }
+            })
+        };
         match cover {
             Cover::Bare => 0.0,
-            Cover::Copy(age) => self.waiting(age),
+            Cover::Backup(age) => self.waiting(age) * cost(1, age),
             Cover::Group(group) => {
-                let left = self.left(group.seal, 1.0);
-                let cost = |members| {
-                    self.tools.best(members, left).map_or(0.0, |tool| {
-                        tool.cost
-                            * if tool.role.is_parity() { self.room.parity_weight } else { 1.0 }
-                    })
-                };
-                self.waiting(group.join) * self.per_member(group, |it| cost(it) / it as f32)
+                self.waiting(group.join)
+                    * self.per_member(group, |it| cost(it, group.seal) / it as f32)
             }
         }
     }
@@ -275,9 +257,12 @@ impl<'a> Planner<'a> {
         let Self { allowed, overdue, grace, stall_risk, .. } = *self;
         let too_slow = self.tools.query.unfinished(allowed / pace);
         let resend = |age| self.failure(self.tools.copy(), age, pace);
+        let rescue = |age| {
+            self.tools.best(1, self.left(age, pace)).map_or(1.0, |it| self.failure(it, age, pace))
+        };
         let (begins, failure) = match draft.cover {
             Cover::Bare => (f32::MAX, 1.0),
-            Cover::Copy(age) => (age, resend(age)),
+            Cover::Backup(age) => (age, rescue(age)),
             Cover::Group(group) => {
                 (group.join, self.group_failure(group, too_slow + stall_risk, pace))
             }
@@ -285,16 +270,12 @@ impl<'a> Planner<'a> {
         let Some(heartbeat) = draft.heartbeat else { return (too_slow + stall_risk) * failure };
 
         // A query whose trouble is noticed before its cover begins gets the best that there is then.
-        let rescue = |age| {
-            self.tools.best(1, self.left(age, pace)).map_or(1.0, |it| self.failure(it, age, pace))
-        };
         let if_slow = if begins <= overdue * pace { failure } else { rescue(overdue * pace) };
         let if_stalled = ONSETS.map(|onset| {
             let noticed = (onset * self.tools.query.median + heartbeat + grace).min(overdue) * pace;
             match draft.cover {
                 _ if noticed < begins => rescue(noticed),
-                // Its input may reach no third server, so it is sent again to the one with its parity.
-                Cover::Group(_) => stall_risk + (failure - stall_risk).max(0.0) * resend(noticed),
+                Cover::Group(_) => failure * resend(noticed),
                 _ => failure,
             }
         });
@@ -307,8 +288,7 @@ impl<'a> Planner<'a> {
     }
 
     fn failure(&self, tool: &Tool, age: f32, pace: f32) -> f32 {
-        let unplaced = if tool.role.is_parity() { self.room.unplaced } else { 0.0 };
-        (tool.failure(self.left(age, pace)) + self.stall_risk + unplaced).min(1.0)
+        (tool.failure(self.left(age, pace)) + self.stall_risk).min(1.0)
     }
 
     /// The chance that a lost member is not rebuilt, where this share of all queries is `lost`.

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::frontend::latency::{Curve, Latency};
+use super::latency::{Curve, Latency};
 use crate::{Code, Role, SizeId};
 
 /// A reconstruction with another label than the model's counts as this much of a miss.
@@ -22,6 +22,8 @@ pub struct Tool<'a> {
     pub members: usize,
     pub curve: Curve<'a>,
     agreement: f32,
+    /// The chance that it finds no room.
+    unplaced: f32,
     /// In inferences.
     pub cost: f32,
 }
@@ -29,16 +31,23 @@ pub struct Tool<'a> {
 impl Tool<'_> {
     /// How much of a miss is left if it is sent with `left` to go.
     pub fn failure(&self, left: f32) -> f32 {
-        let late = self.curve.unfinished(left);
+        let late = (self.curve.unfinished(left) + self.unplaced).min(1.0);
         late + (1.0 - late) * (1.0 - self.agreement) * WRONG_LABEL
     }
 }
 
 impl<'a> Tools<'a> {
     /// Sizes whose agreement is below `floor` are left out. `None` until queries have been timed.
-    pub fn new(code: &impl Code, latency: &'a Latency, floor: f32) -> Option<Self> {
+    pub fn new(code: &impl Code, latency: &'a Latency, floor: f32, unplaced: f32) -> Option<Self> {
         let query = latency.curve(Role::Model)?;
-        let copy = Tool { role: Role::Model, members: 1, curve: query, agreement: 1.0, cost: 1.0 };
+        let copy = Tool {
+            role: Role::Model,
+            members: 1,
+            curve: query,
+            agreement: 1.0,
+            unplaced: 0.0,
+            cost: 1.0,
+        };
         let sizes = (0..=u8::MAX).map(SizeId).zip(code.sizes());
         let sizes = sizes.filter(|(_, size)| size.agreement >= floor).filter_map(|(id, size)| {
             let (role, members, agreement) = (Role::Parity(id), size.members, size.agreement);
@@ -47,7 +56,8 @@ impl<'a> Tools<'a> {
                 members,
                 curve: latency.curve(role)?,
                 agreement,
-                cost: latency.cost(id),
+                unplaced,
+                cost: latency.cost(role),
             })
         });
         let all = [copy].into_iter().chain(sizes).collect();
@@ -60,6 +70,11 @@ impl<'a> Tools<'a> {
 
     pub fn copy(&self) -> &Tool<'a> {
         &self.all[0]
+    }
+
+    /// Those that serve one query alone.
+    pub fn backups(&self) -> impl Iterator<Item = &Tool<'a>> {
+        self.all.iter().filter(|tool| tool.members == 1)
     }
 
     /// The most faithful way to cover this many members that fits the time left. For one member,

@@ -2,19 +2,26 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::ServerInfo;
-use super::health::Condition;
 use super::queue::Queue;
-use crate::frontend::{Health, LinkId};
-use crate::protocol::{Job, JobId, Load};
-use crate::{Digest, Role, Time};
+use super::ring::ServerInfo;
+use crate::frontend::trust::Held;
+use crate::protocol::{Job, JobId, LinkId, Load};
+use crate::{Digest, Fingerprint, Role, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
 const REPORT_LIFE: Duration = Duration::from_secs(1);
-/// A silence this long, while jobs are in flight, is a pause at one end or the other.
-const LONG_PAUSE: Duration = Duration::from_millis(1500);
+/// A link is reopened when a job is this far past its deadline. After a partition heals, that
+/// is quicker than waiting for TCP's backed-off retransmission.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// The same, if its server still speaks, and has newer jobs that would be lost with it.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// One slow or failed inference is bad luck.
+const LAPSES_TO_SUSPECT: u32 = 2;
+/// How often a slow server is given a spare copy of a query, to see whether it has recovered.
+const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// How long other frontends' jobs are taken to stay on a server that we no longer hear from.
 const TURNS_TO_FADE: u32 = 8;
 /// Each job in a batch delays each of the others. A newcomer counts its own loss, and half of theirs.
@@ -35,19 +42,64 @@ pub struct Link {
     flights: Vec<Flight>,
     load: Load,
     last_heard: Time,
-    resumed_at: Option<Time>,
+    /// Jobs that it has failed or let go overdue, since the last one that it finished promptly.
+    lapses: u32,
+    next_probe: Time,
     queue: Queue,
-    // What its flights come to. Every query reads these for every link.
+    /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
-    has_overdue_job: bool,
-    pub condition: Condition,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
-    Connecting { give_up_at: Time },
+    Down {
+        retry_at: Time,
+    },
+    Connecting {
+        give_up_at: Time,
+    },
     Up,
-    Down { retry_at: Time },
+    /// It has missed a heartbeat. Any message ends that.
+    Silent,
+}
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    Healthy,
+    Slow,
+    Silent,
+    /// Not connected, draining, or still loading.
+    Out,
+}
+
+/// Why a link is closed from our side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Disconnect {
+    #[error("nearer servers are enough")]
+    Unneeded,
+    #[error("it did not say in time what it serves")]
+    NoGreeting,
+    #[error("it still holds a job long past its deadline; it is frozen, or out of reach")]
+    Stuck,
+    #[error("it answered with another bundle than the one asked for; check what it runs")]
+    WrongBundle,
+    #[error("it sent a malformed output, or news of a job that it never got; check what it runs")]
+    Garbage,
+}
+
+impl Disconnect {
+    /// The word that programs read.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Unneeded => "unneeded",
+            Self::NoGreeting => "no_greeting",
+            Self::Stuck => "stuck",
+            Self::WrongBundle => "wrong_bundle",
+            Self::Garbage => "garbage",
+        }
+    }
 }
 
 /// Where a job runs.
@@ -62,6 +114,9 @@ pub struct Flight {
     pub job: JobId,
     pub bundle: Digest,
     pub role: Role,
+    /// What gets a strike if it is never answered, and when, unless it has had it.
+    pub inputs: SmallVec<[Fingerprint; 2]>,
+    pub strike_at: Option<Time>,
     /// Whether it is redundant work.
     pub extra: bool,
     pub sent_at: Time,
@@ -72,12 +127,14 @@ pub struct Flight {
     pub written_off: bool,
     /// Its server fell silent, so its time says nothing about the model.
     pub stalled: bool,
-    /// Its server was under suspicion already when it was sent.
-    pub to_suspect: bool,
 }
 
 impl Flight {
-    pub fn of<I>(job: &Job<I>, expires: Time, watch: Option<Watch>) -> Self {
+    pub fn held(&self, link: LinkId) -> impl Iterator<Item = Held> {
+        self.inputs.iter().map(move |&input| Held { input, link, sent_at: self.sent_at })
+    }
+
+    pub fn of<I>(job: &Job<I>, expires: Time) -> Self {
         Self {
             job: job.id,
             bundle: job.bundle,
@@ -85,10 +142,11 @@ impl Flight {
             extra: job.extra,
             sent_at: job.sent_at,
             expires,
-            watch,
+            watch: None,
+            inputs: SmallVec::new(),
+            strike_at: None,
             written_off: false,
             stalled: false,
-            to_suspect: false,
         }
     }
 }
@@ -114,11 +172,10 @@ impl Link {
             flights: Vec::new(),
             load: Load::default(),
             last_heard: now,
-            resumed_at: None,
+            lapses: 0,
+            next_probe: now,
             queue: Queue::default(),
             alarm: None,
-            has_overdue_job: false,
-            condition: Condition::default(),
         }
     }
 
@@ -126,22 +183,75 @@ impl Link {
         Place { link: self.id, rack: self.rack }
     }
 
+    pub fn is_up(&self) -> bool {
+        matches!(self.state, State::Up | State::Silent)
+    }
+
     pub fn serves(&self, bundle: Digest) -> bool {
-        self.state == State::Up && self.bundles.contains(&bundle)
+        self.is_up() && self.bundles.contains(&bundle)
     }
 
     pub fn health(&self) -> Health {
         match self.state {
-            State::Up if self.condition.is_silent() => Health::Silent,
-            State::Up if self.condition.is_suspect() => Health::Slow,
-            State::Up if !self.bundles.is_empty() => Health::Healthy,
-            _ => Health::Out,
+            State::Silent => Health::Silent,
+            State::Up if self.bundles.is_empty() => Health::Out,
+            State::Up if self.lapses >= LAPSES_TO_SUSPECT => Health::Slow,
+            State::Up => Health::Healthy,
+            State::Down { .. } | State::Connecting { .. } => Health::Out,
         }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        matches!(self.health(), Health::Slow | Health::Silent)
     }
 
     /// Whether the server is known to be of no use for now, so that another should stand in.
     pub fn is_out(&self) -> bool {
-        if self.state == State::Up { self.bundles.is_empty() } else { self.failures > 0 }
+        if self.is_up() { self.bundles.is_empty() } else { self.failures > 0 }
+    }
+
+    pub fn is_stuck(&self, now: Time) -> bool {
+        let is_quiet = now - self.last_heard > STUCK_AFTER / 2;
+        let is_in_use = self.flights.iter().any(|job| now < job.expires + STUCK_AFTER);
+        let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
+        self.flights.iter().any(|job| now >= job.expires + limit)
+    }
+
+    pub fn finished_job(&mut self, promptly: bool) {
+        self.failures = 0;
+        if promptly {
+            self.lapses = 0;
+        }
+    }
+
+    /// A server that fails every job at once would look emptiest, and draw all the traffic.
+    /// Returns whether this failure has put it under suspicion.
+    pub fn failed_job(&mut self) -> bool {
+        self.lapses = self.lapses.saturating_add(1);
+        self.lapses == LAPSES_TO_SUSPECT
+    }
+
+    pub fn is_due_a_probe(&self, now: Time) -> bool {
+        self.lapses >= LAPSES_TO_SUSPECT && now >= self.next_probe && self.flights.is_empty()
+    }
+
+    pub fn probed(&mut self, now: Time) {
+        self.next_probe = now + PROBE_EVERY;
+    }
+
+    pub fn take_overdue_inputs(&mut self, now: Time) -> impl Iterator<Item = Held> {
+        let link = self.id;
+        let is_due = move |it: &&mut Flight| it.strike_at.is_some_and(|at| now > at);
+        self.flights.iter_mut().filter(is_due).flat_map(move |flight| {
+            flight.strike_at = None;
+            flight.held(link)
+        })
+    }
+
+    pub fn excuse(&mut self, job: JobId, role: Role) {
+        for flight in self.flights.iter_mut().filter(|flight| flight.job == job) {
+            flight.inputs.retain(|input| input.is_in_parity() != role.is_parity());
+        }
     }
 
     pub fn flights(&self) -> &[Flight] {
@@ -159,54 +269,38 @@ impl Link {
         } else {
             self.queue.add_to_lane(self.lanes, turn, flight.sent_at);
         }
-        let is_suspect = self.condition.is_suspect();
-        self.flights.push(Flight { written_off: is_suspect, to_suspect: is_suspect, ..flight });
-        self.sum_up_flights();
+        self.flights.push(Flight { written_off: self.is_suspect(), ..flight });
+        self.set_alarm();
     }
 
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
         let flight = self.flights.remove(self.flights.iter().position(|it| it.job == job)?);
-        self.sum_up_flights();
+        self.set_alarm();
         Some(flight)
     }
 
     pub fn lose_flights(&mut self) -> Vec<Flight> {
-        (self.alarm, self.has_overdue_job) = (None, false);
+        self.alarm = None;
         std::mem::take(&mut self.flights)
     }
 
     pub fn heard(&mut self, load: Load, now: Time) {
-        if self.flights.first().is_some_and(|it| now - it.sent_at.max(self.last_heard) > LONG_PAUSE)
-        {
-            self.resumed_at = Some(now);
-        }
         (self.last_heard, self.load) = (now, load);
         if let Some(opening) = load.opening {
             self.queue = Queue::reported(opening, self.lanes, now);
         }
-        self.condition.spoke();
-        self.sum_up_flights();
+        if self.state == State::Silent {
+            self.state = State::Up;
+        }
+        self.set_alarm();
     }
 
     pub fn last_heard(&self) -> Time {
         self.last_heard
     }
 
-    /// When the last long pause ended.
-    pub fn resumed_at(&self) -> Option<Time> {
-        self.resumed_at
-    }
-
-    pub fn says_it_holds_ours(&self) -> bool {
-        self.load.holds_yours
-    }
-
     pub fn recent_load(&self, now: Time) -> Option<Load> {
         (now - self.last_heard < REPORT_LIFE).then_some(self.load)
-    }
-
-    pub fn has_overdue_job(&self) -> bool {
-        self.has_overdue_job
     }
 
     pub fn runs_batches(&self) -> bool {
@@ -223,8 +317,7 @@ impl Link {
         self.alarm
     }
 
-    fn sum_up_flights(&mut self) {
-        self.has_overdue_job = self.flights.iter().any(|flight| flight.written_off);
+    fn set_alarm(&mut self) {
         self.alarm = self.alarms().map(|(silent_at, overdue_at)| silent_at.min(overdue_at)).min();
     }
 
@@ -239,27 +332,26 @@ impl Link {
 
     /// Writes off the jobs that are overdue, and adds them to `in_trouble`. If the server itself is
     /// now a suspect that is all of them, as most still have time to be saved.
-    pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<JobId>) {
+    pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<(JobId, bool)>) {
         if self.alarms().any(|(silent_at, _)| now >= silent_at) {
-            self.condition.missed_heartbeat();
+            self.state = State::Silent;
             self.flights.iter_mut().for_each(|flight| flight.stalled = true);
         } else {
             let mut overdue = self.alarms().filter(|&(_, overdue_at)| now >= overdue_at).count();
             // The jobs of one batch have the same luck.
             if self.runs_batches() {
-                overdue = overdue.min(usize::from(!self.has_overdue_job()));
+                overdue = overdue.min(usize::from(self.flights.iter().all(|it| !it.written_off)));
             }
-            for _ in 0..overdue {
-                self.condition.let_job_go_overdue(now);
-            }
+            self.lapses = self.lapses.saturating_add(overdue as u32);
         }
+        let is_suspect = self.is_suspect();
         for flight in self.flights.iter_mut().filter(|flight| !flight.written_off) {
-            if self.condition.is_suspect() || flight.watch.is_some_and(|it| now >= it.overdue_at) {
+            if is_suspect || flight.watch.is_some_and(|it| now >= it.overdue_at) {
                 flight.written_off = true;
-                in_trouble.push(flight.job);
+                in_trouble.push((flight.job, flight.stalled));
             }
         }
-        self.sum_up_flights();
+        self.set_alarm();
     }
 
     /// The share of its lanes that jobs hold or wait for.

@@ -1,6 +1,5 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
-mod health;
 mod link;
 mod queue;
 mod ring;
@@ -9,7 +8,7 @@ mod routing;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use link::{Flight, Place, Watch};
+pub use link::{Disconnect, Flight, Health, Place, Watch};
 use link::{Link, State};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -17,10 +16,10 @@ pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
 use rustc_hash::FxHashMap;
 
-use super::{Disconnect, Health, LinkId, Room};
+use super::trust::Held;
 use crate::backoff::retry_after;
-use crate::protocol::{JobId, Load};
-use crate::{Digest, Time};
+use crate::protocol::{JobId, LinkId, Load};
+use crate::{Digest, Role, Time};
 
 /// Enough for a group to find different racks, and a free lane on each.
 const SMALLEST: usize = 16;
@@ -30,17 +29,9 @@ const OWN_SHARE: f32 = 0.4;
 const PEAK_DECAY: f32 = 0.995;
 /// With more of its servers out than this, the trouble is more likely at the frontend's end.
 const MOST_STAND_INS: usize = 64;
-/// No server is ejected while more than one in this many is out of service.
-const LINKS_PER_EJECTION: usize = 8;
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A link is reopened when a job is this far past its deadline. After a partition heals, that is
-/// quicker than waiting for TCP's backed-off retransmission.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// The same, if its server still speaks, and is at work on it or has newer jobs. Such a server may only
-/// be slow, and reports a hang after a timeout of its own.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
 const LEAST_STALL_RISK: f32 = 0.003;
 /// The share that does is measured over about this many jobs.
@@ -71,6 +62,17 @@ pub enum Chore {
     Close(LinkId, Disconnect),
 }
 
+/// The lanes that can run one bundle.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// This frontend's part of them, if all frontends had equal parts.
+    pub lanes: f32,
+    /// Those of the servers that we use, which other frontends may use too.
+    pub reached: f32,
+    /// Everyone's jobs for each lane, at the servers that we use.
+    pub in_use: f32,
+}
+
 /// The recent shares of the healthy servers' lane time.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
@@ -81,8 +83,6 @@ pub struct Usage {
     pub crowding: f32,
     /// The jobs in a batch, where servers run one at a time.
     pub batch_rows: f32,
-    /// How many lanes a server has.
-    pub lanes: f32,
 }
 
 /// Choosing servers, and keeping links to them open.
@@ -109,15 +109,13 @@ impl Servers {
         self.hands.clear();
     }
 
-    /// An idle frontend whose links are all up never wakes.
-    pub fn next_upkeep(&self) -> Option<Time> {
-        let settled =
-            |link: &Link| link.wanted && link.state == State::Up && link.flights().is_empty();
-        (!self.links.iter().all(settled)).then_some(self.next_upkeep)
+    /// Whether upkeep would find nothing to do.
+    pub fn are_settled(&self) -> bool {
+        self.links.iter().all(|link| link.wanted && link.is_up() && link.flights().is_empty())
     }
 
-    pub fn upkeep_is_due(&self, now: Time) -> bool {
-        now >= self.next_upkeep
+    pub fn next_upkeep(&self) -> Time {
+        self.next_upkeep
     }
 
     /// Follows the ring and the load, and says which links to open, retry and close to match.
@@ -132,15 +130,7 @@ impl Servers {
             State::Connecting { give_up_at } if now >= give_up_at => {
                 Some(Chore::Close(link.id, Disconnect::NoGreeting))
             }
-            State::Up => {
-                let is_quiet = now - link.last_heard() > STUCK_AFTER / 2;
-                let is_in_use = link.says_it_holds_ours()
-                    || link.flights().iter().any(|job| now < job.expires + STUCK_AFTER);
-                let limit = if is_in_use && !is_quiet { FORGOTTEN_AFTER } else { STUCK_AFTER };
-                let is_stuck = link.flights().iter().any(|job| now >= job.expires + limit);
-                is_stuck.then_some(Chore::Close(link.id, Disconnect::Stuck))
-            }
-            _ => None,
+            _ => link.is_stuck(now).then_some(Chore::Close(link.id, Disconnect::Stuck)),
         });
         chores.collect()
     }
@@ -148,8 +138,8 @@ impl Servers {
     /// Forgets the links that are no longer wanted, and returns those of them that are open. Old
     /// links stay until their replacements have connected, so a new ring costs no query.
     pub fn drop_unwanted(&mut self) -> Vec<LinkId> {
-        let opening = |link: &Link| link.wanted && link.state != State::Up && !link.is_out();
-        if self.links.iter().any(opening) {
+        let opening = |link: &Link| link.wanted && !link.is_up() && !link.is_out();
+        if self.links.iter().all(|link| link.wanted) || self.links.iter().any(opening) {
             return Vec::new();
         }
         let unwanted = self.links.extract_if(.., |link| !link.wanted && link.flights().is_empty());
@@ -268,13 +258,12 @@ impl Servers {
 
     pub fn finished_job(&mut self, id: LinkId, promptly: bool) {
         if let Some(link) = self.link_mut(id) {
-            link.failures = 0;
-            link.condition.finished_job(promptly);
+            link.finished_job(promptly);
         }
     }
 
-    pub fn failed_job(&mut self, id: LinkId, now: Time) {
-        let suspected = self.link_mut(id).is_some_and(|link| link.condition.failed_job(now));
+    pub fn failed_job(&mut self, id: LinkId) {
+        let suspected = self.link_mut(id).is_some_and(|link| link.failed_job());
         self.suspicions += u64::from(suspected);
     }
 
@@ -282,106 +271,37 @@ impl Servers {
         self.links.iter().filter_map(Link::alarm).min()
     }
 
-    /// Returns the jobs that can no longer be counted on.
-    pub fn check_alarms(&mut self, now: Time) -> Vec<JobId> {
+    /// Returns the jobs that can no longer be counted on, and whether each one's server is silent.
+    pub fn check_alarms(&mut self, now: Time) -> Vec<(JobId, bool)> {
         let mut in_trouble = Vec::new();
         for link in self.links.iter_mut().filter(|link| link.alarm().is_some_and(|at| now >= at)) {
             link.check_alarm(now, &mut in_trouble);
-            self.suspicions += u64::from(link.condition.is_suspect());
+            self.suspicions += u64::from(link.is_suspect());
         }
         in_trouble
     }
 
     /// A slow server gets no queries, so without a probe we would never see it recover.
-    pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<Route> {
-        let link = self.links.iter().find(|link| {
-            link.condition.is_due_a_probe(now) && link.flights().is_empty() && link.serves(bundle)
-        })?;
-        Some(Route { place: link.place(), wait: Duration::ZERO, is_batch: link.runs_batches() })
+    pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<LinkId> {
+        Some(self.links.iter().find(|link| link.is_due_a_probe(now) && link.serves(bundle))?.id)
     }
 
     pub fn probed(&mut self, id: LinkId, now: Time) {
         if let Some(link) = self.link_mut(id) {
-            link.condition.probed(now);
+            link.probed(now);
         }
     }
-}
 
-/// Which of them are to blame for a job's fate.
-impl Servers {
-    /// Whether silence is all that is wrong with a job. A hang can make heartbeats late too.
-    pub fn is_frozen(&self, id: LinkId, job: JobId) -> bool {
-        self.link(id).is_some_and(|link| link.condition.is_silent()) && !self.outlasted(id, job)
+    /// The inputs of the jobs that have gone overdue since the last call.
+    pub fn take_overdue_inputs(&mut self, now: Time) -> Vec<Held> {
+        self.links.iter_mut().flat_map(|link| link.take_overdue_inputs(now)).collect()
     }
 
-    /// Whether its server was still heard from when the job was overdue.
-    fn outlasted(&self, id: LinkId, job: JobId) -> bool {
-        let overdue_at = |link: &Link| Some(link.flight(job)?.watch?.overdue_at);
-        self.link(id).is_some_and(|link| overdue_at(link).is_some_and(|at| link.last_heard() > at))
-    }
-
-    pub fn is_in_service(&self, id: LinkId) -> bool {
-        self.link(id).is_some_and(|link| link.state == State::Up && !link.is_out())
-    }
-
-    /// Whether it has owed us heartbeats for so long that TCP may have given up on it.
-    pub fn was_cut_off(&self, id: LinkId, now: Time) -> bool {
-        self.link(id).is_some_and(|link| {
-            let mut watched = link.flights().iter().filter(|job| job.watch.is_some());
-            watched.any(|job| now - job.sent_at.max(link.last_heard()) > STUCK_AFTER * 3 / 4)
-        })
-    }
-
-    /// Whether it showed signs of life until lately, and so was not frozen or cut off.
-    pub fn was_alive(&self, id: LinkId, now: Time) -> bool {
-        self.link(id).is_some_and(|link| {
-            let asked = link.flights().first().map_or(now, |oldest| oldest.sent_at);
-            // Its alarms are off once its jobs are written off, but its heartbeats are still owed.
-            let owed = link.flights().iter().filter_map(|job| Some(job.watch?.longest_silence));
-            let is_heard =
-                now - asked.max(link.last_heard()) <= owed.fold(STUCK_AFTER / 2, Ord::min);
-            // After a pause, ours or its own, the outputs may be just behind the first message.
-            let has_caught_up = link.resumed_at().is_none_or(|at| now - at > STUCK_AFTER / 2);
-            link.state == State::Up && !link.condition.is_silent() && is_heard && has_caught_up
-        })
-    }
-
-    /// One at random, whatever its load, so that each is checked as often as another.
-    pub fn any_healthy(
-        &self,
-        bundle: Digest,
-        except: &[LinkId],
-        rng: &mut impl Rng,
-    ) -> Option<LinkId> {
-        let healthy =
-            self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy);
-        healthy.map(|link| link.id).filter(|id| !except.contains(id)).choose(rng)
-    }
-
-    pub fn jobs_on(&self, id: LinkId) -> Vec<JobId> {
-        self.link(id).into_iter().flat_map(Link::flights).map(|flight| flight.job).collect()
-    }
-
-    pub fn healthy(&self) -> impl Iterator<Item = (LinkId, &ServerInfo)> {
-        let healthy = self.links.iter().filter(|link| link.health() == Health::Healthy);
-        healthy.map(|link| (link.id, &link.server))
-    }
-
-    pub fn all_but(&self, some: &[LinkId]) -> Vec<LinkId> {
-        self.links.iter().map(|link| link.id).filter(|id| !some.contains(id)).collect()
-    }
-
-    /// The jobs that servers still hold past their deadlines.
-    pub fn late_jobs(&self, now: Time) -> impl Iterator<Item = JobId> {
-        let flights = self.links.iter().flat_map(Link::flights);
-        flights.filter(move |flight| now > flight.expires).map(|flight| flight.job)
-    }
-
-    /// Stops using a server, unless so many are out that the fault may be ours, or the model's.
-    pub fn eject(&mut self, id: LinkId) -> bool {
-        let withdrawn = self.links.iter().filter(|it| it.state == State::Up && it.is_out()).count();
-        let may_eject = withdrawn * LINKS_PER_EJECTION < self.links.len();
-        self.link_mut(id).filter(|_| may_eject).map(|link| link.bundles.clear()).is_some()
+    /// Another server has run this job's input in this role, so it is not to blame for what follows.
+    pub fn excuse(&mut self, id: LinkId, job: JobId, role: Role) {
+        if let Some(link) = self.link_mut(id) {
+            link.excuse(job, role);
+        }
     }
 }
 
@@ -392,6 +312,15 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).count()
     }
 
+    fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
+    }
+
+    /// One at random, whatever its load, so that each is checked as often as another.
+    pub fn any_healthy(&self, bundle: Digest, but: LinkId, rng: &mut impl Rng) -> Option<LinkId> {
+        self.healthy(bundle).map(|link| link.id).filter(|&id| id != but).choose(rng)
+    }
+
     /// The chance that a job's server stalls under it, until it is too late.
     pub fn stall_risk(&self) -> f32 {
         self.stall_risk.max(LEAST_STALL_RISK)
@@ -399,15 +328,12 @@ impl Servers {
 
     /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
     pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
-        let suspects =
-            self.links.iter().filter(|it| it.serves(bundle) && it.condition.is_suspect());
-        self.link(id).is_some_and(|link| !link.condition.is_suspect())
-            || suspects.count() * 2 > self.holding(bundle)
+        self.link(id).is_some_and(|link| !link.is_suspect())
+            || self.healthy(bundle).count() * 2 < self.holding(bundle)
     }
 
     pub fn usage(&self, bundle: Digest, now: Time) -> Usage {
-        let healthy =
-            || self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy);
+        let healthy = || self.healthy(bundle);
         let count = healthy().count().max(1) as f32;
         let mean = |percent: fn(Load) -> f32| {
             healthy().filter_map(|link| link.recent_load(now)).map(percent).sum::<f32>()
@@ -418,16 +344,13 @@ impl Servers {
             busy: mean(|load| load.busy_percent.into()),
             extra: mean(|load| load.extra_percent.into()),
             batch_rows: healthy().map(|link| link.batch_rows(now)).sum::<f32>() / count,
-            lanes: healthy().map(|link| f32::from(link.lanes)).sum::<f32>() / count,
             crowding: mean(|load| load.crowding_percent.into()),
         }
     }
 
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
         let (mut lanes, mut jobs) = (0.0, 0.0);
-        for link in
-            self.links.iter().filter(|it| it.serves(bundle) && it.health() == Health::Healthy)
-        {
+        for link in self.healthy(bundle) {
             let others = link.recent_load(now).map_or(0, |load| load.others);
             lanes += f32::from(link.lanes);
             jobs += f32::from(others) + link.flights().len() as f32;
@@ -435,11 +358,6 @@ impl Servers {
         // Our servers are a sample of the fleet's.
         let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
         (lanes > 0.0).then(|| Room { lanes: lanes * ours, reached: lanes, in_use: jobs / lanes })
-    }
-
-    /// Whether the fleet has other frontends.
-    pub fn are_shared(&self) -> bool {
-        self.ring.frontends() > 1
     }
 
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {

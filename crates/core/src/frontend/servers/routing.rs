@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::link::{Link, Place};
-use crate::frontend::LinkId;
+use crate::protocol::LinkId;
 use crate::{Digest, Time};
 
 /// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
@@ -40,6 +40,8 @@ pub struct Route {
     pub place: Place,
     /// How long the job is expected to queue there.
     pub wait: Duration,
+    /// The same for a smaller job, which goes ahead of the queries.
+    pub wait_if_first: Duration,
     /// Whether that is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
 }
@@ -50,7 +52,6 @@ struct Cost {
     suspect: bool,
     leaving: bool,
     too_full: bool,
-    has_overdue_job: bool,
     rack_mates: usize,
     delay: Duration,
     load: f32,
@@ -59,7 +60,7 @@ struct Cost {
 impl Cost {
     /// Whether no other server could be better, but by being a little emptier.
     fn is_flawless(&self) -> bool {
-        let has_flaw = self.suspect || self.leaving || self.too_full || self.has_overdue_job;
+        let has_flaw = self.suspect || self.leaving || self.too_full;
         !has_flaw && self.rack_mates == 0 && self.delay.is_zero()
     }
 }
@@ -75,10 +76,9 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         let toll = if blind { Duration::ZERO } else { link.batch_toll(turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let cost = Cost {
-            suspect: link.condition.is_suspect(),
+            suspect: link.is_suspect(),
             leaving: !link.wanted,
             too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
-            has_overdue_job: link.has_overdue_job(),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
             delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
             // The noise breaks ties, so that frontends do not all favour the same server.
@@ -89,6 +89,11 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             Route {
                 place: link.place(),
                 wait: wait.unwrap_or_default(),
+                wait_if_first: wait.unwrap_or_default().min(if link.runs_batches() {
+                    turn
+                } else {
+                    turn / link.lanes.into()
+                }),
                 is_batch: link.runs_batches(),
             },
         )

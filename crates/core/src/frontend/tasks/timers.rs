@@ -1,20 +1,18 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::groups::GroupId;
 use crate::Time;
+use crate::frontend::groups::GroupId;
 use crate::protocol::JobId;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
     /// The group's parity query can wait no longer.
     Seal(GroupId),
-    /// The query gets the copy or the seat that was planned for it.
+    /// The query gets the second job or the seat that was planned for it.
     Cover(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
-    /// The other frontends have been warned of the query's input, so its client may hear too.
-    Refuse(JobId),
     Expire(JobId),
 }
 

@@ -1,8 +1,7 @@
 //! What redundancy may cost: lanes that are really idle, whether or not they were labelled spare.
 
-use super::Refusal;
 use super::overflow::Overflow;
-use super::servers::Usage;
+use crate::frontend::servers::Usage;
 
 /// Redundancy may take this share of the lanes, or more where the operator has more to spare.
 const LEAST_SPARE: f32 = 0.25;
@@ -27,8 +26,6 @@ const SPENT_WINDOW: f32 = 512.0;
 /// A parity query waits for a batch of its own, and in a hurry it often finds none. That is too rare
 /// to measure, so at least this share is expected to fail for each further job in a usual batch.
 const UNPLACED_PER_ROW: f32 = 0.02;
-/// How much dearer work is on a server's only lane, where every extra job turns some query away.
-const ONLY_LANE: f32 = 4.0;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,
 /// unless it has doubled.
 const SMOOTHING: f32 = 0.3;
@@ -56,8 +53,6 @@ pub struct Room {
     pub spent: f32,
     /// The share of queries that find no room in time, with that much spent.
     pub overflow: f32,
-    /// Multiplies the price of work. It is 1 for servers of many lanes that are half idle.
-    pub scarcity: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
     /// How many times its own time a parity query costs. It cannot share a batch with queries, so it
@@ -92,7 +87,6 @@ impl Budget {
             extra: blend(self.usage.extra, usage.extra),
             crowding: blend(self.usage.crowding, usage.crowding),
             batch_rows: blend(self.usage.batch_rows, usage.batch_rows),
-            lanes: usage.lanes,
         };
         self.is_saturated = usage.busy >= SATURATED;
         // Where parity is rare, one bad moment would otherwise be remembered for minutes.
@@ -119,13 +113,10 @@ impl Budget {
         if self.usage.batch_rows > 0.0 {
             crowding *= (self.usage.batch_rows / ROWS_WHEN_NEVER_IDLE).min(1.0).powi(2);
         }
-        let fullness = (FULL - 0.5) / (FULL - self.needed()).max(0.125);
-        let fewness = 1.0 + ONLY_LANE / self.usage.lanes.max(1.0).powi(2);
         Room {
             allowance: self.allowance,
             spent: self.spent,
             overflow: self.overflow.share(),
-            scarcity: fullness.powi(2).max(1.0) * fewness,
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
             unplaced: self.unplaced.max(UNPLACED_PER_ROW * (self.usage.batch_rows - 1.0)),
@@ -158,8 +149,8 @@ impl Budget {
         }
     }
 
-    pub fn parity_ended(&mut self, refusal: Option<Refusal>) {
-        self.unplaced += (f32::from(refusal == Some(Refusal::Overloaded)) - self.unplaced) / 128.0;
+    pub fn parity_ended(&mut self, found_room: bool) {
+        self.unplaced += (f32::from(!found_room) - self.unplaced) / 128.0;
     }
 
     /// Whether to begin a copy or a group. What a group costs is known only when it is sealed.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::{Answer, Reconstruction, Tenant};
+use super::api::{Answer, Reconstruction};
+use super::tenants::Tenant;
 use crate::protocol::JobId;
-use crate::{Code, Digest, SizeId};
+use crate::{Code, Digest, Fingerprint, SizeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupId(pub u64);
@@ -20,6 +21,7 @@ pub struct Group<C: Code> {
     // One entry for each member, in slot order.
     members: Vec<JobId>,
     inputs: Vec<C::Input>,
+    fingerprints: Vec<Fingerprint>,
     outputs: Vec<Option<C::Output>>,
     parity: Parity<C::Output>,
     trial: Option<SizeId>,
@@ -50,10 +52,8 @@ impl<C: Code> Group<C> {
         &self.members
     }
 
-    /// Each member, its input, and whether its output has come.
-    pub fn seats(&self) -> impl Iterator<Item = (JobId, &C::Input, bool)> {
-        let seats = self.members.iter().zip(&self.inputs).zip(&self.outputs);
-        seats.map(|((&member, input), output)| (member, input, output.is_some()))
+    pub fn fingerprints(&self) -> &[Fingerprint] {
+        &self.fingerprints
     }
 
     /// The size that it is to try, if it is not to choose.
@@ -74,8 +74,9 @@ impl<C: Code> Group<C> {
         self.outputs.iter().filter(|output| output.is_none()).count()
     }
 
-    pub fn join(&mut self, member: JobId, input: C::Input) {
+    pub fn join(&mut self, member: JobId, input: C::Input, fingerprint: Fingerprint) {
         self.members.push(member);
+        self.fingerprints.push(fingerprint);
         self.inputs.push(input);
         self.outputs.push(None);
         self.live_tasks += 1;
@@ -86,6 +87,7 @@ impl<C: Code> Group<C> {
             if !wanted(self.members[slot]) {
                 self.members.remove(slot);
                 self.inputs.remove(slot);
+                self.fingerprints.remove(slot);
                 self.outputs.remove(slot);
             }
         }
@@ -96,10 +98,6 @@ impl<C: Code> Group<C> {
         self.parity = Parity::Running(size);
         self.live_tasks += 1;
         self.code.encode(size, &self.inputs)
-    }
-
-    pub fn parity_task(&self) -> Option<JobId> {
-        self.parity_task
     }
 
     pub fn set_parity_task(&mut self, task: JobId) {
@@ -124,8 +122,12 @@ impl<C: Code> Group<C> {
         }
     }
 
-    /// An answer for the member in `slot`, unless more is missing than the code covers.
-    pub fn rebuild(&self, slot: usize) -> Option<Answer<C>> {
+    /// An answer for the member, unless more is missing than the code covers.
+    pub fn rebuild_member(&self, member: JobId) -> Option<Answer<C>> {
+        self.rebuild(self.members.iter().position(|&it| it == member)?)
+    }
+
+    fn rebuild(&self, slot: usize) -> Option<Answer<C>> {
         let Parity::Arrived(size, ref parity) = self.parity else { return None };
         if self.lost() > self.code.losses_covered() {
             return None;
@@ -184,45 +186,46 @@ impl<C: Code> Groups<C> {
 
     /// Starts the tenant's next group. Seal the one that is filling first.
     pub fn open(&mut self, code: &Arc<C>, tenant: Tenant, trial: Option<SizeId>) -> GroupId {
-        let id = self.add(code, tenant, Parity::Unsent, trial).id;
-        self.open.insert((code.digest(), tenant), id);
-        id
+        let group = self.empty(code, tenant, Parity::Unsent, trial);
+        self.open.insert((code.digest(), tenant), group.id);
+        self.table.entry(group.id).or_insert(group).id
     }
 
-    /// A group of one that is sealed from the start.
-    pub fn alone(
+    /// A group of one whose parity output has come. Its task keeps all that there is to it, so we do not.
+    pub fn of_one(
         &mut self,
         code: &Arc<C>,
         tenant: Tenant,
-        member: JobId,
-        input: C::Input,
-    ) -> GroupId {
-        let group = self.add(code, tenant, Parity::Missing, None);
-        group.join(member, input);
-        group.id
+        (member, input, fingerprint): (JobId, C::Input, Fingerprint),
+        (size, output): (SizeId, C::Output),
+    ) -> Group<C> {
+        let mut group = self.empty(code, tenant, Parity::Arrived(size, output), None);
+        group.join(member, input, fingerprint);
+        group
     }
 
-    fn add(
+    fn empty(
         &mut self,
         code: &Arc<C>,
         tenant: Tenant,
         parity: Parity<C::Output>,
         trial: Option<SizeId>,
-    ) -> &mut Group<C> {
+    ) -> Group<C> {
         self.last_id += 1;
         let (id, size) = (GroupId(self.last_id), code.group_size());
-        self.table.entry(id).or_insert(Group {
+        Group {
             id,
             code: code.clone(),
             tenant,
             members: Vec::with_capacity(size),
             inputs: Vec::with_capacity(size),
+            fingerprints: Vec::with_capacity(size),
             outputs: Vec::with_capacity(size),
             parity,
             trial,
             live_tasks: 0,
             parity_task: None,
-        })
+        }
     }
 
     /// Closes the group to new members. Returns it if it was open, and some member still waits.

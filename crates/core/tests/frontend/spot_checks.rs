@@ -27,30 +27,24 @@ fn spot_checks_find_an_occasional_liar_for_a_thousandth_more_work() {
     let (h, mut rng) = (&mut Harness::new(Policy::Plain, 5, 5), Pcg32::seed_from_u64(1));
     let jobs =
         serve(h, 200_000, |server| if server == 3 && rng.random_bool(0.1) { 1.1 } else { 1.0 });
-    assert_eq!(h.ejected, [3]);
+    // Each time, it and the one that it was compared with.
+    assert!(!h.reloaded.is_empty() && h.reloaded.chunks(2).all(|pair| pair.contains(&3)));
     assert!((200_190..=200_200).contains(&jobs), "{jobs}");
 }
 
 #[test]
-fn a_copy_that_ends_after_the_answer_is_compared_too() {
-    let h = &mut Harness::new(Policy::Replicate, 5, 5);
-    serve(h, 50, |server| if server == 3 { 7.0 } else { 1.0 });
-    assert_eq!(h.ejected, [3]);
+fn a_server_that_is_steadily_a_little_wrong_is_told_to_reload() {
+    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
+    assert!(h.reloaded.contains(&3) && h.frontend.status().stats.checks.differed > 0);
 }
 
 #[test]
-fn another_processor_is_no_lie() {
-    let h = &mut Harness::new(Policy::Replicate, 5, 5);
-    serve(h, 20_000, |server| if server == 3 { 1.2 } else { 1.0 });
-    assert!(h.ejected.is_empty() && h.frontend.status().stats.checks.differed > 0);
-}
-
-#[test]
-fn a_model_that_is_unsteady_everywhere_costs_few_servers_or_none() {
-    for (is_random, most) in [(true, 0), (false, 2)] {
-        let (h, mut rng) = (&mut Harness::new(Policy::Replicate, 16, 4), Pcg32::seed_from_u64(1));
+fn rounding_and_a_model_that_draws_random_numbers_raise_no_alarm() {
+    for (is_random, factor) in [(false, 1.01), (true, 2.0)] {
+        let (h, mut rng) = (&mut Harness::new(Policy::Plain, 16, 4), Pcg32::seed_from_u64(1));
         h.versions[0] = Arc::new(Multiply { is_random, ..Multiply::new(1) });
-        serve(h, 20_000, |_| if rng.random_bool(0.1) { 2.0 } else { 1.0 });
-        assert_eq!(h.ejected.len(), most);
+        serve(h, 20_000, |_| if rng.random_bool(0.5) { factor } else { 1.0 });
+        assert!(h.reloaded.is_empty());
     }
 }

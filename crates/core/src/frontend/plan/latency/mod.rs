@@ -13,16 +13,10 @@ use std::time::Duration;
 pub use schedule::{Schedule, Timing};
 use shape::{EXPECTED, Shape};
 
-use crate::{ParitySize, Role, SizeId};
+use crate::{ParitySize, Role};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
-/// The windows that a median's noise is measured over.
-const NOISE_WINDOWS: f32 = 32.0;
-/// The median is never further from the last window's than this many times that noise.
-const NOISE_BAND: f32 = 3.5;
-/// Within that band it moves this share of the way at each update, and so remembers 800 samples.
-const LEAST_WEIGHT: f32 = 0.02;
 /// Fewer samples than this say too little to refuse a query on, or to call a job overdue.
 const ENOUGH: u64 = 16;
 /// How many samples the expected shape is worth.
@@ -42,6 +36,7 @@ pub struct Sample {
     pub total: Duration,
     pub queued: Duration,
     pub ran: Duration,
+    pub extra: bool,
 }
 
 impl Sample {
@@ -70,33 +65,11 @@ impl Window {
     }
 }
 
-/// How far the medians of windows that share no sample stray from a steady drift.
-#[derive(Default)]
-struct Noise {
-    share: f32,
-    /// The logarithms of the last two.
-    earlier: [f32; 2],
-    windows: f32,
-}
-
-impl Noise {
-    fn record(&mut self, median: f32) {
-        let ([first, second], third) = (self.earlier, median.ln());
-        (self.earlier, self.windows) = ([second, third], self.windows + 1.0);
-        if self.windows > 2.0 {
-            // The cap keeps a real change of speed from passing for noise.
-            let stray = (first.midpoint(third) - second).abs().min(NOISE_BAND * self.share + 0.1);
-            self.share += (stray - self.share) / (self.windows - 2.0).min(NOISE_WINDOWS);
-        }
-    }
-}
-
 /// The median and the shape of one series of times.
 #[derive(Default)]
 struct Gauge {
     window: Window,
     median: f32,
-    noise: Noise,
     shape: Shape,
     samples: u64,
 }
@@ -109,7 +82,7 @@ impl Gauge {
         self.samples += 1;
         let due = self.samples <= ENOUGH || self.samples.is_multiple_of(ENOUGH);
         if due {
-            self.follow(self.window.quantile(0.5));
+            self.median = self.window.quantile(0.5);
         }
         self.shape.record(value / self.median);
         if due {
@@ -118,21 +91,18 @@ impl Gauge {
         due
     }
 
-    /// Where bursts swing the window's median, following it would count them twice: once in the
-    /// median and again in the shape. So only what is beyond its usual noise is followed at once.
-    fn follow(&mut self, recent: f32) {
-        if self.samples.is_multiple_of(WINDOW as u64) {
-            self.noise.record(recent);
-        }
-        let weight = (ENOUGH as f32 / self.samples as f32).clamp(LEAST_WEIGHT, 1.0);
-        let band = (NOISE_BAND * self.noise.share).exp();
-        self.median =
-            (self.median + (recent - self.median) * weight).clamp(recent / band, recent * band);
-    }
-
     fn beyond(&self, place: f32) -> f32 {
         self.shape.beyond_with(place, EXPECTED.beyond(place), EXPECTED_WEIGHT)
     }
+}
+
+/// One size's times, as multiples of a query's median without queueing.
+struct Size {
+    /// What its bundle expects.
+    expected: f32,
+    service: Gauge,
+    /// With queueing, where it was sent as redundancy.
+    response: Gauge,
 }
 
 pub struct Latency {
@@ -141,9 +111,7 @@ pub struct Latency {
     response: Gauge,
     network: Window,
     timing: Option<Timing>,
-    /// For each size, what its bundle expects, and its jobs' times with queueing. Both are multiples
-    /// of a query's median time without.
-    sizes: Vec<(f32, Gauge)>,
+    sizes: Vec<Size>,
 }
 
 /// The chance that one kind of job is unfinished some time after it was sent, on a healthy server.
@@ -178,7 +146,14 @@ impl Latency {
             response: Gauge::default(),
             network: Window::default(),
             timing: None,
-            sizes: sizes.iter().map(|size| (size.time, Gauge::default())).collect(),
+            sizes: sizes
+                .iter()
+                .map(|size| Size {
+                    expected: size.time,
+                    service: Gauge::default(),
+                    response: Gauge::default(),
+                })
+                .collect(),
         }
     }
 
@@ -186,7 +161,11 @@ impl Latency {
         let total = sample.total.as_secs_f32();
         if let Role::Parity(size) = role {
             if self.timing.is_some() {
-                self.sizes[size.index()].1.record(total / self.service.median);
+                let (size, query) = (&mut self.sizes[size.index()], self.service.median);
+                size.service.record(sample.service().as_secs_f32() / query);
+                if sample.extra {
+                    size.response.record(total / query);
+                }
             }
             return;
         }
@@ -195,13 +174,6 @@ impl Latency {
         if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
             let grace = LEAST_GRACE + Duration::from_secs_f32(2.0 * self.network.quantile(0.9));
             self.timing = Some(Self::fit(&self.service, self.service.median, grace));
-        }
-    }
-
-    /// A job whose server turned out to be slow. It is part of a query's risk, but not of what is usual.
-    pub fn record_mishap(&mut self, role: Role, sample: Sample) {
-        if role == Role::Model && self.timing.is_some() {
-            self.response.shape.record(sample.total.as_secs_f32() / self.response.median);
         }
     }
 
@@ -230,8 +202,8 @@ impl Latency {
     pub fn measured(&self, role: Role) -> Option<Timing> {
         let query = self.timing?;
         let Role::Parity(size) = role else { return Some(query) };
-        let scaled = |time: Duration| time.mul_f32(self.cost(size));
-        let is_known = self.sizes[size.index()].1.samples > 0;
+        let scaled = |time: Duration| time.mul_f32(self.cost(role));
+        let is_known = self.sizes[size.index()].service.samples > 0;
         Some(Timing {
             quick: scaled(query.quick),
             median: scaled(query.median),
@@ -259,13 +231,14 @@ impl Latency {
 
     /// A parity query's time over a query's. A size that has never run here takes what its bundle
     /// says, but no less than a smaller one did.
-    pub fn cost(&self, size: SizeId) -> f32 {
-        let (expected, gauge) = &self.sizes[size.index()];
-        if gauge.samples > 0 {
-            return gauge.median;
+    pub fn cost(&self, role: Role) -> f32 {
+        let Role::Parity(size) = role else { return 1.0 };
+        let Size { expected, service, .. } = &self.sizes[size.index()];
+        if service.samples > 0 {
+            return service.median;
         }
-        let smaller = self.sizes.iter().filter(|(other, _)| other <= expected);
-        smaller.map(|(_, gauge)| gauge.median).fold(*expected, f32::max)
+        let smaller = self.sizes.iter().filter(|other| other.expected <= *expected);
+        smaller.map(|other| other.service.median).fold(*expected, f32::max)
     }
 
     /// `None` until there are enough samples.
@@ -273,11 +246,11 @@ impl Latency {
         let queries = &self.response;
         self.timing.map(|_| match role {
             Role::Model => Curve { median: queries.median, queries, own: None },
-            Role::Parity(size) => Curve {
-                median: self.cost(size) * self.service.median,
-                queries,
-                own: Some(&self.sizes[size.index()].1.shape),
-            },
+            Role::Parity(size) => {
+                let own = &self.sizes[size.index()].response;
+                let median = own.median.max(self.cost(role)) * self.service.median;
+                Curve { median, queries, own: Some(&own.shape) }
+            }
         })
     }
 }
@@ -285,6 +258,7 @@ impl Latency {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SizeId;
 
     const SMALL: Role = Role::Parity(SizeId(0));
 
@@ -294,7 +268,7 @@ mod tests {
 
     fn record(latency: &mut Latency, role: Role, times_ms: impl IntoIterator<Item = f32>) {
         for total in times_ms.into_iter().map(|ms| Duration::from_secs_f32(ms / 1e3)) {
-            latency.record(role, Sample { total, queued: Duration::ZERO, ran: total });
+            latency.record(role, Sample { total, queued: Duration::ZERO, ran: total, extra: true });
         }
     }
 
@@ -327,16 +301,8 @@ mod tests {
     }
 
     #[test]
-    fn bursts_leave_the_median_alone_and_a_real_change_moves_it_at_once() {
+    fn a_change_of_speed_is_followed_at_once() {
         let mut latency = latency();
-        let burst = |n: u32| if n % 230 < 50 { 18.0 } else { 10.0 };
-        record(&mut latency, Role::Model, (0..5000).map(burst));
-        for n in 5000..6000 {
-            record(&mut latency, Role::Model, [burst(n)]);
-            assert!((10..=12).contains(&median_ms(&latency, Role::Model)));
-        }
-
-        let mut latency = self::latency();
         record(&mut latency, Role::Model, [10.0; 5000].into_iter().chain([20.0; 64]));
         assert_eq!(median_ms(&latency, Role::Model), 20);
     }

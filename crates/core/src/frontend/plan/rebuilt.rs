@@ -1,0 +1,37 @@
+//! Keeps smaller jobs from hiding a fleet that is too small.
+
+/// This much of the share is earned as answers come. The rest can be saved up for a burst.
+const STEADY: f32 = 0.8;
+/// The share holds over any stretch of this many reviews, which is five seconds.
+const REVIEWS: f32 = 50.0;
+
+/// How many more of a version's answers may be rebuilt for want of room.
+#[derive(Default)]
+pub struct Rebuilt {
+    most: f32,
+    saved: f32,
+    /// About those of the last stretch.
+    answers: f32,
+}
+
+impl Rebuilt {
+    pub fn allow(&mut self, most: f32) {
+        self.most = most;
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.most >= 1.0 || self.saved >= 1.0
+    }
+
+    pub fn count(&mut self, for_want_of_room: bool) {
+        self.answers += 1.0;
+        let most_saved = ((1.0 - STEADY) * self.most * self.answers).max(1.0);
+        // Jobs that were sent while there was room can take it below zero.
+        let spent = f32::from(for_want_of_room && self.most < 1.0);
+        self.saved = (self.saved + STEADY * self.most).min(most_saved) - spent;
+    }
+
+    pub fn review(&mut self) {
+        self.answers -= self.answers / REVIEWS;
+    }
+}

@@ -1,0 +1,150 @@
+//! Redundancy before any sign of trouble: a second job, or a seat in a group.
+
+use smallvec::SmallVec;
+
+use super::Tasks;
+use super::sending::Why;
+use super::task::{Cover, Task};
+use super::timers::Timer;
+use crate::frontend::api::Refusal;
+use crate::frontend::groups::{Group, GroupId};
+use crate::frontend::plan::{Plan, Schedule, Seat};
+use crate::frontend::servers::Place;
+use crate::protocol::JobId;
+use crate::{Code, Role, SizeId, Time};
+
+/// Each member counts one of them among its own, so no input reaches more than four servers in all.
+const SERVERS_FOR_PARITY: usize = 2;
+
+impl<C: Code, T> Tasks<C, T> {
+    /// Carries out the plan of a query that is still unanswered.
+    pub(super) fn cover(&mut self, id: JobId, now: Time) {
+        let is_bare = |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.waiting.is_some();
+        let Some(task) = self.table.get(&id).filter(is_bare) else { return };
+        let can_spend = self.versions.get_or_add(&task.code).budget.can_spend();
+        match task.plan.seat {
+            Some(seat) => self.join_group(id, seat, can_spend, now),
+            None if can_spend => self.back_up(id, now),
+            None => {}
+        }
+    }
+
+    /// Sends a second job for a query that may not need one, if some server has room.
+    fn back_up(&mut self, id: JobId, now: Time) {
+        if self.counted_on(id) < 2 {
+            _ = self.next_job(id, Why::Precaution, now);
+        }
+    }
+
+    /// Seats a query in its tenant's group that is filling, or else in the next.
+    fn join_group(&mut self, id: JobId, seat: Seat, can_spend: bool, now: Time) {
+        let task = &self.table[&id];
+        let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
+        // Parity needs a server of its own.
+        let room = self.servers.holding(code.digest()).saturating_sub(1);
+        let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
+            return;
+        };
+
+        // A group that must be full takes whoever comes, though they share a server.
+        let must_fill = self.rules.is_blind;
+        let filling = self.groups.filling(code.digest(), tenant);
+        let group = match filling.filter(|&it| must_fill || self.fits_in(id, it, seat.trial)) {
+            Some(group) => group,
+            None if can_spend || must_fill => {
+                filling.into_iter().for_each(|previous| self.seal(previous, now));
+                self.groups.open(&code, tenant, seat.trial)
+            }
+            None => return,
+        };
+        let (Some(task), Some(joined)) = (self.table.get_mut(&id), self.groups.get_mut(group))
+        else {
+            return;
+        };
+        (task.cover, task.servers_left) = (Cover::Group(group), task.servers_left - 1);
+        joined.join(id, task.input.clone(), task.fingerprints[0]);
+        if joined.members().len() >= if must_fill { seat.members } else { seat.members.min(room) } {
+            self.seal(group, now);
+        } else if !must_fill {
+            self.timers.set(seal_at, Timer::Seal(group));
+        }
+    }
+
+    /// One stall must not take two members.
+    fn fits_in(&self, id: JobId, group: GroupId, trial: Option<SizeId>) -> bool {
+        let places = self.places_of(group);
+        self.groups.get(group).is_some_and(|group| group.trial() == trial)
+            && !self.flights_of(id).any(|(own, _)| places.iter().any(|it| it.link == own.link))
+    }
+
+    /// Where the jobs of a group's members and its parity run.
+    pub(super) fn places_of(&self, group: GroupId) -> SmallVec<[Place; 8]> {
+        let tasks = self.groups.get(group).into_iter().flat_map(Group::tasks);
+        tasks.flat_map(|task| self.flights_of(task)).map(|(place, _)| place).collect()
+    }
+
+    /// Closes the group to new members, and sends the best that fits the time that they have left.
+    pub(super) fn seal(&mut self, id: GroupId, now: Time) {
+        let Some(group) = self.groups.seal(id, |member| self.table.contains_key(&member)) else {
+            return;
+        };
+        let (code, members) = (group.code(), group.members());
+        let expiries = members.iter().filter_map(|it| Some(self.table.get(it)?.schedule.expires));
+        let left = expiries.min().expect("some member waits") - now;
+        let trial = group.trial().filter(|it| code.sizes()[it.index()].members == members.len());
+        let size = match trial {
+            _ if self.rules.is_blind => code.best_size(members.len()),
+            Some(size) => Some(size),
+            None if members.len() == 1 => {
+                let member = members[0];
+                self.dissolve(id, now);
+                return self.back_up(member, now);
+            }
+            None => {
+                self.versions.get_or_add(code).best_role(members.len(), left).and_then(Role::size)
+            }
+        };
+        match size {
+            Some(size) => self.send_parity(id, size, now),
+            None => self.dissolve(id, now),
+        }
+    }
+
+    /// A group for which no parity query runs was never one.
+    pub(super) fn dissolve(&mut self, id: GroupId, now: Time) {
+        for member in self.groups.dissolve(id) {
+            let Some(task) = self.table.get_mut(&member) else { continue };
+            (task.cover, task.servers_left) = (Cover::None, task.servers_left + 1);
+            // One that had only the group left may now have a smaller job.
+            if self.flights_of(member).next().is_none() {
+                self.try_again(member, Why::TurnedAway, Refusal::Overloaded, now);
+            }
+        }
+    }
+
+    fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
+        let group = self.groups.get_mut(id).expect("it has live tasks");
+        let members = || group.members().iter().filter_map(|member| self.table.get(member));
+        let fingerprints = group.fingerprints().into();
+        let most_patient = members().max_by_key(|task| task.schedule.expires).expect("one waits");
+        let (code, role, expires) =
+            (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
+        let plan = Plan { heartbeat: most_patient.plan.heartbeat, ..Plan::NONE };
+        let version = self.versions.get_or_add(&code);
+        let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
+        version.budget.spend(version.latency.cost(role));
+        self.stats.count_group(group.members().len());
+
+        let task = Task::new(code, role, group.encode(size), schedule, plan);
+        let task = self.add(Task {
+            cover: Cover::Group(id),
+            fingerprints,
+            servers_left: SERVERS_FOR_PARITY,
+            ..task
+        });
+        self.groups.get_mut(id).expect("it has live tasks").set_parity_task(task);
+        if self.next_job(task, Why::Begun, now).is_err() {
+            self.give_up_if_hopeless(task, Refusal::Overloaded, now);
+        }
+    }
+}

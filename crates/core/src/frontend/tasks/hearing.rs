@@ -1,0 +1,185 @@
+//! What servers say of their jobs, and what follows when they say nothing.
+
+use super::Tasks;
+use super::sending::Why;
+use super::task::{Cover, Setback};
+use crate::frontend::api::{Action, Refusal};
+use crate::frontend::plan::Sample;
+use crate::frontend::servers::{Disconnect, Flight};
+use crate::frontend::trust::Doubt;
+use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, ToServer, Update};
+use crate::{Code, Digest, Role, Time};
+
+impl<C: Code, T> Tasks<C, T> {
+    pub fn hear(&mut self, link: LinkId, message: ToFrontend<C::Output>, now: Time) {
+        if !self.servers.heard(link, message.load, now) {
+            return;
+        }
+        match message.update {
+            Update::Serving { lanes, bundles, .. } => {
+                if self.servers.serving(link, lanes, bundles) {
+                    self.upkeep(now);
+                }
+            }
+            Update::Done { job, bundle, output, queued, ran } => {
+                if let Some(fault) = self.fault_in(link, job, bundle, &output) {
+                    return self.cut_off(link, fault, now);
+                }
+                let flight = self.servers.land(link, job, now).expect("it has been checked");
+                self.time_job(
+                    link,
+                    &flight,
+                    Sample { total: now - flight.sent_at, queued, ran, extra: flight.extra },
+                );
+                self.job_done(link, &flight, output, now);
+            }
+            Update::Dropped { job, why } => match self.servers.land(link, job, now) {
+                Some(flight) => self.job_dropped(link, &flight, why, now),
+                None => self.cut_off(link, Disconnect::Garbage, now),
+            },
+            Update::Heartbeat | Update::Collected { .. } => {}
+        }
+    }
+
+    /// Every output is checked here, whatever routing believed about its server.
+    fn fault_in(
+        &self,
+        link: LinkId,
+        job: JobId,
+        bundle: Digest,
+        output: &C::Output,
+    ) -> Option<Disconnect> {
+        let version = self.versions.get(bundle);
+        let is_plausible = |role| version.is_none_or(|it| it.code.is_plausible(role, output));
+        match self.servers.flight(link, job) {
+            Some((_, flight)) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
+            Some((_, flight)) if is_plausible(flight.role) => None,
+            _ => Some(Disconnect::Garbage),
+        }
+    }
+
+    fn time_job(&mut self, link: LinkId, flight: &Flight, sample: Sample) {
+        let Some(version) = self.versions.get_mut(flight.bundle) else { return };
+        let usual = version.latency.measured(flight.role);
+        let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
+        self.servers.finished_job(link, is_prompt);
+        if flight.stalled || flight.sent_at < self.woke_at {
+            return;
+        }
+        if self.servers.is_typical(link, flight.bundle) {
+            version.latency.record(flight.role, sample);
+        }
+    }
+
+    fn job_done(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
+        let id = flight.job;
+        for held in flight.held(link) {
+            // That the parity model can run an input says nothing of the model itself.
+            if held.input.is_in_parity() == flight.role.is_parity() {
+                self.strikes.clear(held.input, now);
+            } else {
+                self.strikes.pardon(held, now);
+            }
+        }
+        if let Some(Doubt { code, links }) = self.spot_checks.ended(id, link, Some(&output)) {
+            let servers = links.iter().filter_map(|&it| self.servers.info(it).cloned()).collect();
+            self.actions.push_back(Action::Differed { servers, code });
+            self.actions.extend(links.map(|link| Action::Send { link, message: ToServer::Reload }));
+        }
+
+        let Some(task) = self.table.get_mut(&id) else { return };
+        if let (Role::Parity(size), Cover::Alone(best)) = (flight.role, &mut task.cover) {
+            best.get_or_insert((size, output));
+            self.versions.get_or_add(&task.code).budget.parity_ended(true);
+            return self.give_up_if_hopeless(id, Refusal::Deadline, now);
+        }
+        // Now we know that the input was not what its other jobs failed on, or are held up by.
+        for failed in std::mem::take(&mut task.failed_on) {
+            if self.rules.resends {
+                self.servers.failed_job(failed);
+            }
+        }
+        for &other in task.tried.iter().filter(|&&other| other != link) {
+            self.servers.excuse(other, id, flight.role);
+        }
+        self.spot_check(id, link, &output, now);
+        self.take_output(id, output, now);
+    }
+
+    fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
+        let id = flight.job;
+        if why == DropReason::Lost {
+            self.strike(link, flight, now);
+            return self.job_in_trouble(id, true, now);
+        }
+        flight.held(link).for_each(|held| self.strikes.pardon(held, now));
+        self.spot_checks.ended(id, link, None);
+        let Some(task) = self.table.get_mut(&id) else { return };
+        let refusal = match why {
+            // Only another server can say whether the input is to blame, so every policy asks one.
+            DropReason::Failed if flight.role == Role::Model => {
+                task.failed_on.push(link);
+                task.tenant = None;
+                return self.try_again(id, Why::Trouble, Refusal::Deadline, now);
+            }
+            DropReason::Failed => return self.job_in_trouble(id, false, now),
+            DropReason::Busy => Refusal::Overloaded,
+            _ => Refusal::Unavailable,
+        };
+        task.servers_left += 1;
+        // If it was written off, it was replaced then.
+        if self.rules.is_blind || flight.written_off && self.counted_on(id) > 0 {
+            self.give_up_if_hopeless(id, refusal, now);
+        } else {
+            if self.is_needed(id) && self.next_job(id, Why::TurnedAway, now).is_ok() {
+                return;
+            }
+            if let (Role::Parity(_), Some(task)) = (flight.role, self.table.get(&id))
+                && task.role == Role::Model
+            {
+                self.versions.get_or_add(&task.code).budget.parity_ended(false);
+            }
+            self.give_up_if_hopeless(id, refusal, now);
+        }
+    }
+
+    /// The job is overdue, or its server has stalled or gone.
+    pub(super) fn job_in_trouble(&mut self, id: JobId, is_stalled: bool, now: Time) {
+        let Some(task) = self.table.get_mut(&id) else { return };
+        task.suffer(if is_stalled { Setback::Stalled } else { Setback::Overdue });
+        if self.rules.resends {
+            self.try_again(id, Why::Trouble, Refusal::Unavailable, now);
+        } else {
+            self.give_up_if_hopeless(id, Refusal::Unavailable, now);
+        }
+    }
+
+    /// Sends another job, unless the task has one that we count on.
+    pub(super) fn try_again(&mut self, id: JobId, why: Why, or_else: Refusal, now: Time) {
+        let task = &self.table[&id];
+        let has_backup = task.tenant.is_some() && matches!(task.cover, Cover::Alone(Some(_)));
+        if self.counted_on(id) == 0 && self.is_needed(id) && !has_backup {
+            _ = self.next_job(id, why, now);
+        }
+        self.give_up_if_hopeless(id, or_else, now);
+    }
+
+    /// Closes a link that is stuck or talks nonsense.
+    pub(super) fn cut_off(&mut self, link: LinkId, why: Disconnect, now: Time) {
+        self.actions.push_back(Action::Disconnect(link, why));
+        self.link_down(link, now);
+    }
+
+    pub fn link_down(&mut self, link: LinkId, now: Time) {
+        for flight in self.servers.link_down(link, now) {
+            self.strike(link, &flight, now);
+            self.job_in_trouble(flight.job, true, now);
+        }
+    }
+
+    /// The server was lost with this job.
+    fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
+        flight.held(link).for_each(|held| self.strikes.strike(held, now));
+        self.spot_checks.ended(flight.job, link, None);
+    }
+}

@@ -1,0 +1,264 @@
+//! A query's life.
+//!
+//! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
+//! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
+//!    time, on the server where that can start soonest.
+//! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
+//!    [group](covering), whose parity query is a task too.
+//! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
+//! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
+//!    with a refusal.
+
+mod covering;
+mod ending;
+mod hearing;
+mod sending;
+mod task;
+mod timers;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_pcg::Pcg32;
+use rustc_hash::FxHashMap;
+use sending::Why;
+use task::{Task, Waiting};
+use timers::{Timer, Timers};
+
+use super::api::{Action, Query, Refusal};
+use super::config::Config;
+use super::groups::{Group, Groups};
+use super::plan::{Rules, Schedule, Use};
+use super::servers::{Chore, Disconnect, Flight, Place, Servers};
+use super::status::{JobStatus, Stats, Status};
+use super::trust::{SpotChecks, Strikes};
+use super::versions::{Occasion, Versions};
+use crate::protocol::{JobId, LinkId};
+use crate::{Code, Role, Time};
+
+/// If we are this late for a timer, we were not running.
+const PAUSE: Duration = Duration::from_millis(5);
+
+pub struct Tasks<C: Code, T> {
+    pub config: Config,
+    pub servers: Servers,
+    pub versions: Versions<C>,
+    pub strikes: Strikes,
+    pub actions: VecDeque<Action<C, T>>,
+    rules: Rules,
+    table: FxHashMap<JobId, Task<C, T>>,
+    last_id: u64,
+    groups: Groups<C>,
+    spot_checks: SpotChecks<C>,
+    timers: Timers,
+    stats: Stats,
+    /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
+    woke_at: Time,
+    last_event: Time,
+    rng: Pcg32,
+}
+
+impl<C: Code, T> Tasks<C, T> {
+    pub fn new(config: Config) -> Self {
+        let rules = config.policy.rules();
+        Self {
+            servers: Servers::new(config.name.clone()),
+            versions: Versions::new(&config),
+            strikes: Strikes::default(),
+            actions: VecDeque::new(),
+            rules,
+            table: FxHashMap::default(),
+            last_id: 0,
+            groups: Groups::new(rules.parity == Use::Always),
+            spot_checks: SpotChecks::new(),
+            timers: Timers::default(),
+            stats: Stats::default(),
+            woke_at: Time::ZERO,
+            last_event: Time::ZERO,
+            rng: Pcg32::seed_from_u64(config.seed),
+            config,
+        }
+    }
+
+    pub fn admit(&mut self, query: Query<C, T>, now: Time) {
+        let Query { client, code, input, tenant, deadline, min_confidence, claim, .. } = query;
+        let (expires, fingerprint) = (self.config.expiry(deadline, now), code.fingerprint(&input));
+        let version = self.versions.get_or_add(&code);
+        let timing = version.latency.timing(Role::Model, expires - now);
+        let schedule = Schedule::new(timing, now, expires);
+        let exact_only = query.exact_only
+            || !version.allows_parity(tenant, now)
+            || self.strikes.allowance(fingerprint.in_parity(), now) == 0;
+        let plan = version.admit(&Occasion {
+            rules: self.rules,
+            tenant,
+            exact_only,
+            most_rebuilt: query.most_rebuilt,
+            schedule: &schedule,
+            stall_risk: self.servers.stall_risk(),
+            trial: self
+                .groups
+                .filling(code.digest(), tenant)
+                .and_then(|it| self.groups.get(it)?.trial()),
+        });
+        let servers_left = self.strikes.allowance(fingerprint, now);
+        let id = self.add(Task {
+            fingerprints: [fingerprint].into_iter().collect(),
+            tenant: (!exact_only).then_some(tenant),
+            servers_left,
+            waiting: Some(Waiting::new(client, deadline, claim.map(|it| it.tag), min_confidence)),
+            ..Task::new(code, Role::Model, input, schedule, plan)
+        });
+
+        // Members never wait for their group: only the parity query does.
+        match (self.next_job(id, Why::Begun, now), plan.cover_after()) {
+            (Err(refusal), _) => self.refuse(id, refusal, now),
+            (Ok(()), Some(Duration::ZERO)) => self.cover(id, now),
+            (Ok(()), Some(age)) => self.timers.set(now + age, Timer::Cover(id)),
+            (Ok(()), None) => {}
+        }
+    }
+
+    fn add(&mut self, task: Task<C, T>) -> JobId {
+        let id = self.fresh_id();
+        self.timers.set(task.schedule.expires, Timer::Expire(id));
+        self.table.insert(id, task);
+        id
+    }
+
+    fn fresh_id(&mut self) -> JobId {
+        self.last_id += 1;
+        JobId(self.last_id)
+    }
+
+    /// The task's jobs that no server has ended yet.
+    fn flights_of(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
+        let tried = self.table.get(&id).into_iter().flat_map(|task| &task.tried);
+        tried.filter_map(move |&link| self.servers.flight(link, id))
+    }
+
+    /// How many of the task's jobs show no sign of trouble.
+    fn counted_on(&self, id: JobId) -> usize {
+        self.flights_of(id).filter(|(_, flight)| !flight.written_off).count()
+    }
+
+    fn group_of(&self, id: JobId) -> Option<&Group<C>> {
+        self.groups.get(self.table.get(&id)?.group()?)
+    }
+
+    /// Whether a client waits for the task's output, or for an answer that may be rebuilt from it.
+    fn is_needed(&self, id: JobId) -> bool {
+        let is_awaited = |id: &JobId| self.table.get(id).is_some_and(|it| it.waiting.is_some());
+        is_awaited(&id) || self.group_of(id).is_some_and(|it| it.members().iter().any(is_awaited))
+    }
+}
+
+/// The passing of time.
+impl<C: Code, T> Tasks<C, T> {
+    pub fn next_tick(&self) -> Option<Time> {
+        let timer = self.timers.first().map(|(at, _)| at);
+        // An idle frontend whose links are all up never wakes.
+        let is_settled = self.servers.are_settled() && self.strikes.is_settled();
+        let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
+        [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
+    }
+
+    /// With a long deadline the first timer is far off, and only an alarm shows a short pause.
+    pub fn look_for_a_pause(&mut self, now: Time) {
+        let last_event = std::mem::replace(&mut self.last_event, now);
+        let timer = self.timers.first().map(|(due, _)| due);
+        let due = if now - last_event > PAUSE { self.next_tick() } else { timer };
+        if due.is_some_and(|due| now > due + PAUSE) {
+            self.woke_at = now;
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        // All at once, so that no job is moved to a server that is about to be written off too.
+        for (job, is_silent) in self.servers.check_alarms(now) {
+            self.job_in_trouble(job, is_silent, now);
+        }
+        while let Some((_, timer)) = self.timers.first().filter(|&(at, _)| at <= now) {
+            self.timers.remove_first();
+            match timer {
+                Timer::Seal(group) => self.seal(group, now),
+                Timer::Cover(id) => self.cover(id, now),
+                Timer::Release(id) => self.release(id, now),
+                Timer::Expire(id) => {
+                    self.release(id, now);
+                    self.refuse(id, Refusal::Deadline, now);
+                }
+            }
+        }
+        if now >= self.servers.next_upkeep() {
+            self.upkeep(now);
+        }
+    }
+
+    pub fn upkeep(&mut self, now: Time) {
+        for chore in self.servers.upkeep(now) {
+            match chore {
+                Chore::Open(link, address) => {
+                    self.actions.push_back(Action::Connect { link, address })
+                }
+                Chore::Close(link, why) => self.cut_off(link, why, now),
+            }
+        }
+        let unwanted = self.servers.drop_unwanted().into_iter();
+        self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
+
+        for held in self.servers.take_overdue_inputs(now) {
+            self.strikes.strike(held, now);
+        }
+        self.actions.extend(self.strikes.review(now).map(Action::Share));
+        self.versions.review(|bundle| self.servers.usage(bundle, now));
+    }
+
+    /// Most queries are answered long before their timers, which should not wake the driver.
+    pub fn skip_stale_timers(&mut self) {
+        while let Some((_, timer)) = self.timers.first() {
+            let is_live = match timer {
+                Timer::Seal(group) => self.groups.get(group).is_some_and(Group::is_open),
+                Timer::Cover(id) | Timer::Release(id) | Timer::Expire(id) => {
+                    self.table.contains_key(&id)
+                }
+            };
+            if is_live {
+                return;
+            }
+            self.timers.remove_first();
+        }
+    }
+}
+
+/// What an operator may know.
+impl<C: Code, T> Tasks<C, T> {
+    pub fn is_idle(&self) -> bool {
+        self.table.is_empty() && self.actions.is_empty()
+    }
+
+    pub fn job_status(&self, link: LinkId, job: JobId) -> Option<JobStatus<'_, T>> {
+        let task = self.table.get(&job)?;
+        Some(JobStatus {
+            server: self.servers.info(link)?,
+            client: task.waiting.as_ref().map(Waiting::client),
+            group: task.group().map(|id| id.0),
+            slot: self.group_of(job).and_then(|it| it.members().iter().position(|&it| it == job)),
+        })
+    }
+
+    pub fn status(&self) -> Status<C> {
+        Status {
+            stats: Stats {
+                suspicions: self.servers.suspicions(),
+                checks: self.spot_checks.checks(),
+                quarantined: self.strikes.quarantined(self.last_event),
+                ..self.stats.clone()
+            },
+            cover: self.versions.iter().map(|it| it.budget.cover()).fold(1.0, f32::min),
+            servers: self.servers.health(),
+            versions: self.versions.iter().map(|it| it.status()).collect(),
+        }
+    }
+}

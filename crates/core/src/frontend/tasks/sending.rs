@@ -1,0 +1,294 @@
+//! The one way by which a job reaches a server.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Tasks;
+use super::task::{Cover, Setback, Task};
+use crate::frontend::api::{Action, Refusal};
+use crate::frontend::plan::{Schedule, Use};
+use crate::frontend::servers::{Flight, Needs, Route, Watch};
+use crate::protocol::{Job, JobId, LinkId, ToServer};
+use crate::{Code, Fingerprint, Role, Time};
+
+/// A task goes to no more servers than this, however many turn it away.
+const MOST_TRIES: usize = 10;
+/// The last of those are kept for a query that has nothing else running, and may go to a smaller job.
+const TRIES_KEPT: usize = 2;
+/// Even a job that is not watched for stalls has this, so that a hang is not taken for a dead link.
+const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
+/// Until the model has been timed, an input that is held for this long may have hung it.
+const STRIKE_UNTIMED_AFTER: Duration = Duration::from_millis(300);
+/// No client waits for a spot check, so it has this long.
+const CHECK_TIME: Duration = Duration::from_secs(1);
+
+/// Why a task needs a job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Why {
+    Begun,
+    /// Its plan says so, though nothing is wrong.
+    Precaution,
+    /// A server had no room. Sending it on is no extra work, as it never started.
+    TurnedAway,
+    /// Its job is overdue, or came to nothing.
+    Trouble,
+}
+
+/// One job, as far as it differs from its task.
+struct Attempt {
+    role: Role,
+    schedule: Schedule,
+    /// The queue that it expects, and the longest that it may join.
+    wait: Duration,
+    longest_wait: Duration,
+    start_by: Time,
+}
+
+impl<C: Code, T> Tasks<C, T> {
+    /// Sends one more job for the task, or says why there is none.
+    pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
+        let route = self.route(id, why, now)?;
+        let attempt = self.most_faithful(id, &route, now);
+        if now >= attempt.start_by {
+            return Err(Refusal::Deadline);
+        } else if attempt.wait > attempt.longest_wait {
+            return Err(Refusal::Overloaded);
+        }
+        self.pay_for(id, why, attempt.role)?;
+        self.send(id, route, attempt, now);
+        Ok(())
+    }
+
+    /// The most faithful job that can still be in time. For a query that may be a smaller one than its
+    /// own: the parity model's, on a group of one.
+    fn most_faithful(&self, id: JobId, route: &Route, now: Time) -> Attempt {
+        let task @ Task { schedule, .. } = &self.table[&id];
+        let version = self.versions.get(task.code.digest()).expect("its task holds its code");
+        // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
+        // prompt refusals for late ones.
+        let is_hopeless = version.budget.is_saturated() && !task.had_trouble();
+        let own = Attempt {
+            role: task.role,
+            schedule: *schedule,
+            wait: route.wait,
+            longest_wait: if is_hopeless { schedule.safe_wait() } else { schedule.risky_wait(now) },
+            start_by: schedule.last_start,
+        };
+
+        let has_other = self.counted_on(id) > 0;
+        let is_crowded_out = !has_other && !task.had_trouble();
+        let may_shrink = task.tenant.is_some()
+            && task.group().is_none()
+            && self.rules.chooses_sizes()
+            && version.has_smaller()
+            && (!is_crowded_out
+                || self.rules.parity == Use::AsPlanned
+                    && !route.is_batch
+                    && version.rebuilt.has_room());
+        if !may_shrink {
+            return own;
+        }
+        let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
+        if is_crowded_out && schedule.slack.is_zero() {
+            // The deadline is too short, which is for its plan to deal with.
+            return own;
+        }
+        if now + route.wait < schedule.safe_start && !has_other && has_tries_to_spare {
+            // It gives up its place in a queue while there is still time for a smaller job.
+            return Attempt {
+                longest_wait: schedule.safe_start - now,
+                start_by: schedule.safe_start,
+                ..own
+            };
+        }
+        let wait = route.wait_if_first;
+        let left = schedule.expires - (now + wait);
+        let role = if has_other { version.best_role(1, left) } else { version.best_smaller(left) };
+        let Some(role) = role.filter(|role| role.is_parity()) else { return own };
+        let timing = version.latency.timing(role, schedule.expires - now);
+        let schedule = Schedule::new(timing, now, schedule.expires);
+        let longest_wait = (schedule.expires - timing.median) - now;
+        Attempt { role, schedule, wait, longest_wait, start_by: schedule.last_start }
+    }
+
+    fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
+        let Attempt { role, schedule, wait, longest_wait, start_by } = attempt;
+        let task = &self.table[&id];
+        // A job that we have written off still takes up a lane, so its replacement is extra work.
+        let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
+        let tries = task.tried.len() + 1;
+        let patience = if tries < self.servers.holding(task.code.digest()) {
+            // Each server that turns it away makes a free lane elsewhere less likely.
+            (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
+        } else {
+            longest_wait
+        };
+
+        let overdue_at = now + schedule.overdue_after(patience);
+        // With no idea of the queues, a query is as well off in this one as in any other.
+        let takes_any_queue = self.rules.is_blind || !schedule.timing.measured && !extra;
+        let patience = if takes_any_queue { start_by - now } else { patience };
+
+        let is_alone = self.counted_on(id) == 0;
+        let task = self.table.get_mut(&id).expect("it was just there");
+        task.tried.push(route.place.link);
+        task.servers_left -= 1;
+        if !route.is_batch && !route.wait.is_zero() {
+            task.suffer(Setback::Queued);
+        }
+        let mut input = task.input.clone();
+        if let (Role::Model, Role::Parity(size)) = (task.role, role) {
+            input = task.code.encode(size, &[input]);
+            if is_alone {
+                task.suffer(Setback::CrowdedOut);
+            }
+            if let Cover::None = task.cover {
+                task.cover = Cover::Alone(None);
+                self.stats.count_group(1);
+            }
+        }
+        let heartbeat = task.plan.heartbeat;
+        let job = Job {
+            id,
+            bundle: task.code.digest(),
+            role,
+            input,
+            sent_at: now,
+            start_by,
+            patience,
+            extra,
+            heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
+            keep: task.keep(role),
+        };
+
+        let Schedule { timing, expires, .. } = schedule;
+        let watch = heartbeat.map(|heartbeat| Watch {
+            // Where heartbeats are far apart, there is no hurry to call a late one missed.
+            longest_silence: heartbeat + timing.grace.max(heartbeat / 8),
+            overdue_at,
+        });
+        let mut inputs = task.fingerprints.clone();
+        if role.is_parity() {
+            inputs.extend(task.fingerprints.iter().map(|it| it.in_parity()));
+        }
+        let strike_at = if timing.measured { overdue_at } else { now + STRIKE_UNTIMED_AFTER };
+        let flight = Flight {
+            watch,
+            inputs,
+            strike_at: Some(strike_at.min(expires)),
+            ..Flight::of(&job, expires)
+        };
+        self.launch(route.place.link, job, flight, timing.turn);
+    }
+
+    /// A server that has not had the task, and if possible runs nothing else that could answer it.
+    fn route(&mut self, id: JobId, why: Why, now: Time) -> Result<Route, Refusal> {
+        let task =
+            self.table.get(&id).filter(|it| now < it.schedule.expires).ok_or(Refusal::Deadline)?;
+        if task.tried.len() + if self.counted_on(id) > 0 { TRIES_KEPT } else { 0 } >= MOST_TRIES {
+            return Err(Refusal::Overloaded);
+        }
+        // An input in quarantine has the one job that it was admitted for, and nobody's parity is
+        // worth a server.
+        let is_barred = |&input: &Fingerprint| match (task.role, why) {
+            (Role::Parity(_), _) => self.strikes.has_any(input),
+            (Role::Model, Why::Begun | Why::TurnedAway) => false,
+            (Role::Model, Why::Precaution | Why::Trouble) => self.strikes.is_in_quarantine(input),
+        };
+        if task.servers_left == 0 || task.fingerprints.iter().any(is_barred) {
+            return Err(Refusal::Unavailable);
+        }
+        let (bundle, schedule) = (task.code.digest(), &task.schedule);
+        let joins_now =
+            why == Why::Begun && task.plan.seat.is_some_and(|it| it.join_after.is_zero());
+        let filling =
+            task.tenant.filter(|_| joins_now).and_then(|it| self.groups.filling(bundle, it));
+        let apart_from = match task.group().or(filling) {
+            Some(group) => self.places_of(group),
+            None => self.flights_of(id).map(|(place, _)| place).collect(),
+        };
+        let anywhere = Needs {
+            bundle,
+            turn: schedule.timing.turn,
+            safe_wait: schedule.safe_wait(),
+            apart_from: &[],
+            tried: &task.tried,
+            blind: self.rules.is_blind,
+        };
+        let apart =
+            self.servers.route(&Needs { apart_from: &apart_from, ..anywhere }, &mut self.rng, now);
+        // Sharing a server with the group beats a long queue, and in a small fleet not running at all.
+        let is_good = |route: &Route| {
+            apart_from.is_empty() || route.wait <= anywhere.safe_wait || filling.is_none()
+        };
+        let route =
+            apart.filter(is_good).or_else(|| self.servers.route(&anywhere, &mut self.rng, now));
+        route.ok_or(if why == Why::TurnedAway && self.servers.holding(bundle) > 0 {
+            Refusal::Overloaded
+        } else {
+            Refusal::Unavailable
+        })
+    }
+
+    fn pay_for(&mut self, id: JobId, why: Why, role: Role) -> Result<(), Refusal> {
+        let version = self.versions.get_or_add(&self.table[&id].code);
+        let is_copy = u64::from(role == Role::Model);
+        match why {
+            Why::Begun => {}
+            Why::Precaution => {
+                version.budget.spend(version.latency.cost(role));
+                self.stats.copies += is_copy;
+            }
+            Why::TurnedAway => self.stats.reroutes += 1,
+            Why::Trouble if version.budget.spend_resend() => self.stats.resends += is_copy,
+            Why::Trouble => return Err(Refusal::Unavailable),
+        }
+        Ok(())
+    }
+
+    /// Runs a task that has just been answered, and so is known to be harmless, on one more server:
+    /// a slow one that gets no other way to show that it has recovered, or now and then any.
+    pub(super) fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
+        let Some(Task { code, role, input, .. }) = self.table.get(&id) else { return };
+        let (code, role, bundle) = (code.clone(), *role, code.digest());
+        let slow =
+            self.servers.due_a_probe(bundle, now).filter(|&it| it != link && role == Role::Model);
+        let other = match slow {
+            Some(slow) if self.versions.get_or_add(&code).budget.spend_probe() => {
+                self.servers.probed(slow, now);
+                Some(slow)
+            }
+            _ if self.spot_checks.is_due() => self.servers.any_healthy(bundle, link, &mut self.rng),
+            _ => None,
+        };
+        let Some(other) = other else { return };
+        let job = Job {
+            input: input.clone(),
+            id: self.fresh_id(),
+            bundle,
+            role,
+            sent_at: now,
+            start_by: now + CHECK_TIME,
+            patience: CHECK_TIME,
+            extra: true,
+            heartbeat: None,
+            keep: None,
+        };
+        self.spot_checks.expect(job.id, &code, role, (link, output.clone()));
+        let flight = Flight::of(&job, job.start_by);
+        self.launch(other, job, flight, Duration::ZERO);
+    }
+
+    fn launch(&mut self, link: LinkId, job: Job<C::Input>, flight: Flight, turn: Duration) {
+        self.servers.launch(link, flight, turn);
+        self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
+    }
+
+    /// Cancels what is left of a task's jobs.
+    pub(super) fn cancel(&mut self, id: JobId) {
+        let links: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
+        let cancel = |link| Action::Send { link, message: ToServer::Cancel(id) };
+        self.actions.extend(links.into_iter().map(cancel));
+    }
+}

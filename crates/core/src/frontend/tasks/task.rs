@@ -1,0 +1,139 @@
+//! One output that we want, and the client that waits for it.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
+use crate::frontend::groups::GroupId;
+use crate::frontend::plan::{Plan, Schedule};
+use crate::frontend::tenants::Tenant;
+use crate::protocol::{Keep, LinkId, Tag};
+use crate::{Code, Fingerprint, Role, SizeId, Time};
+
+/// A query's prediction, or a group's parity. Its jobs share its id, as no two go to one server.
+pub struct Task<C: Code, T> {
+    pub code: Arc<C>,
+    pub role: Role,
+    pub input: C::Input,
+    /// Of the query, or of each member.
+    pub fingerprints: SmallVec<[Fingerprint; 2]>,
+    pub schedule: Schedule,
+    pub plan: Plan,
+    /// Whose groups it may join. `None` if it takes no reconstruction.
+    pub tenant: Option<Tenant>,
+    pub cover: Cover<C::Output>,
+    /// Where its jobs have been sent.
+    pub tried: SmallVec<[LinkId; 2]>,
+    /// How many more may take it. One that turns it away has not.
+    pub servers_left: usize,
+    /// Those whose model failed on it.
+    pub failed_on: Vec<LinkId>,
+    /// The worst that has befallen its jobs so far.
+    pub setback: Setback,
+    /// `None` for a parity query, and once its client has gone.
+    pub waiting: Option<Waiting<T>>,
+}
+
+/// What a query could be rebuilt from. It is one thing at most.
+pub enum Cover<O> {
+    None,
+    /// A parity query's task is in its own group.
+    Group(GroupId),
+    /// The task has smaller jobs of its own, as a group of one, and this is the best that they gave.
+    Alone(Option<(SizeId, O)>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Setback {
+    None,
+    /// It was expected to wait for a lane.
+    Queued,
+    /// Its own job had no room, so that a smaller one had to do.
+    CrowdedOut,
+    Overdue,
+    /// Its server fell silent, or was lost.
+    Stalled,
+}
+
+impl<C: Code, T> Task<C, T> {
+    pub fn new(code: Arc<C>, role: Role, input: C::Input, schedule: Schedule, plan: Plan) -> Self {
+        Self {
+            code,
+            role,
+            input,
+            fingerprints: SmallVec::new(),
+            schedule,
+            plan,
+            tenant: None,
+            cover: Cover::None,
+            tried: SmallVec::new(),
+            servers_left: 1,
+            failed_on: Vec::new(),
+            setback: Setback::None,
+            waiting: None,
+        }
+    }
+
+    pub fn group(&self) -> Option<GroupId> {
+        if let Cover::Group(group) = self.cover { Some(group) } else { None }
+    }
+
+    pub fn suffer(&mut self, setback: Setback) {
+        self.setback = self.setback.max(setback);
+    }
+
+    pub fn had_trouble(&self) -> bool {
+        self.setback >= Setback::Overdue
+    }
+
+    /// Where the time went, for a query that has no answer. We last woke from a pause at `woke_at`.
+    pub fn cause(&self, refusal: Refusal, woke_at: Time) -> Cause {
+        let Schedule { began, expires, timing, .. } = self.schedule;
+        match (refusal, self.setback) {
+            (Refusal::Quarantined, Setback::None) | (Refusal::ModelFailed, _) => Cause::Input,
+            _ if !self.failed_on.is_empty() => Cause::Input,
+            _ if woke_at > began => Cause::OwnPause,
+            _ if timing.measured && expires - began < timing.median => Cause::SlowModel,
+            (Refusal::Unavailable | Refusal::Quarantined, _) | (_, Setback::Stalled) => {
+                Cause::StalledServer
+            }
+            (Refusal::Overloaded, _) => Cause::NoRoom,
+            (Refusal::Deadline, Setback::Queued | Setback::CrowdedOut) => Cause::ServerQueue,
+            (Refusal::Deadline, Setback::None | Setback::Overdue) => Cause::SlowModel,
+        }
+    }
+
+    /// What the server of a job in this role should keep, in case we fall silent. Whoever collects
+    /// an output takes it to be exact.
+    pub fn keep(&self, role: Role) -> Option<Keep> {
+        let waiting = self.waiting.as_ref().filter(|_| role == Role::Model)?;
+        Some(Keep { tag: waiting.tag?, until: waiting.deadline })
+    }
+}
+
+/// A client that has had no response yet.
+pub struct Waiting<T> {
+    client: T,
+    deadline: Time,
+    tag: Option<Tag>,
+    pub min_confidence: f32,
+}
+
+impl<T> Waiting<T> {
+    pub fn new(client: T, deadline: Time, tag: Option<Tag>, min_confidence: f32) -> Self {
+        Self { client, deadline, tag, min_confidence }
+    }
+
+    pub fn client(&self) -> &T {
+        &self.client
+    }
+
+    /// The only way to get the client back, so each one gets exactly one response.
+    pub fn respond<C: Code>(self, outcome: Result<Answer<C>, Miss>, now: Time) -> Action<C, T> {
+        // If we were paused ourselves, an output may be waiting that is no longer wanted.
+        let too_late = Miss { refusal: Refusal::Deadline, cause: Cause::OwnPause };
+        let outcome = if now > self.deadline { Err(too_late) } else { outcome };
+        Action::Respond { client: self.client, outcome }
+    }
+}

@@ -1,0 +1,250 @@
+//! Keeps one input from taking down server after server.
+//!
+//! An input gets a strike for each server that took it and has not answered, and any answer clears
+//! them all. While it has any, each query of it goes to one server only. With three it is in
+//! quarantine: its repeats are refused for a while, and then one is let
+//! through. If that ends in a strike too, the next wait is twice as long. Frontends
+//! add up each other's strikes.
+//!
+//! A good input is struck whenever it is on a server that fails for any other reason. That costs it
+//! little, so nothing here tries to find out who was to blame.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::protocol::LinkId;
+use crate::{Fingerprint, Time};
+
+/// Both the servers that one query may reach, and the strikes that put its input in quarantine.
+const STRIKES: usize = 3;
+/// So an input that is sent all the time is let through four times in five minutes.
+const FIRST_WAIT: Duration = Duration::from_secs(10);
+const LONGEST_WAIT: Duration = Duration::from_secs(640);
+/// While more inputs than this are put in quarantine together, the servers are more likely at fault.
+const OUTAGE: usize = 4;
+/// Then no wait is longer than this, so that all are over within a minute of the outage's end.
+const LONGEST_WAIT_IN_AN_OUTAGE: Duration = Duration::from_secs(40);
+/// After a wait, repeats are let through this far apart, until one has its answer or its strike.
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+/// Most strikes are for a short stall, and are cleared too soon to be worth a write to the store.
+const SHARE_AFTER: Duration = Duration::from_millis(300);
+/// Every frontend reads every other's list.
+const MOST_SHARED: usize = 32;
+const MOST_REMEMBERED: usize = 4096;
+/// Counted from the last strike, or from the end of its wait.
+const MEMORY: Duration = Duration::from_secs(300);
+
+/// The strikes that one frontend has given one input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    input: Fingerprint,
+    strikes: u8,
+    /// Whether the last was given just now. Old ones come onto a full list as others leave it.
+    is_news: bool,
+}
+
+/// An input in one job.
+#[derive(Clone, Copy)]
+pub struct Held {
+    pub input: Fingerprint,
+    pub link: LinkId,
+    pub sent_at: Time,
+}
+
+impl Held {
+    fn earned(&self, &(link, given_at): &(LinkId, Time)) -> bool {
+        link == self.link && given_at >= self.sent_at
+    }
+}
+
+#[derive(Default)]
+pub struct Strikes {
+    records: FxHashMap<Fingerprint, Record>,
+    shared: Vec<Suspect>,
+    review_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// The servers that owe us an answer to it, and since when.
+    own: SmallVec<[(LinkId, Time); STRIKES]>,
+    /// The other frontends' strikes, and how many of those came before an answer that we saw.
+    heard: usize,
+    cleared: usize,
+    struck_at: Time,
+    quarantine: Option<Quarantine>,
+}
+
+#[derive(Clone, Copy)]
+struct Quarantine {
+    began: Time,
+    wait: Duration,
+    next_try: Time,
+}
+
+impl Record {
+    fn strikes(&self) -> usize {
+        self.own.len() + self.heard - self.cleared
+    }
+
+    fn quarantine(&self) -> Option<Quarantine> {
+        self.quarantine.filter(|_| self.strikes() >= STRIKES)
+    }
+
+    fn matters(&self, now: Time) -> bool {
+        let wait = self.quarantine().map_or(Duration::ZERO, |it| it.wait);
+        self.heard > 0 || !self.own.is_empty() && now < self.struck_at + wait + MEMORY
+    }
+
+    /// Lower for those that are more worth remembering and sharing.
+    fn rank(&self) -> Reverse<(usize, Time)> {
+        Reverse((self.strikes(), self.struck_at))
+    }
+}
+
+impl Strikes {
+    /// How many servers a new query of this input may reach. With none, it is to be refused.
+    pub fn allowance(&mut self, input: Fingerprint, now: Time) -> usize {
+        let Some(record) = self.records.get_mut(&input) else { return STRIKES };
+        match record.quarantine() {
+            None if record.strikes() == 0 => STRIKES,
+            None => 1,
+            Some(quarantine) if now < quarantine.next_try => 0,
+            Some(quarantine) => {
+                record.quarantine =
+                    Some(Quarantine { next_try: now + BETWEEN_TRIES, ..quarantine });
+                1
+            }
+        }
+    }
+
+    pub fn has_any(&self, input: Fingerprint) -> bool {
+        self.records.get(&input).is_some_and(|record| record.strikes() > 0)
+    }
+
+    pub fn is_in_quarantine(&self, input: Fingerprint) -> bool {
+        self.records.get(&input).and_then(Record::quarantine).is_some()
+    }
+
+    /// How many inputs are being refused.
+    pub fn quarantined(&self, now: Time) -> usize {
+        self.quarantines().filter(|it| now < it.next_try).count()
+    }
+
+    /// The server has let this job go overdue, or has been lost with it. The jobs that it held
+    /// together earn one strike between them.
+    pub fn strike(&mut self, held: Held, now: Time) {
+        let own = &mut self.records.entry(held.input).or_default().own;
+        if !own.iter().any(|strike| held.earned(strike)) {
+            own.push((held.link, now));
+            self.struck(held.input, now);
+            self.review_at = Some(now);
+        }
+    }
+
+    /// The server has ended this job, and is none the worse.
+    pub fn pardon(&mut self, held: Held, now: Time) {
+        self.amend(held.input, now, |record| record.own.retain(|strike| !held.earned(strike)));
+    }
+
+    /// The input has been answered.
+    pub fn clear(&mut self, input: Fingerprint, now: Time) {
+        self.amend(input, now, |record| {
+            record.own.clear();
+            record.quarantine = None;
+            record.cleared = record.heard;
+        });
+    }
+
+    fn amend(&mut self, input: Fingerprint, now: Time, change: impl FnOnce(&mut Record)) {
+        if let Some(record) = self.records.get_mut(&input) {
+            let before = record.own.len();
+            change(record);
+            if record.own.len() < before {
+                self.review_at = Some(now);
+            }
+        }
+    }
+
+    /// Replaces what the other frontends have shared.
+    pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
+        let mut sums: FxHashMap<Fingerprint, (usize, bool)> = FxHashMap::default();
+        for Suspect { input, strikes, is_news } in suspects {
+            let sum = sums.entry(input).or_default();
+            *sum = (sum.0 + usize::from(strikes), sum.1 || is_news);
+        }
+        for (input, record) in &mut self.records {
+            record.heard = record.heard.min(sums.get(input).map_or(0, |sum| sum.0));
+            record.cleared = record.cleared.min(record.heard);
+        }
+        self.records.retain(|_, record| record.matters(now));
+        for (input, (sum, is_news)) in sums {
+            for _ in self.records.entry(input).or_default().heard..sum {
+                self.records.entry(input).or_default().heard += 1;
+                if is_news {
+                    self.struck(input, now);
+                }
+            }
+        }
+    }
+
+    /// Begins or doubles the input's wait, if the strike that it has just had calls for that.
+    fn struck(&mut self, input: Fingerprint, now: Time) {
+        let record = self.records.get_mut(&input).expect("it has a strike");
+        record.struck_at = now;
+        let mut wait = match (record.strikes(), record.quarantine) {
+            (..STRIKES, _) => return,
+            (STRIKES, _) | (_, None) => FIRST_WAIT,
+            // Strikes that come together are for the same fault, however many there are.
+            (_, Some(last)) if now < last.began + last.wait / 2 => return,
+            (_, Some(last)) => (2 * last.wait).min(LONGEST_WAIT),
+        };
+        let is_recent = |it: &Quarantine| now - it.began < 2 * LONGEST_WAIT_IN_AN_OUTAGE;
+        if wait > LONGEST_WAIT_IN_AN_OUTAGE && self.quarantines().filter(is_recent).count() > OUTAGE
+        {
+            wait = LONGEST_WAIT_IN_AN_OUTAGE;
+        }
+        let quarantine = Quarantine { began: now, wait, next_try: now + wait };
+        self.records.entry(input).or_default().quarantine = Some(quarantine);
+    }
+
+    fn quarantines(&self) -> impl Iterator<Item = Quarantine> {
+        self.records.values().filter_map(Record::quarantine)
+    }
+
+    /// Whether a [`review`](Self::review) is still to come, though nothing more should happen.
+    pub fn is_settled(&self) -> bool {
+        self.review_at.is_none()
+    }
+
+    /// Forgets what no longer matters. Returns the list to share, if that has changed.
+    pub fn review(&mut self, now: Time) -> Option<Vec<Suspect>> {
+        self.review_at.take_if(|at| *at <= now)?;
+        self.records.retain(|_, record| record.matters(now));
+        let mut ours = Vec::from_iter(self.records.iter().filter(|(_, it)| !it.own.is_empty()));
+        ours.sort_unstable_by_key(|&(&input, record)| (record.rank(), input));
+
+        let mut suspects = Vec::new();
+        for &(&input, record) in &ours {
+            let delay = if record.quarantine().is_some() { Duration::ZERO } else { SHARE_AFTER };
+            let due = record.own.iter().map(|&(_, since)| since + delay);
+            self.review_at = due.clone().filter(|&at| at > now).chain(self.review_at).min();
+            let strikes = due.filter(|&at| at <= now).count().try_into().unwrap_or(u8::MAX);
+            if strikes > 0 && suspects.len() < MOST_SHARED {
+                let is_news = record.own.iter().any(|&(_, since)| now < since + FIRST_WAIT / 2);
+                suspects.push(Suspect { input, strikes, is_news });
+            }
+        }
+        for input in Vec::from_iter(ours.iter().skip(MOST_REMEMBERED).map(|&(&input, _)| input)) {
+            self.records.remove(&input);
+        }
+        (suspects != self.shared).then(|| {
+            self.shared.clone_from(&suspects);
+            suspects
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! Inputs that harm servers, or that the model fails on. `lab/sim/tests/strikes.rs` has whole fleets.
+
+use tailcut_core::frontend::{Cause, Event, Policy, Refusal};
+use tailcut_core::protocol::{DropReason, Update};
+
+use crate::harness::{DEADLINE_MS, Harness, Outcome, Sent};
+
+const POISON: i64 = 7;
+const QUARANTINED: Outcome = Outcome::Refused(Refusal::Quarantined);
+
+fn end(h: &mut Harness, sent: &Sent, why: DropReason) {
+    h.tell(sent.link, Update::Dropped { job: sent.job.id, why });
+}
+
+fn crash(h: &mut Harness, sent: &Sent) {
+    end(h, sent, DropReason::Lost);
+}
+
+/// Sends an input for a new client, and ends each job that follows. Returns how many there were.
+fn send(h: &mut Harness, input: i64, mut end: impl FnMut(&mut Harness, &Sent)) -> usize {
+    let client = h.outcomes.len() as i64;
+    h.query_with(client, |query| query.input = input);
+    let mut jobs = 0;
+    while let Some(sent) = h.sent.pop() {
+        end(h, &sent);
+        jobs += 1;
+    }
+    jobs
+}
+
+fn last_outcome(h: &Harness) -> &Outcome {
+    &h.outcomes.last_key_value().unwrap().1.0
+}
+
+fn wait_until(h: &mut Harness, ms: u64) {
+    h.pause(ms - h.now_ms() - 1);
+    h.run_until(ms, &[]);
+}
+
+/// The seconds at which each input, sent once a second, got through to a server.
+fn crashes(inputs: i64, seconds: u64) -> Vec<u64> {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    let mut crashes = Vec::new();
+    for second in 0..seconds {
+        let jobs = Vec::from_iter((0..inputs).map(|input| send(h, input, crash)));
+        assert!(jobs.iter().all(|&count| count == jobs[0]));
+        crashes.extend([second].repeat(jobs[0]));
+        assert_eq!(last_outcome(h), &QUARANTINED);
+        wait_until(h, 1000 * (second + 1));
+    }
+    crashes
+}
+
+#[test]
+fn three_strikes_earn_a_wait_that_doubles() {
+    assert_eq!(crashes(1, 320), [0, 0, 0, 10, 30, 70, 150, 310]);
+}
+
+#[test]
+fn where_many_inputs_are_struck_together_no_wait_reaches_a_minute() {
+    assert_eq!(crashes(8, 200), [0, 0, 0, 10, 30, 70, 110, 150, 190]);
+}
+
+#[test]
+fn any_answer_clears_the_strikes() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    send(h, POISON, crash);
+    assert_eq!((send(h, POISON, crash), h.frontend.status().stats.quarantined), (0, 1));
+    assert_eq!(h.causes[&1], Cause::Input);
+    wait_until(h, 10_000);
+    send(h, POISON, Harness::complete);
+    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
+    assert_eq!(send(h, POISON, crash), 3);
+}
+
+#[test]
+fn after_a_wait_repeats_are_let_through_one_at_a_time() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    send(h, POISON, crash);
+    wait_until(h, 10_000);
+    (1..20).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    assert_eq!(h.sent.len(), 1);
+}
+
+#[test]
+fn a_server_that_only_holds_an_input_is_a_strike_until_it_answers() {
+    let h = &mut Harness::new(Policy::Plain, 10, 5);
+    for client in 0..3 {
+        h.query_with(client, |query| query.input = POISON);
+    }
+    h.run_until(200, &[]);
+    let held = std::mem::take(&mut h.sent);
+    assert_eq!((send(h, POISON, crash), last_outcome(h)), (0, &QUARANTINED));
+    h.complete(&held[0]);
+    send(h, POISON, Harness::complete);
+    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
+}
+
+#[test]
+fn many_jobs_that_are_lost_together_count_as_one_fault() {
+    let h = &mut Harness::new(Policy::Plain, 12, 6);
+    (0..100).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    std::mem::take(&mut h.sent).iter().for_each(|sent| crash(h, sent));
+    wait_until(h, 10_000);
+    send(h, POISON, Harness::complete);
+    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
+}
+
+#[test]
+fn frontends_add_up_their_strikes_and_take_them_back() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 10, 5));
+    (0..2).for_each(|_| _ = send(first, POISON, crash));
+    first.run_until(500, &[]);
+    second.handle(Event::Suspects(first.shared.clone()));
+    assert_eq!([(); 2].map(|()| send(second, POISON, crash)), [1, 0]);
+
+    send(first, POISON, Harness::complete);
+    first.run_until(700, &[]);
+    assert!(first.shared.is_empty());
+    second.handle(Event::Suspects(Vec::new()));
+    assert_eq!(send(second, POISON, Harness::complete), 1);
+}
+
+#[test]
+fn a_short_stall_is_not_worth_a_write_to_the_store() {
+    let h = &mut Harness::new(Policy::Plain, 10, 5);
+    h.query(1);
+    h.run_until(300, &[h.jobs(1)[0].link]);
+    assert!(h.shared.is_empty());
+}
+
+#[test]
+fn an_input_that_crashes_only_the_parity_model_loses_its_seat() {
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    let mut crashes = 0;
+    for round in 0..10 {
+        for (seat, input) in (0..).zip([POISON, 100 + round, 200 + round, 300 + round]) {
+            h.query_with(4 * round + seat, |query| query.input = input);
+        }
+        while let Some(sent) = h.sent.pop() {
+            let has_poison =
+                sent.job.role.is_parity() && sent.job.input == POISON + 600 + 3 * round;
+            crashes += usize::from(has_poison);
+            if has_poison { crash(h, &sent) } else { h.complete(&sent) }
+        }
+        h.run_until(h.now_ms() + DEADLINE_MS, &[]);
+        assert_eq!(h.outcome(4 * round), Some(&Outcome::Exact(POISON)));
+    }
+    assert!((1..=4).contains(&crashes), "{crashes}");
+}
+
+#[test]
+fn an_input_that_fails_is_never_rebuilt_and_nothing_is_held_against_it() {
+    for policy in [Policy::Coded, Policy::Plain] {
+        let h = &mut Harness::new(policy, 12, 6);
+        [1, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
+        while let Some(sent) = h.sent.pop() {
+            if sent.job.input == 100 {
+                end(h, &sent, DropReason::Failed)
+            } else {
+                h.complete(&sent)
+            }
+        }
+        h.run_until(DEADLINE_MS, &[]);
+        assert_eq!(h.outcome(100), Some(&Outcome::Refused(Refusal::ModelFailed)));
+
+        h.outcomes.clear();
+        send(h, 100, Harness::complete);
+        assert_eq!(last_outcome(h), &Outcome::Exact(100));
+    }
+}
+
+#[test]
+fn one_servers_failure_is_not_taken_for_the_inputs() {
+    let h = &mut Harness::new(Policy::Plain, 3, 3);
+    h.query(1);
+    h.run_until(50, &[]);
+    end(h, &h.jobs(1)[0], DropReason::Failed);
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Deadline)));
+}
