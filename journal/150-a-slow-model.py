@@ -30,4 +30,6 @@ layer("Softmax")
 image = helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 3, 56, 56])
 scores = helper.make_tensor_value_info(nodes[-1].output[0], TensorProto.FLOAT, [1, CLASSES])
 graph = helper.make_graph(nodes, "slow", [image], [scores], weights)
-onnx.save(helper.make_model(graph, ir_version=9, opset_imports=[helper.make_opsetid("", 17)]), sys.argv[1])
+onnx.save(
+    helper.make_model(graph, ir_version=9, opset_imports=[helper.make_opsetid("", 17)]), sys.argv[1]
+)

@@ -12,6 +12,7 @@ import os
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -26,12 +27,23 @@ PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 bundle, core, seconds = Path(sys.argv[1]), int(sys.argv[2]), float(sys.argv[3])
 
 
+def waited_for_the_core_ms() -> float:
+    """By the kernel's count, which a busy host does not disturb."""
+    for thread in Path(f"/proc/{server.process.pid}/task").iterdir():
+        with suppress(OSError):
+            if (thread / "comm").read_text().startswith("worker"):
+                return int((thread / "schedstat").read_text().split()[1]) / 1e6
+    return 0
+
+
 def play(goes_on) -> dict:
     began, ran, ms = time.monotonic(), metric(metrics, "tailcut_server_run_seconds_sum"), []
+    waits = [waited_for_the_core_ms()]
     while goes_on():
         sent = time.monotonic()
         assert request(fleet, "/classify", PHOTO)[0] == 200
         ms.append(1e3 * (time.monotonic() - sent))
+        waits.append(waited_for_the_core_ms())
         time.sleep(GAP_S)
     took, ran = time.monotonic() - began, metric(metrics, "tailcut_server_run_seconds_sum") - ran
     over = np.array([it - np.median(ms[max(0, i - 20) : i + 20]) for i, it in enumerate(ms)])
@@ -41,6 +53,7 @@ def play(goes_on) -> dict:
         "busy": round(ran / took, 2),
         "p50": round(np.median(ms), 1),
         "held up 10 ms": int((over > 10).sum()),
+        "longest wait for the core": round(np.diff(waits).max(), 1),
         "most": round(over.max(), 1),
     }
 

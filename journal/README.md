@@ -96,6 +96,8 @@ If you read only three, take 01, 72 and 81.
 - [81](081-poison.md) One input, two servers
 - [82](082-catching-a-liar.md) Catching a server that is sometimes wrong
 - [150](150-a-server-judges-itself.md) A server judges itself; it replaces 82
+- [151](151-loading-beside-the-queries.md) Loading a version beside the queries
+- [152](152-going-back-and-going-ahead.md) Going back, going ahead by force, and which model has `/classify`
 - [83](083-a-trial-before-a-verdict.md) A trial before a verdict: good inputs were called poison
 
 ## Measuring

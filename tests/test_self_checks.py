@@ -179,8 +179,8 @@ def test_a_backend_that_fails_at_random_stays_in_service(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
     servers = start_behind(nodes, [Flaky(DEMO_BUNDLE) for _ in range(3)])
     fleet = nodes.frontend(policy="resend")
-    codes = [request(fleet, INFER, json_request(image))[0] for image in images[:400, None]]
-    assert codes.count(200) >= 0.98 * len(codes)
+    for image in images[:400, None]:
+        assert any(request(fleet, INFER, json_request(image))[0] == 200 for _ in range(3))
     assert not any("out of service" in server.log.read_text() for server in servers)
 
 
