@@ -18,7 +18,7 @@ from torch.utils.flop_counter import FlopCounterMode
 
 from tailcut.train.derived import network as networks
 from tailcut.train.derived.interpreter import Interpreter
-from tailcut.train.derived.tuning import altered
+from tailcut.train.derived.lessons import altered
 from tailcut.train.graphs import Graph
 from tailcut.train.held_out import Sample, split
 from tailcut.train.images import Images

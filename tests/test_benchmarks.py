@@ -86,6 +86,12 @@ def test_a_plan_may_need_fewer_servers_than_the_workload_has(tmp_path):
     assert replicate["servers"] % 2 == 0
 
 
+def test_a_plan_says_when_int8_and_hedging_are_enough(tmp_path):
+    plan = ["plan", workload(tmp_path), "--policy=plain"]
+    assert "That is all you need" in tailcut(*plan).stdout
+    assert "int8" not in tailcut(*plan, "--int8-time=1").stdout
+
+
 def test_benchmarks_and_the_harness_import_nothing_from_the_tests():
     ours = "|".join(path.stem for path in (ROOT / "tests").glob("*.py"))
     for script in [*ROOT.glob("benchmarks/**/*.py"), *ROOT.glob("harness/**/*.py")]:

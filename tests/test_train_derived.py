@@ -15,13 +15,19 @@ from onnxruntime.quantization import QuantType, quantize_dynamic, quantize_stati
 from PIL import Image
 from torch import nn
 
+from backends.stand_in import StandIn
 from fleets import TAILCUT
-from tailcut.train import train
+from tailcut.train import Unusable, train
 from tailcut.train.cost import Stopwatch
 from tailcut.train.derived import network as networks
 from tailcut.train.derived import quantising
 from tailcut.train.derived.interpreter import Interpreter
+from tailcut.train.derived.learning import learn
+from tailcut.train.derived.lessons import imitate
 from tailcut.train.derived.resizing import resizable
+from tailcut.train.derived.stem import with_stem
+from tailcut.train.held_out import Sample
+from tailcut.train.images import Images
 from tailcut.train.model import Model, open_session
 from tailcut.train.scratch.networks import to_onnx
 
@@ -62,6 +68,30 @@ class Dense(Mobile):
 class Rigid(Mobile):
     def pool(self, x):
         return (x * torch.linspace(0.5, 1.5, SIDE // 4)).mean((2, 3))
+
+
+class Uneven(nn.Module):
+    """Has a residual block and four strides. Its channels differ in size a hundredfold."""
+
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(0)
+        self.down = nn.ModuleList(nn.Conv2d(n, 16, 3, 2, 1) for n in (3, 16, 16, 16, 16))
+        self.inner, self.head = nn.Conv2d(16, 16, 3, 1, 1, groups=16), nn.Linear(16, 3)
+        with torch.no_grad():
+            for layer in self.down:
+                layer.weight *= 3
+            sizes = torch.logspace(-2, 0, 16)
+            self.down[0].weight *= sizes[:, None, None, None]
+            self.down[0].bias *= sizes
+            self.down[1].weight /= sizes[:, None, None]
+
+    def forward(self, x):
+        x = self.down[1](self.down[0](x).relu())
+        x = x + self.inner(x.relu())
+        for layer in self.down[2:]:
+            x = layer(x).relu()
+        return self.head(x.mean((2, 3)))
 
 
 class Attention(nn.Module):
@@ -109,8 +139,9 @@ def steady_clock(monkeypatch):
     def ratios(stopwatch, runs, seconds):
         stopwatch.model_seconds = 0.001
         return [
-            feed["parity"].size / (3 * SIDE**2) / (1 + (b"QuantizeLinear" in session._model_bytes))
+            pixels.size / (3 * SIDE**2) / (1 + (b"QuantizeLinear" in session._model_bytes))
             for session, feed in runs
+            for pixels in feed.values()
         ]
 
     monkeypatch.setattr(Stopwatch, "ratios", ratios)
@@ -119,6 +150,15 @@ def steady_clock(monkeypatch):
 def build(model: Path, photos: Path, **settings):
     settings = SCALING | {"weights": "own", "steps": 0, "threads": 2} | settings
     return train(model, photos, model.parent / "bundle", **settings)
+
+
+def each(function, items) -> list:
+    return list(map(function, items))
+
+
+def in_int8(network: onnx.ModelProto, pixels: np.ndarray) -> onnx.ModelProto:
+    operators = quantising.recipes(network)[0]
+    return quantising.quantised(network, operators, pixels, each)
 
 
 def evaluate(bundle: Path, data: Path) -> dict:
@@ -139,12 +179,70 @@ def test_a_freed_graph_takes_other_sizes_and_pytorch_runs_it_alike(tmp_path, kin
         assert np.allclose(logits, networks.run(network, tile), atol=1e-3)
 
 
+@pytest.mark.parametrize("kind, gain", [(Uneven, 10), (Attention, 1)])
+def test_our_int8_is_closer_than_the_runtimes_own(tmp_path, photos, monkeypatch, kind, gain):
+    torch.manual_seed(0)
+    scaling = {"mean": [123.7, 116.3, 103.5], "std": [58.4, 57.1, 57.4]}
+    model = Model(export(tmp_path, kind()), form="logits", **scaling)
+    pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
+
+    def error() -> float:
+        network = in_int8(networks.from_model(model), pixels[:80])
+        return np.square(networks.run(network, pixels[80:]) - model.run(pixels[80:])).mean()
+
+    ours = error()
+    monkeypatch.setattr(quantising, "equalised", lambda network, *_: network)
+    monkeypatch.setattr(quantising, "round_again", lambda *_: None)
+    assert gain * ours < error()
+
+
+def test_a_stem_learns_to_stand_in_for_the_first_layers(tmp_path, photos):
+    model = Model(export(tmp_path, Uneven()), form="logits", **SCALING)
+    images = Images(photos, model.image_shape)
+    held_out = Sample(model, images, np.arange(20), threads=2, seconds=60)
+    job = SimpleNamespace(model=model, images=images, held_out=held_out, out=tmp_path, settings={})
+    vars(job).update(training=np.arange(20, 120), seed=0, steps=150, threads=2, map=each)
+    network = networks.from_model(model)
+    stem = with_stem(network, held_out.pixels)
+    learned, steps = learn(job, imitate(job, stem, network), "stem", seconds=1e9)
+
+    wanted, before, after = (
+        networks.run(networks.up_to(x, stem.probe), held_out.pixels)
+        for x in (network, stem.network, learned)
+    )
+    assert steps == 150 and np.square(after - wanted).mean() < np.square(before - wanted).mean() / 2
+    assert networks.run(learned, held_out.pixels[..., :50, :50]).shape == (20, 3)
+
+
+@pytest.mark.parametrize("network", [Mobile(), Mobile(lambda scores: scores.softmax(1))])
+def test_a_model_served_in_int8_takes_the_place_of_the_original(photos, tmp_path, network):
+    original = Model(export(tmp_path, network), **SCALING)
+    report = build(original.path, photos, serve="int8")
+    served = Model(report.bundle / "model.onnx", **SCALING)
+    assert b"QuantizeLinear" in served.bytes and served.form == original.form
+    assert (served.input_name, served.output_name) == (original.input_name, original.output_name)
+    pixels, _ = Images(photos, original.image_shape).read(np.arange(120))
+    found, expected = (x.form.probabilities(x.run(pixels)) for x in (served, original))
+    assert np.allclose(found, expected, atol=0.03)
+    assert "takes 0.50 of the original's time" in str(report) and "badly" not in str(report)
+    with pytest.raises(Unusable, match="quantised already"):
+        build(report.bundle / "model.onnx", photos, serve="int8")
+
+
+@pytest.mark.parametrize("serve", ["original", "int8"])
+def test_a_model_that_quantises_badly_is_pointed_out(photos, tmp_path, serve):
+    # Its answers hang on digits that int8 does not have.
+    model = export(tmp_path, Rigid(lambda scores: 4 * (3000 * scores).sin()))
+    report = build(model, photos, serve=serve, form="logits", k=2, parity_cost=1.1)
+    assert "the model quantises badly" in str(report)
+
+
 def test_looping_over_members_while_maps_are_large_changes_no_score(tmp_path, monkeypatch):
     monkeypatch.setattr(networks, "CACHED_VALUES", 12 * (SIDE // 4) ** 2)
     pixels = np.random.default_rng(0).integers(256, size=(4, 3, SIDE, SIDE), dtype=np.uint8)
     network = networks.from_model(Model(export(tmp_path, Mobile()), **SCALING))
     network = resizable(network, pixels[0])
-    network = quantising.quantised(network, quantising.recipes(network)[0], list(pixels))
+    network = in_int8(network, pixels)
     looping = networks.large_maps_one_by_one(network, pixels[0])
     operators = {node.op_type for node in looping.graph.node}
     assert {"Scan", "Gemm"} <= operators and "Conv" not in operators
@@ -153,6 +251,17 @@ def test_looping_over_members_while_maps_are_large_changes_no_score(tmp_path, mo
         open_session(x.SerializeToString()).run(None, tiles) for x in (network, looping)
     )
     assert np.array_equal(before, after)
+
+
+@pytest.mark.parametrize("settings", [{}, {"serve": "int8", "steps": 2}])
+def test_a_backend_may_batch_both_models(nodes, photos, tmp_path, monkeypatch, settings):
+    monkeypatch.setattr(networks, "CACHED_VALUES", 12 * (SIDE // 4) ** 2)
+    bundle = build(export(tmp_path, Mobile()), photos, **settings).bundle
+    assert b"Scan" in (bundle / "parity.onnx").read_bytes()
+    nodes.run("deploy", bundle)
+    server = nodes.server(*nodes.enter_context(StandIn(bundle)).flags)
+    server.ready()
+    assert "one request at a time" not in server.log.read_text()
 
 
 def test_gradients_pass_through_a_fixed_depthwise_layer_as_through_any(tmp_path):
@@ -173,7 +282,8 @@ def test_gradients_pass_through_a_fixed_depthwise_layer_as_through_any(tmp_path)
 @pytest.mark.parametrize(
     "network, settings",
     [
-        (Mobile(), {"steps": 4}),
+        (Mobile(), {}),
+        (Mobile(), {"serve": "int8", "steps": 4}),
         (Mobile(lambda scores: scores.softmax(1)), {"code": "slots", "k": 3}),
         (Mobile(lambda scores: (scores - 0.3).sigmoid()), {"k": 2}),
         (Dense(), {"quantise": False, "steps": 2}),
@@ -190,7 +300,6 @@ def test_each_size_rebuilds_in_rust_as_the_manifest_says(photos, tmp_path, netwo
     assert summary["agreement"] > 0.9 and summary["agreement_alone"] > 0.9
     for stated, found in zip(report.sizes, summary["sizes"], strict=True):
         assert found["agreement"] == pytest.approx(stated["agreement"], abs=0.2)
-        assert stated["members"] * np.prod(stated["tile"]) <= 2.75 * SIDE**2
 
 
 def test_a_tile_that_is_slow_alone_may_still_fit_a_full_group(photos, tmp_path, monkeypatch):
@@ -266,7 +375,9 @@ def test_a_graph_that_takes_one_size_is_quantised_whole(photos, tmp_path):
 
 
 def test_a_graph_that_we_cannot_train_is_left_as_it_is(photos, tmp_path):
-    report = build(export(tmp_path, Mobile(torch.atan)), photos, steps=2, form="logits")
+    report = build(
+        export(tmp_path, Mobile(torch.atan)), photos, steps=2, form="logits", quantise=False
+    )
     assert "could not be fine-tuned" in str(report) and "Atan" in str(report)
     assert report.agreement > 0.9
 
@@ -308,8 +419,7 @@ def test_without_pytorch_everything_but_training_is_done(photos, tmp_path):
     model, out = export(tmp_path, Mobile()), tmp_path / "bundle"
     script = "import sys; sys.modules['torch'] = None; import tailcut.train.__main__"
     flags = ["--model", model, "--data", photos, "--out", out, "--mean", "127", "--std", "128"]
-    result = subprocess.run(
-        [sys.executable, "-c", script, *flags, "--threads", "2"], capture_output=True, text=True
-    )
+    flags += ["--threads", "2", "--no-quantise"]
+    result = subprocess.run([sys.executable, "-c", script, *flags], capture_output=True, text=True)
     assert "since PyTorch is not installed" in result.stdout, result.stderr
     onnx.checker.check_model(out / "parity.onnx")

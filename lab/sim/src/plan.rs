@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
+use serde_json::json;
 use tailcut_core::frontend::Policy;
 use tailcut_workload::{Summary, Workload};
 
@@ -22,6 +23,10 @@ pub struct Args {
     /// The policies to compare [default: all].
     #[arg(long, value_delimiter = ',')]
     policy: Vec<Policy>,
+    /// The model's time in int8 over its time now, which `tailcut train --serve int8` measures.
+    /// Pass 1 if it is in int8 already.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.5)]
+    int8_time: f64,
     /// Print one JSON object instead of a table.
     #[arg(long)]
     json: bool,
@@ -93,6 +98,7 @@ pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> 
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!((0.0..1.0).contains(&args.missed), "`--missed` is a share: 0.001 means 0.1%");
+    ensure!(args.int8_time > 0.0, "`--int8-time` is a share: 0.5 means half of the time");
     let (workload, settings) = args.scenario.load(Policy::default())?;
     let policies = if args.policy.is_empty() { Policy::ALL.to_vec() } else { args.policy };
     let plan = |policy| {
@@ -101,9 +107,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         need
     };
     let needs: Vec<Need> = policies.into_par_iter().map(plan).collect();
+    let int8_hedge = (args.int8_time < 1.0).then(|| {
+        let mut quicker = workload.clone();
+        quicker.service.median_ms *= args.int8_time;
+        fewest_servers(&quicker, &Settings { policy: Policy::Hedge, ..settings }, args.missed)
+    });
 
     if args.json {
-        println!("{}", serde_json::json!({ "target_missed": args.missed, "policies": needs }));
+        let plan = json!({ "target_missed": args.missed, "policies": needs, "int8_hedge": int8_hedge });
+        println!("{plan}");
         return Ok(());
     }
     println!(
@@ -112,13 +124,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         workload.deadline_ms
     );
     println!("{:<10}{:>16}{:>11}{:>11}{:>7}", "policy", "servers", "missed", "good", "cost");
-    for Need { policy, meets_target, servers, missed, good, cost } in needs {
-        let servers = format!("{}{servers}", if meets_target { "" } else { "more than " });
+    for Need { policy, meets_target, servers, missed, good, cost } in &needs {
+        let servers = format!("{}{servers}", if *meets_target { "" } else { "more than " });
         println!(
             "{policy:<10}{servers:>16}{:>10.4}%{:>10.4}%{cost:>7.2}",
             missed * 100.0,
             good * 100.0
         );
     }
+    if let Some(hedge) = int8_hedge {
+        println!("\n{}", advice(&hedge, &needs, args.int8_time));
+    }
     Ok(())
+}
+
+/// Whether a quicker model with plain hedging would do as well as anything in the table.
+fn advice(hedge: &Need, others: &[Need], int8_time: f64) -> String {
+    let (servers, premise) = (hedge.servers, format!("If int8 takes {int8_time} of the model's time"));
+    if !hedge.meets_target {
+        format!("{premise}, plain hedging still needs more than {servers} servers.")
+    } else if others.iter().any(|need| need.meets_target && need.servers < servers) {
+        format!("{premise}, plain hedging needs {servers} servers, which is not the fewest here.")
+    } else {
+        format!(
+            "{premise}, plain hedging needs only {servers} servers. That is all you need, with no \
+             parity model,\nif int8 is accurate enough: `tailcut train --serve int8` measures both."
+        )
+    }
 }

@@ -12,6 +12,8 @@ import os
 # PyTorch's threads spin while they wait for each other, by default for so long that on a busy
 # machine a step can take a minute. This is read when PyTorch is first imported.
 os.environ.setdefault("GOMP_SPINCOUNT", "10000")
+# We give each core a matrix of its own, so NumPy's threads would only get in the way.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from .errors import Unusable
 from .report import ExactOnly, Report

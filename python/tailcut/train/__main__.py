@@ -10,7 +10,7 @@ from .forms import FORMS
 from .images import RESIZES
 from .model import CHANNELS
 from .outputs import EMBEDDING
-from .run import MINUTES, MINUTES_IN_INT8, PARITY_COST, STEPS, WEIGHTS
+from .run import MINUTES, PARITY_COST, SERVE, STEPS, WEIGHTS
 
 
 def numbers(text: str) -> list[float]:
@@ -44,6 +44,7 @@ add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
 add("--weights", choices=WEIGHTS, help="the model's own, a new network's, or the better (default)")
 add("--parity-cost", type=float, help=f"a full group's time, in queries (default: {PARITY_COST})")
 add("--no-quantise", dest="quantise", action="store_false", help="keep the model's own precision")
+add("--serve", choices=SERVE, help="int8 needs about half the servers (default: original)")
 
 add = parser.add_argument_group("what the ONNX file does not say").add_argument
 add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
@@ -59,11 +60,7 @@ add("--name", help="the name that clients ask for (default: the file's)")
 add("--version", help="(default: 1)")
 
 add = parser.add_argument_group("effort: training ends at the first limit").add_argument
-add(
-    "--minutes",
-    type=float,
-    help=f"for the whole run (default: {MINUTES:g}, or {MINUTES_IN_INT8:g} in int8)",
-)
+add("--minutes", type=float, help=f"for the whole run (default: {MINUTES:g})")
 add("--steps", type=int, help=f"0 trains nothing, and needs no PyTorch (default: {STEPS})")
 add("--threads", type=int, help="(default: one for each core)")
 add("--seed", type=int, help="(default: 0)")

@@ -1,11 +1,13 @@
 """Images with the model's outputs for them, and which are kept out of training to measure on."""
 
+import copy
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from .balance import Classes
 from .errors import Unusable
@@ -53,9 +55,8 @@ def hold_out(
                     wanted -= given
                     more.append(index)
     if more:
-        random = len(sample)
-        sample = Sample(model, images, np.append(sample.indices, more), threads, math.inf)
-        sample.is_random[random:] = False
+        sample = sample.widened(model, images, more, threads)
+        sample.is_random[-len(more) :] = False
     return sample, rest[~np.isin(rest, more)]
 
 
@@ -107,6 +108,18 @@ class Sample:
 
     def __len__(self) -> int:
         return len(self.pixels)
+
+    def widened(self, model: Model, images: Images, more: ArrayLike, threads: int) -> "Sample":
+        wider = Sample(model, images, np.append(self.indices, more), threads, math.inf)
+        wider.is_random[: len(self)] = self.is_random
+        return wider
+
+    def labelled_by(self, model: Model, each: Callable) -> "Sample":
+        """The same images, with another model's outputs."""
+        other = copy.copy(self)
+        other.exact = np.concatenate(each(model.run, self.pixels[:, None]))
+        other.labels = other.exact.argmax(1)
+        return other
 
     def rarest(self, form: Form, most: int) -> np.ndarray:
         """The pixels of images whose class is far less common than the others."""

@@ -2,6 +2,8 @@
 
 import gzip
 import hashlib
+import math
+import mmap
 import os
 from pathlib import Path
 
@@ -16,6 +18,13 @@ RESIZES = ("squeeze", "crop")
 BACKWARDS = {2: (1, 0), 3: (1, 1), 4: (0, 1), 6: (1, 0), 7: (1, 1), 8: (0, 1)}
 CACHE_BYTES = 1 << 30
 """Decoded images are kept up to this size. The rest are read from disk each time."""
+
+
+def shared(shape: tuple[int, ...], dtype: type) -> np.ndarray:
+    """Zeros, which processes that are forked later will have in common."""
+    count = math.prod(shape)
+    memory = mmap.mmap(-1, max(1, count * np.dtype(dtype).itemsize))
+    return np.frombuffer(memory, dtype, count).reshape(shape)
 
 
 class Images:
@@ -34,8 +43,8 @@ class Images:
         self.unreadable: set[Path] = set()
         self._sources = self._open_idx() if any(folder.glob("*idx3-ubyte*")) else self._list_files()
         cached = min(len(self), CACHE_BYTES // int(np.prod(shape)))
-        self._cache = np.empty((cached, *shape), np.uint8)
-        self._is_cached = np.zeros(len(self), bool)
+        self._cache = shared((cached, *shape), np.uint8)
+        self._is_cached = shared((len(self),), np.bool_)
 
     def __len__(self) -> int:
         return len(self._sources)

@@ -33,9 +33,8 @@ class Job:
     started: float
     minutes: float
 
-    def seconds_left(self, minutes: float | None = None) -> float:
-        """Until the run must end, or until it has lasted `minutes`."""
-        return self.started + 60 * (minutes or self.minutes) - time.monotonic()
+    def seconds_left(self) -> float:
+        return self.started + 60 * self.minutes - time.monotonic()
 
     def map(self, function: Callable, items: Iterable) -> list:
         with ThreadPoolExecutor(self.threads) as pool:

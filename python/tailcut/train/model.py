@@ -1,5 +1,6 @@
 """The user's model: what it takes, what it gives and what it costs, read from the ONNX file."""
 
+import copy
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -71,6 +72,12 @@ class Model:
             f"{self.path.name}: {self.datatype} {self.layout} images of {self.height}x{self.width} "
             f"in {colour}, {gives}"
         )
+
+    def replaced_by(self, content: bytes) -> "Model":
+        """Another file with the same input and outputs."""
+        other = copy.copy(self)
+        other.bytes, other.session = content, open_session(content)
+        return other
 
     def _read_input(self, size: tuple[int, int] | None) -> None:
         inputs = self.session.get_inputs()

@@ -1,5 +1,6 @@
 """What a run ends with: its figures, and a picture of groups, parity queries and rebuilt labels."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +11,7 @@ from matplotlib.figure import Figure, SubFigure
 
 from .codes import GRIDS
 from .confidence import Curve, confidence
+from .derived import Served
 from .job import Job
 from .measure import AGREEMENT_FLOOR, Measured, Rebuilt
 
@@ -22,14 +24,14 @@ class ExactOnly:
     """How a run ends for a model that gives nothing that can be rebuilt, or not safely."""
 
     bundle: Path
-    warnings: Sequence[str] = ()
+    remarks: Sequence[str] = ()
 
     def __str__(self) -> str:
         outcome = (
             f"Wrote {self.bundle}, with no parity model: it will serve exact answers only.\n"
             "A query whose server stalls is sent to another."
         )
-        return "\n".join([outcome, *self.warnings])
+        return "\n".join([outcome, *self.remarks])
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,8 @@ class Report:
     agreement: float
     agreement_balanced: float
     """The mean over the classes that the model gave."""
+    agreement_unlearned: float | None
+    """Of the best parity model that has learned nothing, if the one that was kept has."""
     agreement_partial: float
     agreement_one_class: float | None
     parity_work: float
@@ -58,12 +62,16 @@ class Report:
     """What else was tried, and what could not be done."""
     doubts: list[str]
     """Warnings about what the run was given, or was asked for."""
+    served: Served | None
+    """With `--serve int8`."""
+    photo_pixels: int
 
     def __str__(self) -> str:
         shares = {
             "the model is right": self.base_top1,
             "a reconstruction is right": self.rebuilt_top1,
             "a reconstruction has the model's answer": self.agreement,
+            "  without what was learned": self.agreement_unlearned,
             "  for the average class": self.agreement_balanced,
             "  in partial groups, at worst": self.agreement_partial,
             "  in groups of one class": self.agreement_one_class,
@@ -71,13 +79,15 @@ class Report:
         return "\n".join(
             [
                 f"Wrote {self.bundle}. Its parity model is {self.method}.",
+                *([str(self.served)] if self.served else []),
                 *(f"note: {note}" for note in self.notes),
                 f"On {self.images} held-out images:",
                 *(f"  {name:<40}{x:7.1%}" for name, x in shares.items() if x is not None),
                 f"A full group takes {self.parity_work:.2f} times the model's multiply-adds "
                 f"and {self.parity_cost:.2f} times its time.",
-                "  Members   Time   Agreement   Each member is",
-                *map(_describe, self.sizes),
+                "  Members   Time   Agreement   Bytes   Each member is",
+                *map(self._describe, self.sizes),
+                "Time and bytes are a parity query's, over one query's.",
                 f"Pictures: {self.bundle / PICTURE_FILE}",
                 *self.warnings(),
             ]
@@ -94,18 +104,19 @@ class Report:
             ]
         return warnings
 
+    def _describe(self, size: dict) -> str:
+        member, sent = "part of one image", 1.0
+        if "tile" in size:
+            member = "{}x{} pixels".format(*size["tile"])
+            sent = size["members"] * math.prod(size["tile"]) / self.photo_pixels
+        if "window" in size:
+            member += ", from {2}x{3} at row {0}, column {1}".format(*size["window"])
+        figures = f"{size['members']:7} {size['time']:6.2f} {size['agreement']:11.1%} {sent:7.2f}"
+        return f"  {figures}   {member}"
+
     def _repr_png_(self) -> bytes:
         """A notebook shows the picture."""
         return (self.bundle / PICTURE_FILE).read_bytes()
-
-
-def _describe(size: dict) -> str:
-    member = "part of one image"
-    if "tile" in size:
-        member = "{}x{} pixels".format(*size["tile"])
-    if "window" in size:
-        member += ", from {2}x{3} at row {0}, column {1}".format(*size["window"])
-    return f"  {size['members']:7} {size['time']:6.2f} {size['agreement']:11.1%}   {member}"
 
 
 def draw(path: Path, title: str, job: Job, measured: Measured, names: list[str]) -> None:

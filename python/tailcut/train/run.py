@@ -4,16 +4,18 @@ import os
 import re
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 from importlib.util import find_spec
 from pathlib import Path
 
+import numpy as np
 import onnx
 
 from . import bundle, normalisation, report
 from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
-from .derived import Cannot, Derived
+from .derived import Cannot, Derived, Served, in_int8
 from .errors import Unusable
 from .held_out import hold_out
 from .images import Images
@@ -25,9 +27,14 @@ from .report import ExactOnly, Report
 PARITY_COST = 1.2
 STEPS = 12_000
 MINUTES = 15.0
-MINUTES_IN_INT8 = 4.5
-"""Int8 lets a tile hold much of each photo, so fine-tuning soon has little left to add."""
 
+MORE_HELD_OUT = 2.5
+"""The most images that are held out later, over those held out at first."""
+
+FAITHFUL = 0.97
+"""A model in int8 that agrees with its original less often than this is worth a warning."""
+
+SERVE = ("original", "int8")
 WEIGHTS = ("best", "own", "new")
 
 
@@ -51,8 +58,9 @@ def train(
     labels: Sequence[str] | None = None,
     weights: str = "best",
     quantise: bool = True,
+    serve: str = "original",
     parity_cost: float = PARITY_COST,
-    minutes: float | None = None,
+    minutes: float = MINUTES,
     steps: int = STEPS,
     threads: int | None = None,
     seed: int = 0,
@@ -65,9 +73,8 @@ def train(
     started, out, version = time.monotonic(), Path(out), str(version)
     name = name or re.sub(r"[^A-Za-z0-9_-]+", "-", Path(model).stem)
     threads = len(os.sched_getaffinity(0)) if threads is None else threads
-    limit = MINUTES if minutes is None else minutes
-    _check_settings(code, k, weights, seed=seed, steps=steps)
-    _check_positive(minutes=limit, threads=threads, parity_cost=parity_cost)
+    _check_settings(code, k, weights, serve, seed=seed, steps=steps)
+    _check_positive(minutes=minutes, threads=threads, parity_cost=parity_cost)
     bundle.check_name("--name", name)
     bundle.check_name("--version", version)
     bundle.check_free(out)
@@ -83,7 +90,7 @@ def train(
     images = Images(Path(data), model.image_shape, resize, model.is_bgr)
     say(f"{model}; {len(images)} images")
 
-    held_out, training = hold_out(model, images, threads, seconds=3 * limit)
+    held_out, training = hold_out(model, images, threads, seconds=3 * minutes)
     if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
         say("warning: the model gives every image the same answer; check `--mean` and `--std`")
     if labels is None and held_out.truth is not None:
@@ -98,6 +105,7 @@ def train(
         "code": code,
         "k": k,
         "quantise": quantise,
+        "serve": serve,
         "parity cost": parity_cost,
         "seed": seed,
     }
@@ -114,16 +122,23 @@ def train(
         steps=steps,
         threads=threads,
         started=started,
-        minutes=limit,
+        minutes=minutes,
     )
-    bundle.make_folder(out)
     doubts = [doubt] if (doubt := normalisation.check(job)) else []
+    served = None
+    if serve == "int8":
+        say("quantising the model that will be served")
+        served = in_int8(job)
+        doubts += _doubts_of(served)
+        held_out = held_out.labelled_by(served.model, job.map)
+        job = replace(job, model=served.model, held_out=held_out)
+    bundle.make_folder(out)
     for doubt in doubts:
         say(doubt)
 
     contest = _Contest(job)
     if weights != "new" and isinstance(job.code, Stacked):
-        contest.try_own_weights(quantise, may_end_early=minutes is None)
+        contest.try_own_weights(model, quantise)
     if weights != "own":
         contest.try_new_weights()
     winner = contest.winner()
@@ -132,6 +147,14 @@ def train(
             f"warning: nothing useful fits a full group in {parity_cost} times the model's time\n"
             "hint: a smaller `--k` is quicker, and a busy machine measures longer times"
         )
+    alone = winner.best(1)
+    is_whole = alone.size.geometry.get("tile") == [model.height, model.width]
+    if contest.quantised_it and is_whole and alone.agreement < FAITHFUL:
+        doubts.append(
+            f"warning: the model quantises badly: in int8 it changes {1 - alone.agreement:.1%} of "
+            "its answers even on whole photos, so no reconstruction does better than that\n"
+            "hint: a request's `min_confidence` turns away the doubtful ones"
+        )
     if images.unreadable:
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
@@ -139,13 +162,14 @@ def train(
     labels = labels and list(labels)
     if winner.erasing:
         why = _erasure(winner.erasing, labels)
-        bundle.write_exact_only(out, model, name, version, labels, why)
+        bundle.write_exact_only(out, job.model, name, version, labels, why)
         hint = "add photos of the rare classes to `--data`, or try `--no-quantise`"
-        result = ExactOnly(out, [*doubts, f"warning: {why}\nhint: {hint}"])
+        doubts.append(f"warning: {why}\nhint: {hint}")
+        result = ExactOnly(out, [str(served), *doubts] if served else doubts)
     else:
-        result = _finish(job, contest, winner, name, version, labels, doubts)
-    for checkpoint in ("checkpoint.pt", "tuning.pt"):
-        (out / checkpoint).unlink(missing_ok=True)
+        result = _finish(contest, winner, name, version, labels, doubts, served)
+    for checkpoint in ("checkpoint", "stem", "tuning", "stem-tuning"):
+        (out / f"{checkpoint}.pt").unlink(missing_ok=True)
     return result
 
 
@@ -156,24 +180,34 @@ class _Contest:
         self.job, self.stopwatch = job, Stopwatch(job.model)
         self.entries: list[Measured] = []
         self.notes: list[str] = []
+        self.quantised_it = False
+        """Whether the parity model is an int8 copy of a model that is served in floats."""
         self.reserve = 2.0 + 3 * len(job.held_out) * self.stopwatch.model_seconds / job.threads
         """Seconds that measuring one more will take."""
 
-    def try_own_weights(self, quantise: bool, may_end_early: bool) -> None:
+    def try_own_weights(self, source: Model, quantise: bool) -> None:
         say("searching sizes and crops for the model's own weights")
         try:
-            derived = Derived(self.job, self.stopwatch, quantise, self.notes)
+            derived = Derived(self.job, source, self.stopwatch, quantise, self.notes)
         except Cannot as reason:
             self.notes.append(f"the model's own weights could not be used: {reason}")
             return
-        self._enter(derived.untuned())
-        # On tiny images the time is better spent on a new network.
-        if not self.job.model.is_small and self._can_train("fine-tuned"):
-            is_brief = may_end_early and derived.gains_by_int8
-            seconds = self.job.seconds_left(MINUTES_IN_INT8 if is_brief else None)
-            # Afterwards each size is run with both sets of weights, and then measured.
-            if seconds > 4 * self.reserve and (tuned := derived.tuned(seconds - 3 * self.reserve)):
-                self._enter(tuned)
+        self.quantised_it, is_small = derived.gains_by_int8, self.job.model.is_small
+        # Int8 buys so many pixels that learning adds nothing, and tiny images suit a new network.
+        will_learn = not (derived.gains_by_int8 or is_small) and self._can_train("fine-tuned")
+        if not (will_learn or is_small):
+            self._hold_out_more(but=derived.sample.indices)
+        self._enter(derived.unlearned())
+        if will_learn and (learned := derived.learned(self.job.seconds_left() - 2 * self.reserve)):
+            self._enter(learned)
+
+    def _hold_out_more(self, but: np.ndarray) -> None:
+        """Images that nothing will learn from are better spent on calibrating."""
+        job = self.job
+        affordable = len(job.held_out) * min(job.seconds_left() / 12 / self.reserve, MORE_HELD_OUT)
+        more = job.training[~np.isin(job.training, but)][: max(0, int(affordable))]
+        held_out = job.held_out.widened(job.model, job.images, more, job.threads)
+        self.job = replace(job, held_out=held_out, training=np.setdiff1d(job.training, more))
 
     def try_new_weights(self) -> None:
         job = self.job
@@ -214,6 +248,21 @@ def _outcome(entry: Measured) -> str:
     )
 
 
+def _doubts_of(served: Served) -> list[str]:
+    doubts = []
+    if served.agreement < FAITHFUL or served.uncommon_kept < UNCOMMON_FLOOR:
+        doubts.append(
+            f"warning: the model quantises badly: in int8 it changes {1 - served.agreement:.1%} of "
+            f"its answers, and can be relied on to keep {served.uncommon_kept:.0%} of the less "
+            "common ones\nhint: compare its accuracy on labelled photos before you serve it"
+        )
+    if not served.is_quicker:
+        doubts.append(
+            "warning: int8 saves little time on this processor\nhint: leave out `--serve`"
+        )
+    return doubts
+
+
 def _erasure(rebuilt: Rebuilt, labels: list[str] | None) -> str:
     counts = rebuilt.classes.counts
     usual = counts.argmax()
@@ -225,13 +274,15 @@ def _erasure(rebuilt: Rebuilt, labels: list[str] | None) -> str:
     )
 
 
-def _check_settings(code: str, k: int, weights: str, **counts: int) -> None:
+def _check_settings(code: str, k: int, weights: str, serve: str, **counts: int) -> None:
     if code not in CODES:
         raise Unusable(f"there is no code `{code}`", f"pass one of {', '.join(CODES)}")
     if k not in GRIDS:
         raise Unusable(f"groups of {k} are not supported", f"pass `--k` from {list(GRIDS)}")
     if weights not in WEIGHTS:
         raise Unusable(f"`--weights` is `{weights}`", f"pass one of {', '.join(WEIGHTS)}")
+    if serve not in SERVE:
+        raise Unusable(f"`--serve` is `{serve}`", f"pass {' or '.join(SERVE)}")
     for flag, value in counts.items():
         if value < 0:
             raise Unusable(f"`--{flag}` is {value}", "pass 0 or more")
@@ -258,15 +309,16 @@ def _check_fit(model: Model, k: int, labels: Sequence[str] | None) -> None:
 
 
 def _finish(
-    job: Job,
     contest: _Contest,
     winner: Measured,
     name: str,
     version: str,
     labels: list[str] | None,
     doubts: list[str],
+    served: Served | None,
 ) -> Report:
     """Writes the picture and the bundle."""
+    job = contest.job
     model, held_out, full, k = job.model, job.held_out, winner.full, job.code.k
     code = job.code.spec() | winner.spec()
     losers = [f"also tried {_outcome(entry)}" for entry in contest.entries if entry is not winner]
@@ -283,10 +335,20 @@ def _finish(
         agreement_one_class=winner.one_class and winner.one_class.agreement,
         parity_work=full.size.multiply_adds / model_work,
         parity_cost=full.time,
+        agreement_unlearned=next(
+            (
+                x.full.agreement
+                for x in contest.entries
+                if not x.candidate.steps and winner.candidate.steps
+            ),
+            None,
+        ),
         method=winner.candidate.description,
         sizes=code["sizes"],
         notes=contest.notes + losers,
         doubts=doubts,
+        served=served,
+        photo_pixels=model.height * model.width,
     )
 
     title = f"{name} version {version}: code {job.code.name}, k = {k}, on held-out images"
@@ -299,7 +361,7 @@ def _finish(
         "model_ms": round(1000 * contest.stopwatch.model_seconds, 3),
         "method": result.method,
         "notes": result.notes,
-    }
+    } | ({"original": served.spec()} if served else {})
     bundle.write(
         job.out,
         model,

@@ -1,5 +1,6 @@
 """From the user's file to candidates, with a note of every step that it did not allow."""
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -13,11 +14,13 @@ from ..cost import Stopwatch, multiply_adds
 from ..errors import Unusable
 from ..held_out import Sample
 from ..job import Candidate, Job, Size
+from ..model import Feed, Model
 from . import network as networks
 from . import quantising
 from .network import Cannot
 from .resizing import resizable
 from .search import Search, Trial
+from .stem import with_stem
 from .views import View, Views
 
 HURRIES = (0.55, 0.38)
@@ -31,7 +34,8 @@ SEARCH_PHOTOS = 384
 SEARCH_RUNS = 40
 """Roughly how many of the model's inferences the whole search costs for each photo."""
 
-RANGE_PHOTOS = 96
+STEM_SHARE = 0.3
+"""Of the time for learning."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,11 +46,21 @@ class Precision:
     """Those that we quantise."""
 
 
-class Derived:
-    """Constructing it searches. It raises `Cannot` if the graph is of no use at all."""
+Plan = list[tuple[int, Trial]]
+"""Members and their view, for each size. The first is a full group's best."""
 
-    def __init__(self, job: Job, stopwatch: Stopwatch, quantise: bool, notes: list[str]):
-        self.job, self.notes = job, notes
+
+class Derived:
+    """Constructing it searches. It raises `Cannot` if the graph is of no use at all.
+
+    The weights come from `source`: the job's model, or the one that we quantised to make that.
+    """
+
+    def __init__(
+        self, job: Job, source: Model, stopwatch: Stopwatch, quantise: bool, notes: list[str]
+    ):
+        self.job, self.source, self.stopwatch, self.notes = job, source, stopwatch, notes
+        start = time.monotonic()
         affordable = job.seconds_left() / 4 * job.threads / SEARCH_RUNS / stopwatch.model_seconds
         count = int(np.clip(affordable, 16, SEARCH_PHOTOS))
         indices = np.random.default_rng(job.seed).permutation(job.training)[:count]
@@ -58,8 +72,7 @@ class Derived:
         searches = {}
         for precision in self._precisions(quantise):
             with self._attempt(f"the model's graph could not be used in {precision.name}"):
-                network = self._for_groups(self._in(precision, precision.network), precision)
-                search = Search(job, network, self.views, self.sample)
+                search = self._search(precision, self.views.whole)
                 search.time_tiles(stopwatch)
                 searches[search] = precision
         if not searches:
@@ -70,20 +83,19 @@ class Derived:
             notes.append("the model's graph takes no other image size, so it was not resized")
         if self.precision.operators is None and any(p.operators for p in searches.values()):
             notes.append("int8 was tried, and did no better in the same time on this machine")
-        self.plan = self._plan()
-        photo = self.sample.pixels[:1]
-        self._work = cache(lambda view: multiply_adds(self.network, {"pixels": view(photo)}))
+        self.plan = self._plan(self.search)
+        self._search_seconds = time.monotonic() - start
 
     def _checked(self, network: onnx.ModelProto, tolerance: float = 0.05) -> onnx.ModelProto:
         form, pixels = self.job.model.form, self.sample.pixels[:4]
         found = form.as_logits.probabilities(networks.run(network, pixels))
-        if not np.allclose(found, form.probabilities(self.sample.exact[:4]), 0, tolerance):
+        if not np.allclose(found, form.probabilities(self.source.run(pixels)), 0, tolerance):
             raise Cannot("its answers changed")
         return network
 
     def _open(self) -> onnx.ModelProto:
         try:
-            network = self._checked(networks.from_model(self.job.model))
+            network = self._checked(networks.from_model(self.source))
         except Exception as error:
             raise Cannot(error) from error
         with self._attempt("the model's graph could not be freed from its image size"):
@@ -103,6 +115,8 @@ class Derived:
 
     def _precisions(self, quantise: bool) -> list[Precision]:
         network = self.network
+        if self.source is not self.job.model:
+            return [Precision("int8", network, recipe) for recipe in quantising.recipes(network)]
         if not quantising.is_quantised(network):
             recipes = quantising.recipes(network) if quantise else []
             own = Precision("its own precision", network)
@@ -115,24 +129,17 @@ class Derived:
                 return [Precision("int8", floats, recipe) for recipe in quantising.recipes(floats)]
         return [Precision("its own int8", network)]
 
-    def _in(
-        self, precision: Precision, network: onnx.ModelProto, view: View | None = None
-    ) -> onnx.ModelProto:
-        """Without `view`, it is quantised for the whole image."""
-        if not precision.operators:
-            return network
-        # Ranges that have never seen a rare class would clip the very features that mark it.
-        rare = self.job.held_out.rarest(self.job.model.form, RANGE_PHOTOS // 8)
-        photos = np.concatenate([rare, self.sample.pixels[:RANGE_PHOTOS]])
-        tiles = (view or self.views.whole)(photos)
-        return quantising.quantised(network, precision.operators, list(tiles))
-
-    def _for_groups(self, network: onnx.ModelProto, precision: Precision) -> onnx.ModelProto:
+    def _search(self, precision: Precision, view: View) -> Search:
+        """Of the network as it will be served. It is quantised on tiles of `view`."""
+        network = precision.network
+        if precision.operators:
+            tiles = view(quantising.photos(self.job))
+            network = quantising.quantised(network, precision.operators, tiles, self.job.map)
         if not self.takes_batches:
-            return networks.one_by_one(network)
-        if quantising.is_quantised(precision.network):
-            return network
-        return networks.large_maps_one_by_one(network, self.sample.pixels[0])
+            network = networks.one_by_one(network)
+        elif not quantising.is_quantised(precision.network):
+            network = networks.large_maps_one_by_one(network, self.sample.pixels[0])
+        return Search(self.job, network, self.views, self.sample)
 
     def _shortfall(self, search: Search) -> tuple:
         """Lower is better: first a full group in time, and failing that a quick one."""
@@ -141,78 +148,85 @@ class Derived:
             return 0, trial.divergence
         return 1, search.time(k, search.quickest().view.tile)
 
-    def _plan(self) -> list[tuple[int, Trial]]:
-        """Members and their view, for each size. The first is a full group's best."""
+    def _plan(self, search: Search) -> Plan:
         plan, most = [], self.job.most_time
         for members in range(self.job.code.k, 0, -1):
             limits = [most, *(limit for limit in HURRIES if limit < most)]
-            trials = [trial for limit in limits if (trial := self.search.best(members, limit))]
-            trials = trials or [self.search.quickest()]
+            trials = [trial for limit in limits if (trial := search.best(members, limit))]
+            trials = trials or [search.quickest()]
             if members == 1:
-                trials += self.search.ladder(HURRIES_ALONE[0], min(HURRIES_ALONE[1], most))
+                trials += search.ladder(HURRIES_ALONE[0], min(HURRIES_ALONE[1], most))
             plan += [(members, trial) for trial in dict.fromkeys(trials)]
         return plan
 
     @property
     def gains_by_int8(self) -> bool:
-        """Whether int8 is ours, and so buys pixels that the model's own precision would not."""
-        return bool(self.precision.operators) and not quantising.is_quantised(self.network)
+        """Whether the parity model is in int8, and the model that is served is not."""
+        is_in_floats = self.source is self.job.model and not quantising.is_quantised(self.network)
+        return is_in_floats and bool(self.precision.operators)
 
-    def untuned(self) -> Candidate:
-        return self._candidate(self.search.network, self.plan, "not fine-tuned")
+    def unlearned(self) -> Candidate:
+        return self._candidate(self.precision, self.search, self.plan, "with nothing learned")
 
-    def tuned(self, seconds: float) -> Candidate | None:
-        """The weights are fine-tuned on a full group's view, and used for the sizes they help."""
-        job, full, network = self.job, self.plan[0][1], None
-        if full.view == self.views.whole:
+    def learned(self, seconds: float) -> Candidate | None:
+        """With a learned stem if that pays, and then fine-tuned. It takes about `seconds`."""
+        job, end = self.job, time.monotonic() + seconds - 0.7 * self._search_seconds
+        if self.plan[0][1].view == self.views.whole:
+            return None
+        if end < time.monotonic() + self._search_seconds:
+            self.notes.append("there was no time left to learn; allow more `--minutes`")
             return None
         with self._attempt("the parity model could not be fine-tuned"):
-            from .tuning import tune
+            from .learning import learn
+            from .lessons import distil
 
-            say(f"fine-tuning on {full.view}")
-            tuned, view, steps = tune(
-                job, self.precision.network, full, self.takes_batches, seconds
-            )
-            tuned = self._in(self.precision, tuned, view)
-            network = self._for_groups(tuned, self.precision)
-        if network is None:
-            return None
+            precision, search = self._with_stem(STEM_SHARE * (end - time.monotonic()))
+            has_stem = precision is not self.precision
+            best = [search.best(n, job.most_time) or search.quickest() for n in (job.code.k, 1)]
+            trials = [search.to_learn(best[0]), best[1]]
+            say(f"fine-tuning, mostly on {trials[0].view}")
+            lesson = distil(job, precision.network, trials, self.takes_batches)
+            name, seconds = "stem-" * has_stem + "tuning", max(end - time.monotonic(), 1)
+            network, steps = learn(job, lesson, name, seconds)
 
-        search, plain = (
-            Search(job, network, self.views, job.held_out),
-            Search(job, self.search.network, self.views, job.held_out),
-        )
-        helped = {}
-        for view in {trial.view for _, trial in self.plan}:
-            trial = search.trial(view, len(job.held_out))
-            if trial.divergence < plain.trial(view, len(job.held_out)).divergence:
-                helped[view] = trial
-        if not helped:
-            self.notes.append("fine-tuning did not help")
-            return None
-        heights, has_loop = {view.tile[0] for view in helped}, network is not tuned
-        network = networks.either(heights, network, self.search.network)
-        if has_loop and self.precision.operators:
-            # The loop would add 6% to a lone member's time, and int8 weights are cheap to copy.
-            network = networks.either(heights, tuned, network, if_alone=True)
-        plan = [(members, helped.get(trial.view, trial)) for members, trial in self.plan]
-        return replace(self._candidate(network, plan, f"fine-tuned for {steps} steps"), steps=steps)
+            precision = replace(precision, network=network)
+            tuned = self._search(precision, trials[0].view)
+            tuned.times = search.times
+            how = "with a learned stem, " * has_stem + f"fine-tuned for {steps} steps"
+            return replace(self._candidate(precision, tuned, self._plan(tuned), how), steps=steps)
+        return None
 
-    def _candidate(
-        self, network: onnx.ModelProto, plan: list[tuple[int, Trial]], tuning: str
-    ) -> Candidate:
-        model = self.job.model
+    def _with_stem(self, seconds: float) -> tuple[Precision, Search]:
+        """The network with a learned stem, if that beats the one without."""
+        from .learning import learn
+        from .lessons import imitate
+
+        if stem := with_stem(self.precision.network, self.sample.pixels):
+            say("learning a cheaper stem")
+            lesson = imitate(self.job, stem, self.precision.network)
+            precision = replace(self.precision, network=learn(self.job, lesson, "stem", seconds)[0])
+            search = self._search(precision, self.views.whole)
+            search.time_tiles(self.stopwatch)
+            if self._shortfall(search) < self._shortfall(self.search):
+                return precision, search
+            self.notes.append("a learned stem did not help")
+        return self.precision, self.search
+
+    def _candidate(self, precision: Precision, search: Search, plan: Plan, how: str) -> Candidate:
+        job, photo = self.job, self.sample.pixels[:1]
         corrections = {x.view.tile[0]: (x.temperature, x.shift) for _, x in plan}
-        parity = self.job.code.parity_model(
-            networks.softened(network, corrections), (model.channels, "h", "w")
+        parity = job.code.parity_model(
+            networks.softened(search.network, corrections), (job.model.channels, "h", "w")
         )
-        sizes = [self._size(members, trial.view) for members, trial in plan]
-        whole = (self._size(members + 1, self.views.whole) for members in range(self.job.code.k))
-        sizes += [replace(size, is_last_resort=True) for size in whole]
-        return Candidate(
-            f"the model's own weights in {self.precision.name}, {tuning}", parity, sizes
-        )
+        work = cache(lambda view: multiply_adds(precision.network, {"pixels": view(photo)}))
 
-    def _size(self, members: int, view: View) -> Size:
-        each = self._work(view)
-        return Size(members, lambda pixels: {"parity": view(pixels)}, view.spec(), members * each)
+        def size(members: int, view: View, is_last_resort: bool = False) -> Size:
+            def encode(pixels: np.ndarray) -> Feed:
+                return {"parity": view(pixels)}
+
+            return Size(members, encode, view.spec(), members * work(view), is_last_resort)
+
+        sizes = [size(members, trial.view) for members, trial in plan]
+        counts = (n for n in range(1, job.code.k + 1) if search.can_send(n, self.views.image))
+        sizes += [size(members, self.views.whole, is_last_resort=True) for members in counts]
+        return Candidate(f"the model's own weights in {precision.name}, {how}", parity, sizes)

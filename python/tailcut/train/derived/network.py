@@ -2,12 +2,13 @@
 
 import math
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import onnx
 import onnxruntime as ort
-from onnx import TensorProto, helper, version_converter
+from onnx import TensorProto, version_converter
 
 from ..cost import trace
 from ..graphs import OPSET, Graph, attributes
@@ -109,6 +110,32 @@ def takes_batches(network: onnx.ModelProto, pixels: np.ndarray) -> bool:
     return together.shape == alone.shape and np.allclose(together, alone, 0, 1e-4 * np.ptp(alone))
 
 
+def up_to(network: onnx.ModelProto, tensor: str, rank: int = 4) -> onnx.ModelProto:
+    """Its first layers, which give `tensor` as `maps`."""
+    sides = [f"side {axis}" for axis in range(rank)]
+    return Graph(network).finish(("pixels", ["M", "C", "h", "w"]), (tensor, "maps", sides))
+
+
+def _after_pixels(network: onnx.ModelProto) -> Iterator[onnx.NodeProto]:
+    """The nodes that depend on the image, and do not just prepare weights."""
+    reached = {"pixels"}
+    for node in network.graph.node:
+        if not reached.isdisjoint(node.input):
+            reached.update(node.output)
+            yield node
+
+
+def joints(network: onnx.ModelProto) -> list[str]:
+    """The tensors that are all that the later layers need of the image, in order."""
+    nodes, live, found = list(_after_pixels(network)), {"pixels"}, []
+    last_read = {name: number for number, node in enumerate(nodes) for name in node.input}
+    for number, node in enumerate(nodes):
+        live = {name for name in (*live, *node.output) if last_read.get(name, 0) > number}
+        if live == {node.output[0]}:
+            found.append(node.output[0])
+    return found
+
+
 def one_by_one(network: onnx.ModelProto) -> onnx.ModelProto:
     """Loops over the members, for a network that does not take batches."""
     graph = Graph(network)
@@ -122,24 +149,19 @@ def large_maps_one_by_one(network: onnx.ModelProto, image: np.ndarray) -> onnx.M
     slow. Later the maps are small and the weights large, and a batch reads those only once.
     """
     shapes, nodes = trace(network, {"pixels": image[None]}), network.graph.node
-    last_read = {name: number for number, node in enumerate(nodes) for name in node.input}
     # A cut anywhere else would part operators that the runtime fuses.
     rounded = {node.output[0] for node in nodes if node.op_type == "QuantizeLinear"}
-    joints = rounded or {node.input[0] for node in nodes if node.op_type == "Conv"}
-    live, cut, is_due = {"pixels"}, None, False
-    for number, node in enumerate(nodes):
-        if live.isdisjoint(node.input):
-            continue
-        live = {name for name in (*live, *node.output) if last_read.get(name, 0) > number}
+    places = set(joints(network)) & (rounded or {x.input[0] for x in nodes if x.op_type == "Conv"})
+    cut, is_due = None, False
+    for node in _after_pixels(network):
         if any(math.prod(shapes.get(name, ())) > CACHED_VALUES for name in node.output):
             cut, is_due = None, True
-        elif is_due and live == {node.output[0]} and live <= joints:
+        elif is_due and node.output[0] in places:
             cut, is_due = node.output[0], False
     if cut is None:
         return network
 
-    sides = [f"side {axis}" for axis in range(len(shapes[cut]))]
-    first_layers = Graph(network).finish(("pixels", ["M", "C", "h", "w"]), (cut, "maps", sides))
+    first_layers = up_to(network, cut, len(shapes[cut]))
     if rounded:
         first_layers.graph.output[0].type.tensor_type.elem_type = TensorProto.UINT8
     graph = Graph(network)
@@ -151,25 +173,6 @@ def _each_member(graph: Graph, network: onnx.ModelProto) -> str:
     body = onnx.compose.add_prefix_graph(network.graph, "member/")
     rows = graph.add("Scan", graph.add("Unsqueeze", "pixels", [1]), body=body, num_scan_inputs=1)
     return graph.add("Squeeze", rows, [1])
-
-
-def either(
-    heights: set[int], first: onnx.ModelProto, second: onnx.ModelProto, if_alone: bool = False
-) -> onnx.ModelProto:
-    """Runs `first` on tiles of these heights, perhaps only `if_alone`, and `second` on the rest."""
-
-    def branch(network: onnx.ModelProto, prefix: str) -> onnx.GraphProto:
-        graph = onnx.compose.add_prefix_graph(network.graph, prefix)
-        graph.node.insert(0, helper.make_node("Identity", ["pixels"], [graph.input.pop().name]))
-        return graph
-
-    graph = Graph(first)
-    is_first = _by_height(graph, np.isin(np.arange(max(heights) + 2), list(heights)))
-    if if_alone:
-        is_alone = graph.add("Equal", graph.add("Shape", "pixels", end=1), [1])
-        is_first = graph.add("And", is_first, is_alone)
-    branches = {"then_branch": branch(first, "first/"), "else_branch": branch(second, "second/")}
-    return finish(graph, graph.add("If", is_first, **branches))
 
 
 def softened(

@@ -2,7 +2,7 @@
 
 import logging
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -12,10 +12,15 @@ from onnx import helper
 from onnxruntime.quantization import CalibrationDataReader, QuantType, quantize_static
 
 from ..graphs import OPSET, Graph, attributes, walk
+from ..job import Job
 from ..model import open_session
-from .network import NORMALISED, finish
+from .equalising import equalised
+from .layers import PRODUCTS
+from .network import NORMALISED, finish, run
+from .rounding import round_again
 
-PRODUCTS = {"Conv", "Gemm", "MatMul"}
+PHOTOS = 128
+
 _BETWEEN = {"Relu", "Clip", "Add", "Concat", "MaxPool", "AveragePool", "GlobalAveragePool"}
 _BETWEEN |= {"Reshape", "Flatten", "Transpose"}
 _GATES = {"Sigmoid", "Mul", "LeakyRelu"}
@@ -59,11 +64,19 @@ def recipes(network: onnx.ModelProto) -> list[set[str]]:
     return [PRODUCTS | _BETWEEN] + [PRODUCTS | _BETWEEN | _GATES] * ("Sigmoid" in operators)
 
 
+def photos(job: Job) -> np.ndarray:
+    """To quantise on. Ranges that had not seen a rare class would clip what marks it."""
+    usual, _ = job.images.read(np.random.default_rng(job.seed).permutation(job.training)[:PHOTOS])
+    return np.concatenate([job.held_out.rarest(job.model.form, PHOTOS // 8), usual])
+
+
 def quantised(
-    network: onnx.ModelProto, operators: set[str], tiles: list[np.ndarray]
+    network: onnx.ModelProto, operators: set[str], tiles: np.ndarray, each: Callable
 ) -> onnx.ModelProto:
-    """`tiles` show the range of each tensor."""
-    graph = Graph(network)
+    """`tiles` show what each tensor holds. `each` maps a function over a list, on many threads."""
+    even = equalised(network, tiles, each)
+    before, after = (run(x, tiles[:2]) for x in (network, even))
+    graph = Graph(even if np.allclose(before, after, 0, 1e-3 * np.ptp(before)) else network)
     _fourth_channel(graph)
     network = finish(graph)
     for number, node in enumerate(network.graph.node):
@@ -71,6 +84,7 @@ def quantised(
     # What comes before the first product only normalises pixels, which are 8 bits already.
     first = next((n for n, x in enumerate(network.graph.node) if x.op_type in PRODUCTS), 0)
 
+    is_7_bit = saturates()
     with tempfile.TemporaryDirectory() as folder, _quiet():
         path = Path(folder, "network.onnx")
         onnx.save(network, path)
@@ -81,7 +95,7 @@ def quantised(
             op_types_to_quantize=list(operators),
             nodes_to_exclude=[node.name for node in network.graph.node[:first]],
             per_channel=True,
-            reduce_range=saturates(),
+            reduce_range=is_7_bit,
             activation_type=QuantType.QUInt8,
             weight_type=QuantType.QInt8,
             extra_options={
@@ -91,6 +105,7 @@ def quantised(
             },
         )
         graph = Graph(onnx.load(path))
+    round_again(graph, network, tiles, 63 if is_7_bit else 127, each)
     return finish(graph, _unrounded(graph, "logits"))
 
 
@@ -119,26 +134,20 @@ def _fourth_channel(graph: Graph) -> None:
     weights = graph.value(first.input[1]) if first else None
     if weights is None or weights.shape[1:2] != (3,) or attributes(first).get("group", 1) != 1:
         return
-    one_more = [0, 0, 0, 0, 0, 1, 0, 0]
+    one_more, fourth = [0, 0, 0, 0, 0, 1, 0, 0], np.zeros_like(weights[:, :1])
     if first.input[0] == NORMALISED:
-        weights, zero = _take_in_normalisation(graph, first, weights)
-        padded = graph.add("Pad", "pixels", one_more)
-        first.input[0] = graph.add("DequantizeLinear", padded, np.float32(1), zero)
+        # The layer now reads pixels as they are, less one mean for all channels. The fourth is
+        # constant within the image and 0 in the padding, so it can make up the difference.
+        scaling = graph.maker(NORMALISED)
+        mean, scale = (graph.value(x.input[1]) for x in (graph.maker(scaling.input[0]), scaling))
+        weights, zero = weights * scale, int(mean.mean().round().clip(0, 255))
+        fill = 255 if zero < 128 else 0
+        fourth = (weights * (zero - mean)).sum(1, keepdims=True) / (fill - zero)
+        padded = graph.add("Pad", "pixels", one_more, np.uint8(fill))
+        first.input[0] = graph.add("DequantizeLinear", padded, np.float32(1), np.uint8(zero))
     else:
         first.input[0] = graph.add("Pad", first.input[0], one_more)
-    first.input[1] = graph.constant(np.pad(weights, [(0, 0), (0, 1), (0, 0), (0, 0)]))
-
-
-def _take_in_normalisation(
-    graph: Graph, first: onnx.NodeProto, weights: np.ndarray
-) -> tuple[np.ndarray, np.uint8]:
-    """New weights, and one mean for all channels, with which `first` reads pixels as they are."""
-    scaling = graph.maker(NORMALISED)
-    mean, scale = (graph.value(node.input[1]) for node in (graph.maker(scaling.input[0]), scaling))
-    weights, zero = weights * scale, np.uint8(mean.mean().round().clip(0, 255))
-    bias = (weights * (zero - mean)).sum((1, 2, 3)) + sum(map(graph.value, first.input[2:]))
-    first.input[2:] = [graph.constant(bias)]
-    return weights, zero
+    first.input[1] = graph.constant(np.concatenate([weights, fourth], 1))
 
 
 def _unrounded(graph: Graph, logits: str) -> str:
@@ -152,7 +161,7 @@ def _unrounded(graph: Graph, logits: str) -> str:
 
 
 class _Tiles(CalibrationDataReader):
-    def __init__(self, tiles: list[np.ndarray]):
+    def __init__(self, tiles: np.ndarray):
         self._feeds = ({"pixels": tile[None]} for tile in tiles)
 
     def get_next(self) -> dict | None:

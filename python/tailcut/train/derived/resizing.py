@@ -21,15 +21,14 @@ MOST_EXTRA_TOKENS = 8
 
 
 def resizable(network: onnx.ModelProto, image: np.ndarray) -> onnx.ModelProto:
+    network = with_global_pools(network, image)
     graph, shapes = Graph(network), trace(network, {"pixels": image[None]})
     tokens = None
     for node in list(graph.nodes):
         if not (node.input and node.input[0] in shapes and node.output[0] in shapes):
             continue
         before, after = shapes[node.input[0]], shapes[node.output[0]]
-        if node.op_type == "AveragePool" and after[2:] == (1, 1):
-            _pool_whole_map(node, before)
-        elif node.op_type in ("Conv", "QLinearConv", "ConvInteger", "MaxPool", "AveragePool"):
+        if node.op_type in ("Conv", "QLinearConv", "ConvInteger", "MaxPool", "AveragePool"):
             _pad_as_needed(node, before, after)
         elif node.op_type in ("Flatten", "Reshape") and _flattens_a_map(before, after):
             _stretch_map(graph, node, before)
@@ -46,15 +45,20 @@ def resizable(network: onnx.ModelProto, image: np.ndarray) -> onnx.ModelProto:
     return finish(graph)
 
 
-def _pool_whole_map(node: onnx.NodeProto, before: tuple[int, ...]) -> None:
-    if tuple(attributes(node)["kernel_shape"]) == before[2:]:
-        node.op_type = "GlobalAveragePool"
-        set_attributes(node, {})
+def with_global_pools(network: onnx.ModelProto, image: np.ndarray) -> onnx.ModelProto:
+    """In place of windows that cover a whole map. In int8, only those get a range of their own."""
+    graph, shapes = Graph(network), trace(network, {"pixels": image[None]})
+    for node in (node for node in graph.nodes if node.op_type == "AveragePool"):
+        before, after = (shapes[name][2:] for name in (node.input[0], node.output[0]))
+        if after == (1, 1) and tuple(attributes(node)["kernel_shape"]) == before:
+            node.op_type = "GlobalAveragePool"
+            set_attributes(node, {})
+    return finish(graph)
 
 
 def _pad_as_needed(node: onnx.NodeProto, before: tuple[int, ...], after: tuple[int, ...]) -> None:
     """TensorFlow pads a strided layer unevenly on an even map. Kept on an odd one, that padding
-    would drop the last row and column."""
+    would drop the last row and column. We add to its end, so the strides stay where they were."""
     values = attributes(node)
     pads = values.pop("pads", [])
     if len(pads) != 4 or set(values.get("dilations", [1])) != {1} or values.get("ceil_mode"):
@@ -62,7 +66,8 @@ def _pad_as_needed(node: onnx.NodeProto, before: tuple[int, ...], after: tuple[i
     strides = values.get("strides", [1, 1])
     is_same = after[2:] == tuple(-(-n // s) for n, s in zip(before[2:], strides, strict=True))
     if is_same and {pads[2] - pads[0], pads[3] - pads[1]} in ({1}, {0, 1}):
-        set_attributes(node, values | {"auto_pad": "SAME_UPPER"})
+        ends = [pads[2 + n] + (strides[n] - 1) * (before[2 + n] % strides[n] == 0) for n in (0, 1)]
+        set_attributes(node, values | {"pads": pads[:2] + ends})
 
 
 def _only_regroups_channels(before: tuple[int, ...], after: tuple[int, ...]) -> bool:

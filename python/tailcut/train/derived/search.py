@@ -21,12 +21,13 @@ MARGIN = 0.98
 CLOSE = 1.12
 """A full group whose first time is within this factor of the limit is timed again, at length."""
 
-MOST_BYTES = 2.75
-"""A parity query's pixels, over one query's. With k = 4 parity then adds 69% to the traffic."""
+MOST_BYTES = 15 << 20
+"""No message to a server may be much larger."""
 
 TILES_TRIED = 3
 """The largest tile that fits is not always the best, since it may suit the strides less."""
 
+WIDER = 1.2
 FINALISTS = 3
 CLEARLY = 0.93
 TEMPERATURES = 2 ** np.linspace(-0.5, 1.5, 17, dtype=np.float32)
@@ -86,14 +87,13 @@ class Search:
         alone, together = self.times[tile]
         return float(np.interp(members, [1, self.job.code.k], [alone, self.job.code.k * together]))
 
+    def can_send(self, members: int, tile: Sides) -> bool:
+        return members * self.job.model.channels * math.prod(tile) <= MOST_BYTES
+
     def best(self, members: int, limit: float) -> Trial | None:
         """The best view for a group that may take `limit` times the model's time."""
-        most_pixels = MOST_BYTES * math.prod(self.views.image) / members
-        fitting = [
-            tile
-            for tile in self.times
-            if self.time(members, tile) <= MARGIN * limit and math.prod(tile) <= most_pixels
-        ]
+        timely = (tile for tile in self.times if self.time(members, tile) <= MARGIN * limit)
+        fitting = [tile for tile in timely if self.can_send(members, tile)]
         if self.views.image in fitting:
             return self.best_view(self.views.image)
         return _least(map(self.best_view, fitting[:TILES_TRIED]))
@@ -107,6 +107,13 @@ class Search:
                 if not ladder or trial.divergence < ladder[-1].divergence:
                     ladder.append(trial)
         return ladder[::-1]
+
+    def to_learn(self, trial: Trial) -> Trial:
+        """The best view of the same tile that holds clearly more of the photo. Learning mends much
+        of what shrinking does, and nothing of what a crop leaves out."""
+        tile = trial.view.tile
+        views = [x for x in self.views.central(tile) if x.window[0] >= WIDER * tile[0]]
+        return _least(self.trial(view, len(self.sample)) for view in views) or trial
 
     def quickest(self) -> Trial:
         return self.best_view(min(self.times, key=math.prod))

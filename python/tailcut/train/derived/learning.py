@@ -1,0 +1,189 @@
+"""Trains some of a network's constants, on every core.
+
+PyTorch's own threads do little for small batches of a mobile network, and Python's wait for each
+other. So each core has a process, which alone prepares some photos and works out their gradient.
+"""
+
+import ctypes
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from multiprocessing import get_context
+from statistics import fmean
+
+import numpy as np
+import onnx
+import torch
+from onnx import numpy_helper
+from torch import Tensor
+
+from ..fit import Checkpoint, fit
+from ..graphs import Graph
+from ..images import shared
+from ..job import Job
+from .network import finish
+
+PIECE = 1 << 18
+"""Of the gradients, for one thread to add up."""
+
+
+@dataclass(frozen=True)
+class Lesson:
+    network: onnx.ModelProto
+    scales: dict[str, Tensor]
+    """The constants to train. The optimiser works on their changes, in these units."""
+    loss: Callable[[dict[str, Tensor], int, np.random.Generator], Tensor]
+    """Of those constants at this step, on a batch that it draws."""
+    optimiser: Callable[[list[Tensor]], torch.optim.Optimizer]
+    rate: float
+
+
+def learn(job: Job, lesson: Lesson, name: str, seconds: float) -> tuple[onnx.ModelProto, int]:
+    """The trained network, and the steps taken. It resumes a run of the same `name`."""
+    global _learner
+    torch.set_num_threads(1)
+    checkpoint = Checkpoint(job.out / f"{name}.pt", job.settings)
+    _learner = _Learner(job, lesson)
+    with _learner.pool:
+        _learner.pool.submit(int).result()  # They are forked now, before we have other threads.
+        steps = fit(_learner, None, checkpoint, steps=job.steps, seconds=seconds)
+    graph = Graph(lesson.network)
+    for key, value in _learner.by_name(_learner.weights).items():
+        graph.constants[key] = numpy_helper.from_array(value.numpy(), key)
+    return finish(graph), steps
+
+
+class _Learner:
+    workers = 1
+
+    def __init__(self, job: Job, lesson: Lesson):
+        self.job, self.lesson = job, lesson
+        graph = Graph(lesson.network)
+        values = {name: torch.tensor(graph.value(name)) for name in lesson.scales}
+
+        # All that is trained is one vector, so that it passes between processes in one piece.
+        self.shapes = {name: value.shape for name, value in values.items()}
+        self.start = torch.cat([value.flatten() for value in values.values()])
+        scales = (lesson.scales[name].expand_as(value) for name, value in values.items())
+        self.scales = torch.cat([scale.flatten() for scale in scales])
+        self.changes, self.total = torch.zeros(2, len(self.start))
+        changes, totals = (list(self.by_name(x).values()) for x in (self.changes, self.total))
+        for change, total in zip(changes, totals, strict=True):
+            change.grad = total
+        self.optimiser = lesson.optimiser(changes)
+
+        places = torch.from_numpy(shared((1 + job.threads, len(self.start)), np.float32))
+        self.weights, self.gradients = places[0], places[1:]
+        self._publish()
+        # bfloat16 is twice as fast on some CPUs, and far slower on others.
+        self.in_bfloat16 = min((False, True), key=lambda x: min(self._time(x) for _ in range(2)))
+        self.pool = ProcessPoolExecutor(job.threads, get_context("fork"), _become_a_worker)
+
+    def by_name(self, vector: Tensor) -> dict[str, Tensor]:
+        parts = vector.split([shape.numel() for shape in self.shapes.values()])
+        return {
+            name: x.view(shape) for (name, shape), x in zip(self.shapes.items(), parts, strict=True)
+        }
+
+    def _publish(self) -> None:
+        torch.addcmul(self.start, self.changes, self.scales, out=self.weights)
+
+    def _loss(self, weights: dict[str, Tensor], step: int, part: int, in_bfloat16: bool) -> Tensor:
+        random = np.random.default_rng([self.job.seed, step, part])
+        with torch.autocast("cpu", enabled=in_bfloat16, cache_enabled=False):
+            return self.lesson.loss(weights, step, random)
+
+    def _time(self, in_bfloat16: bool) -> float:
+        start = time.thread_time()
+        self._loss(self.by_name(self.weights), 0, 0, in_bfloat16)
+        return time.thread_time() - start
+
+    def prepare(self, number: int) -> int:
+        """Nothing is done ahead: on weights that were two steps old, a stem learned nothing."""
+        return number
+
+    def work(self, step: int, part: int) -> float:
+        weights = self.by_name(self.weights)
+        weights = {name: x.detach().requires_grad_() for name, x in weights.items()}
+        loss = self._loss(weights, step, part, self.in_bfloat16)
+        gradients = torch.autograd.grad(loss, list(weights.values()))
+        torch.cat([x.flatten() for x in gradients], out=self.gradients[part])
+        return loss.item()
+
+    def learn(self, batches: Iterator[int], progress: float) -> float:
+        parts = self.job.threads
+        loss = fmean(self.pool.map(_work, [next(batches)] * parts, range(parts)))
+        pieces = zip(self.gradients.split(PIECE, 1), self.total.split(PIECE), strict=True)
+        self.job.map(lambda piece: torch.sum(piece[0], 0, out=piece[1]), pieces)
+        self.total.mul_(self.scales).nan_to_num_(0, 0, 0)
+        rate = self.lesson.rate * min(parts, 16) ** 0.5
+        self.optimiser.param_groups[0]["lr"] = rate * min(
+            0.1 + 30 * progress, 1, 1.5 - 1.5 * progress
+        )
+        self.optimiser.step()
+        self._publish()
+        return loss
+
+    def state_dict(self) -> dict:
+        return {"changes": self.changes.clone(), "optimiser": self.optimiser.state_dict()}
+
+    def load_state_dict(self, state: dict) -> None:
+        self.changes.copy_(state["changes"])
+        self.optimiser.load_state_dict(state["optimiser"])
+        self._publish()
+
+
+_learner: _Learner
+"""A forked worker finds its own copy here."""
+
+
+def _work(step: int, part: int) -> float:
+    return _learner.work(step, part)
+
+
+def _become_a_worker() -> None:
+    # The parent decides when to stop, and a worker never outlives it.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    libc, pr_set_pdeathsig, m_trim_threshold, m_mmap_threshold = ctypes.CDLL(None), 1, -1, -3
+    libc.prctl(pr_set_pdeathsig, signal.SIGKILL)
+    # Freed maps are kept for the next batch, or much of the time goes on page faults.
+    libc.mallopt(m_trim_threshold, 1 << 30)
+    libc.mallopt(m_mmap_threshold, 1 << 25)
+    torch.set_flush_denormal(True)
+
+
+class Soap(torch.optim.Optimizer):
+    """Adam along the principal axes of each matrix's gradients (Vyas and others, 2024). Pixels are
+    so alike that along their own axes a first layer learns slowly."""
+
+    def __init__(self, tensors: list[Tensor]):
+        super().__init__(tensors, {"lr": 0.0})
+
+    def step(self) -> None:
+        [group] = self.param_groups
+        for tensor in group["params"]:
+            state, gradient = self.state[tensor], tensor.grad.view(len(tensor), -1)
+            # The channels of a bias or a depthwise layer have nothing to do with each other.
+            is_matrix = tensor.ndim > 1 and tensor.shape[1] > 1
+            moments = [gradient @ gradient.T, gradient.T @ gradient] if is_matrix else []
+            if not state:
+                axes = [torch.linalg.eigh(moment)[1].flip(1) for moment in moments]
+                mean, square = torch.zeros(2, *gradient.shape)
+                state.update(count=0, moments=moments, axes=axes, mean=mean, square=square)
+            count = state["count"] = state["count"] + 1
+            for side, moment in enumerate(moments):
+                state["moments"][side].lerp_(moment, 0.03)
+                if count % 10 == 0:
+                    state["axes"][side] = torch.linalg.qr(
+                        state["moments"][side] @ state["axes"][side]
+                    )[0]
+
+            left, right = state["axes"] or (None, None)
+            both = torch.stack([gradient, state["mean"].lerp_(gradient, 0.1)])
+            gradient, mean = left.T @ both @ right if is_matrix else both
+            change = mean / (state["square"].lerp_(gradient.square(), 0.03).sqrt() + 1e-12)
+            change = left @ change @ right.T if is_matrix else change
+            rate = group["lr"] * (1 - 0.97**count) ** 0.5 / (1 - 0.9**count)
+            tensor.sub_(change.view_as(tensor), alpha=rate)

@@ -1,0 +1,144 @@
+"""What a parity model learns from the model: first its stem, and then all of it together."""
+
+import numpy as np
+import onnx
+import torch
+import torch.nn.functional as F
+from torch import Tensor
+
+from ..graphs import Graph
+from ..job import Job
+from . import network as networks
+from .interpreter import Interpreter
+from .layers import Layer, tap
+from .learning import Lesson, Soap
+from .network import Cannot
+from .search import Trial
+from .stem import Stem
+
+BATCH = 16
+"""Photos in one worker's turn."""
+
+PATCH = 96
+"""The side of the part of a photo from which a stem learns."""
+
+STEM_RATE = 4e-3
+RATE = 2.5e-4
+"""Of each weight's own scale, for a step of one batch."""
+
+
+def imitate(job: Job, stem: Stem, teacher: onnx.ModelProto) -> Lesson:
+    """The stem learns to leave the later maps as they were. Every place in a photo is an example,
+    so a few thousand photos are plenty."""
+    student = _interpreter(networks.up_to(stem.network, stem.probe), job.held_out.pixels[:1])
+    run = tap(networks.up_to(teacher, stem.probe), ["maps"])
+    sides = np.array(job.model.image_shape[1:])
+    patch = np.minimum(sides, PATCH)
+
+    def maps(pixels: np.ndarray) -> Tensor:
+        return torch.from_numpy(np.concatenate([run(x[None])["maps"] for x in pixels]))
+
+    def loss(weights: dict[str, Tensor], step: int, random: np.random.Generator) -> Tensor:
+        corners = random.integers(sides - patch + 1, size=(BATCH, 2))
+        parts = zip(_photos(job, random), corners, corners + patch, strict=True)
+        pixels = np.stack([x[:, a[0] : b[0], a[1] : b[1]] for x, a, b in parts])
+        pixels[::2] = pixels[::2, ..., ::-1]
+        found, wanted = student(torch.from_numpy(pixels), weights)["maps"], maps(pixels)
+        # A network that does not pad has slightly smaller maps than the stem makes.
+        found = found[..., : wanted.shape[2], : wanted.shape[3]]
+        return (found.float() - wanted).square().mean() / spread
+
+    spread = maps(job.held_out.pixels[:BATCH]).var((0, 2, 3)).mean()
+    scales = {name: torch.from_numpy(scale) for name, scale in stem.scales.items()}
+    return Lesson(stem.network, scales, loss, Soap, STEM_RATE)
+
+
+def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: bool) -> Lesson:
+    """The network learns to give, from a view of a photo, the model's scores for all of it. One
+    step in eight is on the second of `trials`, so that it does not forget larger tiles."""
+    form, tiles = job.model.form, trials[0].view(job.held_out.pixels[: BATCH if batches else 1])
+    student, spread = _interpreter(network, tiles), float(form.logits(job.held_out.exact).var())
+
+    def loss(weights: dict[str, Tensor], step: int, random: np.random.Generator) -> Tensor:
+        trial = trials[step % 8 == 7]
+        pixels = altered(_photos(job, random), random)
+        # One image that the model fails on must not turn every weight to NaN.
+        exact = np.nan_to_num(job.model.run(pixels), posinf=0, neginf=0)
+        parts = torch.from_numpy(trial.view(pixels)).split(BATCH if batches else 1)
+        logits = torch.cat([student(part, weights)["logits"] for part in parts])
+        logits = logits.float() / trial.temperature + trial.shift
+        # With few photos to learn from, the scores of the unlikely classes are worth having too.
+        error = (logits - torch.from_numpy(form.logits(exact))).var(1, correction=0).mean()
+        return form.loss(logits, torch.from_numpy(exact), 1.0) + error / spread
+
+    scales = _scales(network, student(torch.from_numpy(tiles), {}))
+    return Lesson(network, scales, loss, _adam, RATE)
+
+
+def _adam(tensors: list[Tensor]) -> torch.optim.Optimizer:
+    return torch.optim.Adam(tensors, betas=(0.9, 0.99), fused=True)
+
+
+def _interpreter(network: onnx.ModelProto, pixels: np.ndarray) -> Interpreter:
+    interpreter, expected = Interpreter(network), networks.run(network, pixels)
+    found = interpreter(torch.from_numpy(pixels), {})[network.graph.output[0].name]
+    if not np.allclose(found, expected, 0, 0.01 * np.ptp(expected)):
+        raise Cannot("PyTorch gives other scores for it than ONNX Runtime does")
+    return interpreter
+
+
+def _scales(network: onnx.ModelProto, values: dict[str, Tensor]) -> dict[str, Tensor]:
+    """For each tensor to train, the size of a step. Folding batch norm leaves channels of very
+    different scales, so a weight's is its channel's weights', and a bias's its output's."""
+    graph, scales = Graph(network), {}
+    for layer in filter(None, (Layer.of(graph, node) for node in graph.nodes)):
+        _, weights, *bias = layer.node.input
+        # Training depthwise weights gained nothing, and took a third of the time.
+        if not (len(layer.matrix) > 1 and layer.shape[1] == 1):
+            axes = tuple(range(1, len(layer.shape))) if layer.is_by_row else 0
+            scales[weights] = values[weights].square().mean(axes, keepdim=True).sqrt()
+        if bias and values[bias[0]].ndim == 1:
+            output = values[layer.node.output[0]].transpose(0, 1).flatten(1)
+            scales[bias[0]] = output.std(1, correction=0)
+    if not scales:
+        raise Cannot("it has no weights to train")
+    return scales
+
+
+def _photos(job: Job, random: np.random.Generator) -> np.ndarray:
+    photos = ()
+    while not len(photos):
+        photos, _ = job.images.read(random.choice(job.training, BATCH))
+    return np.resize(photos, (BATCH, *photos.shape[1:]))
+
+
+def altered(photos: np.ndarray, random: np.random.Generator) -> np.ndarray:
+    """Cropped, mirrored, patched, blended and tinted. The model labels the result, so none can
+    mislead."""
+    sides = np.array(photos.shape[2:])
+
+    def box(shares: np.ndarray) -> tuple:
+        height, width = np.clip(sides * shares, 1, sides).astype(int)
+        top, left = random.integers(sides - (height, width) + 1)
+        return ..., slice(top, top + height), slice(left, left + width)
+
+    def crop(photo: np.ndarray) -> Tensor:
+        shape = np.exp(random.uniform(-0.25, 0.25) * np.array([1, -1]))
+        part = torch.from_numpy(photo[None][box(np.sqrt(random.uniform(0.25, 1.3) * shape))])
+        part = part.contiguous(memory_format=torch.channels_last)
+        part = F.interpolate(part, sides.tolist(), mode="bicubic", antialias=True)[0]
+        return (part.flip(2) if random.random() < 0.5 else part).float()
+
+    def alter(photo: np.ndarray) -> Tensor:
+        pixels = crop(photo)
+        if random.random() < 0.35:
+            patch = box(random.uniform(0.25, 0.75, 2))
+            pixels[patch] = crop(random.choice(photos))[patch]
+        if random.random() < 0.5:
+            pixels = pixels.lerp(crop(random.choice(photos)), random.uniform(0, 0.5))
+        if random.random() < 0.3:
+            gain = random.uniform(0.75, 1.25) * random.uniform(0.85, 1.15, (len(pixels), 1, 1))
+            pixels = pixels * torch.from_numpy(gain).float() + random.uniform(-20, 20)
+        return pixels.clamp(0, 255).byte()
+
+    return torch.stack([alter(photo) for photo in photos]).contiguous().numpy()
