@@ -111,9 +111,9 @@ class Attention(nn.Module):
         return self.head(F.gelu(x + mixed)[:, 0])
 
 
-def export(folder: Path, network: nn.Module) -> Path:
+def export(folder: Path, network: nn.Module, dtype=np.float32) -> Path:
     path = folder / "model.onnx"
-    path.write_bytes(to_onnx(network, {"x": np.zeros((1, 3, SIDE, SIDE), np.float32)}, "logits"))
+    path.write_bytes(to_onnx(network, {"x": np.zeros((1, 3, SIDE, SIDE), dtype)}, "logits"))
     return path
 
 
@@ -196,9 +196,11 @@ def test_our_int8_is_closer_than_the_runtimes_own(tmp_path, photos, monkeypatch,
     assert gain * ours < error()
 
 
-def test_a_stem_learns_to_stand_in_for_the_first_layers(tmp_path, photos):
+def test_a_stem_learns_to_stand_in_for_the_first_layers(tmp_path):
+    for index, blobs in enumerate(np.random.default_rng(0).integers(256, size=(120, 6, 6, 3))):
+        Image.fromarray(np.uint8(blobs)).save(tmp_path / f"{index}.png")
     model = Model(export(tmp_path, Uneven()), form="logits", **SCALING)
-    images = Images(photos, model.image_shape)
+    images = Images(tmp_path, model.image_shape)
     held_out = Sample(model, images, np.arange(20), threads=2, seconds=60)
     job = SimpleNamespace(model=model, images=images, held_out=held_out, out=tmp_path, settings={})
     vars(job).update(training=np.arange(20, 120), seed=0, steps=150, threads=2, map=each)
@@ -256,7 +258,14 @@ def test_looping_over_members_while_maps_are_large_changes_no_score(tmp_path, mo
 @pytest.mark.parametrize("settings", [{}, {"serve": "int8", "steps": 2}])
 def test_a_backend_may_batch_both_models(nodes, photos, tmp_path, monkeypatch, settings):
     monkeypatch.setattr(networks, "CACHED_VALUES", 12 * (SIDE // 4) ** 2)
-    bundle = build(export(tmp_path, Mobile()), photos, **settings).bundle
+    network = Mobile()
+    network.depthwise = nn.Sequential(
+        network.depthwise, nn.ReLU(), nn.Conv2d(12, 12, 1, bias=False)
+    )
+    nn.init.dirac_(network.depthwise[2].weight)
+    network.register_forward_pre_hook(lambda _, pixels: pixels[0].float() / 128 - 1)
+    model = export(tmp_path, network, np.uint8)
+    bundle = build(model, photos, mean=None, std=None, **settings).bundle
     assert b"Scan" in (bundle / "parity.onnx").read_bytes()
     nodes.run("deploy", bundle)
     server = nodes.server(*nodes.enter_context(StandIn(bundle)).flags)

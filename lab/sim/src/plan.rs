@@ -114,7 +114,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
 
     if args.json {
-        let plan = json!({ "target_missed": args.missed, "policies": needs, "int8_hedge": int8_hedge });
+        let plan =
+            json!({ "target_missed": args.missed, "policies": needs, "int8_hedge": int8_hedge });
         println!("{plan}");
         return Ok(());
     }
@@ -140,7 +141,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Whether a quicker model with plain hedging would do as well as anything in the table.
 fn advice(hedge: &Need, others: &[Need], int8_time: f64) -> String {
-    let (servers, premise) = (hedge.servers, format!("If int8 takes {int8_time} of the model's time"));
+    let (servers, premise) =
+        (hedge.servers, format!("If int8 takes {int8_time} of the model's time"));
     if !hedge.meets_target {
         format!("{premise}, plain hedging still needs more than {servers} servers.")
     } else if others.iter().any(|need| need.meets_target && need.servers < servers) {
