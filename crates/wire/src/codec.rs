@@ -106,6 +106,7 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
+                fallback: None,
                 keep: if get_flag(rest).and_then(|_unused| get_flag(rest))? {
                     let tag = get_tag(rest)?;
                     Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })
@@ -161,7 +162,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Failed => 3,
                 });
             }
-            Update::Heartbeat => out.put_u8(HEARTBEAT),
+            // Only the simulator carries a fallback.
+            Update::Heartbeat | Update::Shrunk { .. } => out.put_u8(HEARTBEAT),
         }
     }
 }
