@@ -132,7 +132,6 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         extra: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
-        fallback: None,
         keep: None,
     }
 }

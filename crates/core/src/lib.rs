@@ -20,14 +20,3 @@ pub use code::{Code, Fingerprint, ParitySize, Rebuilt};
 pub use point::Point;
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;
-
-/// A setting of a trial, from the environment.
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-use trial;

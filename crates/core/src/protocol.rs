@@ -136,25 +136,12 @@ pub struct Job<I> {
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
     pub keep: Option<Keep>,
-    /// The smaller job that the server may run in its place, and the last moment to start that.
-    pub fallback: Option<(SizeId, Time)>,
 }
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self {
-            id,
-            bundle,
-            role,
-            input,
-            sent_at,
-            start_by,
-            patience,
-            extra,
-            heartbeat,
-            keep,
-            fallback,
-        } = self;
+        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep } =
+            self;
         Job {
             id,
             bundle,
@@ -166,7 +153,6 @@ impl<I> Job<I> {
             extra,
             heartbeat,
             keep,
-            fallback,
         }
     }
 }
@@ -237,11 +223,6 @@ pub enum Update<O> {
     Collected {
         tag: Tag,
         found: Option<(Digest, O)>,
-    },
-    /// The job will run as its fallback.
-    Shrunk {
-        job: JobId,
-        size: SizeId,
     },
     /// Nothing has finished, but the server is alive.
     Heartbeat,

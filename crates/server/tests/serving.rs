@@ -150,7 +150,6 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         extra: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
-        fallback: None,
         keep: None,
     }
 }

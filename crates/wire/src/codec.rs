@@ -106,7 +106,6 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
-                fallback: None,
                 keep: if get_flag(rest).and_then(|_unused| get_flag(rest))? {
                     let tag = get_tag(rest)?;
                     Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })
@@ -162,8 +161,7 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Failed => 3,
                 });
             }
-            // Only the simulator carries a fallback.
-            Update::Heartbeat | Update::Shrunk { .. } => out.put_u8(HEARTBEAT),
+            Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
 }

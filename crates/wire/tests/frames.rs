@@ -90,7 +90,6 @@ fn request() -> impl Strategy<Value = Request> {
             extra,
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
-            fallback: None,
             keep: keep.map(|(tag, until)| Keep { tag, until: Time::from_nanos(until) }),
         })
     });

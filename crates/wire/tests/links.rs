@@ -33,7 +33,6 @@ fn megabyte(id: u64) -> Request {
         extra: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
-        fallback: None,
         keep: None,
     })
 }

@@ -16,7 +16,7 @@ use retained::Retained;
 use times::Kind;
 
 use crate::protocol::{DropReason, Job, JobId, Keep, Tag, ToFrontend, ToServer, Update};
-use crate::{Digest, PeerClock, Role, SMALLER, SizeId, Time};
+use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
 /// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
 const QUEUED_PER_LANE: usize = 256;
@@ -77,7 +77,6 @@ struct Queued<I> {
     role: Role,
     input: I,
     start_by: Time,
-    fallback: Option<(SizeId, Time)>,
 }
 
 impl<I> Queued<I> {
@@ -197,7 +196,6 @@ impl<I, O: Clone> Server<I, O> {
         let arrival = peer.clock.prompt_arrival(job.sent_at, now);
         let on_our_clock = |time: Time| arrival + (time - job.sent_at);
         let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
-        let fallback = job.fallback.map(|(size, by)| (size, on_our_clock(by)));
         let last_start = on_our_clock(job.start_by);
         let start_by = last_start.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
@@ -229,7 +227,7 @@ impl<I, O: Clone> Server<I, O> {
                         now,
                     )
                     .wait
-                > fallback.map_or(start_by, |(_, by)| by)
+                > start_by
         {
             return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
         }
@@ -242,7 +240,7 @@ impl<I, O: Clone> Server<I, O> {
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
-        self.queue.insert(place, Queued { job: held, bundle, role, input, start_by, fallback });
+        self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
@@ -313,18 +311,6 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn drop_expired(&mut self, now: Time) {
-        while let Some(at) =
-            self.queue.iter().position(|it| it.start_by < now && it.fallback.is_some())
-        {
-            let mut queued = self.queue.remove(at).expect("it is there");
-            let (size, start_by) = queued.fallback.take().expect("it has one");
-            (queued.role, queued.start_by, queued.job.keep) = (Role::Parity(size), start_by, None);
-            let (peer, job) = (queued.job.peer, queued.job.id);
-            let place =
-                self.queue.iter().position(|it| it.role == Role::Model).unwrap_or(self.queue.len());
-            self.queue.insert(place, queued);
-            self.tell(peer, Update::Shrunk { job, size }, now);
-        }
         self.drop_queued(|queued| queued.start_by < now, DropReason::Busy, now);
     }
 

@@ -32,7 +32,6 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         patience: Duration::MAX,
         extra: false,
         heartbeat: Some(Duration::from_millis(50)),
-        fallback: None,
         keep: None,
     };
     Event::Message { peer: PEER, message: ToServer::Run(job) }

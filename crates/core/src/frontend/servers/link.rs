@@ -273,13 +273,6 @@ impl Link {
         self.set_alarm();
     }
 
-    pub fn shrink(&mut self, job: JobId, size: crate::SizeId) {
-        self.flights
-            .iter_mut()
-            .filter(|it| it.job == job)
-            .for_each(|it| it.role = Role::Parity(size));
-    }
-
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
         let flight = self.flights.remove(self.flights.iter().position(|it| it.job == job)?);
         self.set_alarm();

@@ -230,10 +230,6 @@ impl Servers {
         self.link_mut(id).expect("a route is used at once").launch(flight, turn);
     }
 
-    pub fn shrink(&mut self, id: LinkId, job: JobId, size: crate::SizeId) {
-        self.link_mut(id).into_iter().for_each(|link| link.shrink(job, size));
-    }
-
     pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {
         let link = self.link(id)?;
         Some((link.place(), link.flight(job)?))

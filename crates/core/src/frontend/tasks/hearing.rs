@@ -37,15 +37,6 @@ impl<C: Code, T> Tasks<C, T> {
                 Some(flight) => self.job_dropped(link, &flight, why, now),
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
-            Update::Shrunk { job, size } => {
-                self.servers.shrink(link, job, size);
-                if let Some(task) = self.table.get_mut(&job).filter(|it| it.group().is_none()) {
-                    task.suffer(Setback::CrowdedOut);
-                    if let Cover::None = task.cover {
-                        task.cover = Cover::Alone(None);
-                    }
-                }
-            }
             Update::Heartbeat | Update::Collected { .. } => {}
         }
     }
@@ -97,10 +88,8 @@ impl<C: Code, T> Tasks<C, T> {
         }
 
         let Some(task) = self.table.get_mut(&id) else { return };
-        if flight.role != task.role {
-            if let (Role::Parity(size), Cover::Alone(best)) = (flight.role, &mut task.cover) {
-                best.get_or_insert((size, output));
-            }
+        if let (Role::Parity(size), Cover::Alone(best)) = (flight.role, &mut task.cover) {
+            best.get_or_insert((size, output));
             self.versions.get_or_add(&task.code).budget.parity_ended(true);
             return self.give_up_if_hopeless(id, Refusal::Deadline, now);
         }
@@ -170,9 +159,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let has_backup = task.tenant.is_some() && matches!(task.cover, Cover::Alone(Some(_)));
         if self.counted_on(id) == 0 && self.is_needed(id) && !has_backup {
-            if self.next_job(id, why, now).is_ok() && self.flights_of(id).next().is_none() {
-                return;
-            }
+            _ = self.next_job(id, why, now);
         }
         self.give_up_if_hopeless(id, or_else, now);
     }

@@ -184,11 +184,6 @@ impl<C: Code, T> Tasks<C, T> {
             match timer {
                 Timer::Seal(group) => self.seal(group, now),
                 Timer::Cover(id) => self.cover(id, now),
-                Timer::Bind(id) => {
-                    if self.table.contains_key(&id) {
-                        self.try_again(id, Why::TurnedAway, Refusal::Overloaded, now);
-                    }
-                }
                 Timer::Release(id) => self.release(id, now),
                 Timer::Expire(id) => {
                     self.release(id, now);
@@ -225,7 +220,7 @@ impl<C: Code, T> Tasks<C, T> {
         while let Some((_, timer)) = self.timers.first() {
             let is_live = match timer {
                 Timer::Seal(group) => self.groups.get(group).is_some_and(Group::is_open),
-                Timer::Cover(id) | Timer::Bind(id) | Timer::Release(id) | Timer::Expire(id) => {
+                Timer::Cover(id) | Timer::Release(id) | Timer::Expire(id) => {
                     self.table.contains_key(&id)
                 }
             };

@@ -10,7 +10,7 @@ use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::servers::{Flight, Needs, Route, Watch};
 use crate::protocol::{Job, JobId, LinkId, ToServer};
-use crate::{Code, Fingerprint, Role, SizeId, Time, trial};
+use crate::{Code, Fingerprint, Role, Time};
 
 /// A task goes to no more servers than this, however many turn it away.
 const MOST_TRIES: usize = 10;
@@ -43,7 +43,6 @@ struct Attempt {
     wait: Duration,
     longest_wait: Duration,
     start_by: Time,
-    fallback: Option<(SizeId, Time)>,
 }
 
 impl<C: Code, T> Tasks<C, T> {
@@ -55,13 +54,6 @@ impl<C: Code, T> Tasks<C, T> {
             return Err(Refusal::Deadline);
         } else if attempt.wait > attempt.longest_wait {
             return Err(Refusal::Overloaded);
-        }
-        // Binding late: the job waits here until its lane is about to open, and then chooses again.
-        let hold = route.wait.mul_f32(trial!("HOLD_FOR_SHARE_OF_WAIT", 0.0));
-        let is_own = attempt.role == Role::Model && self.counted_on(id) == 0 && !route.is_batch;
-        if is_own && hold > Duration::from_micros(500) {
-            self.timers.set(now + hold, super::Timer::Bind(id));
-            return Ok(());
         }
         self.pay_for(id, why, attempt.role)?;
         self.send(id, route, attempt, now);
@@ -82,7 +74,6 @@ impl<C: Code, T> Tasks<C, T> {
             wait: route.wait,
             longest_wait: if is_hopeless { schedule.safe_wait() } else { schedule.risky_wait(now) },
             start_by: schedule.last_start,
-            fallback: None,
         };
 
         let has_other = self.counted_on(id) > 0;
@@ -103,23 +94,6 @@ impl<C: Code, T> Tasks<C, T> {
             // The deadline is too short, which is for its plan to deal with.
             return own;
         }
-        if is_crowded_out
-            && (task.tried.len() + 1) as f32 >= trial!("SERVER_CHOOSES_FROM_TRY", 99.0)
-            && now < schedule.safe_start
-        {
-            let role = version.best_smaller(schedule.expires - schedule.safe_start);
-            let last_start =
-                |role| schedule.expires - version.latency.timing(role, schedule.slack).median;
-            let fallback = role.and_then(|role| Some((role.size()?, last_start(role))));
-            let longest_wait = schedule.safe_start - now;
-            return Attempt {
-                wait: longest_wait,
-                longest_wait,
-                start_by: schedule.safe_start,
-                fallback,
-                ..own
-            };
-        }
         if now + route.wait < schedule.safe_start && !has_other && has_tries_to_spare {
             // It gives up its place in a queue while there is still time for a smaller job.
             return Attempt {
@@ -135,18 +109,11 @@ impl<C: Code, T> Tasks<C, T> {
         let timing = version.latency.timing(role, schedule.expires - now);
         let schedule = Schedule::new(timing, now, schedule.expires);
         let longest_wait = (schedule.expires - timing.median) - now;
-        Attempt {
-            role,
-            schedule,
-            wait,
-            longest_wait,
-            start_by: schedule.last_start,
-            fallback: None,
-        }
+        Attempt { role, schedule, wait, longest_wait, start_by: schedule.last_start }
     }
 
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
-        let Attempt { role, schedule, wait, longest_wait, start_by, fallback } = attempt;
+        let Attempt { role, schedule, wait, longest_wait, start_by } = attempt;
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
@@ -192,7 +159,6 @@ impl<C: Code, T> Tasks<C, T> {
             patience,
             extra,
             heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
-            fallback,
             keep: task.keep(role),
         };
 
@@ -307,7 +273,6 @@ impl<C: Code, T> Tasks<C, T> {
             patience: CHECK_TIME,
             extra: true,
             heartbeat: None,
-            fallback: None,
             keep: None,
         };
         self.spot_checks.expect(job.id, &code, role, (link, output.clone()));

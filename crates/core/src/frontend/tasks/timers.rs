@@ -13,8 +13,6 @@ pub enum Timer {
     Cover(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
-    /// The query has waited here for a lane to open.
-    Bind(JobId),
     Expire(JobId),
 }
 
