@@ -8,6 +8,7 @@ mod backoff;
 pub mod client;
 mod clock;
 mod code;
+mod collector;
 pub mod frontend;
 mod point;
 pub mod protocol;

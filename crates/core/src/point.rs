@@ -1,3 +1,7 @@
+/// Each client draws this many at random. With fewer, some frontends would be drawn far more often
+/// than others. An idle connection carries nothing, so more cost only descriptors.
+pub const MOST_CONNECTIONS: usize = 64;
+
 /// A place on a circle, which pairs servers with the frontends that can collect from them at once.
 ///
 /// Each frontend keeps links open to the servers nearest to it. So a client need only know the
@@ -11,12 +15,27 @@ impl Point {
     }
 
     /// Names that differ only at the end have hashes that are close. Their points must not be.
-    pub(crate) fn scatter(hash: u64) -> Self {
+    fn scatter(hash: u64) -> Self {
         Self((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
     pub fn distance(self, other: Self) -> u64 {
         self.0.wrapping_sub(other.0).cast_signed().unsigned_abs()
+    }
+}
+
+/// Stands for a server's address in a receipt, so that a client can neither learn one nor name one
+/// outside the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ServerId(pub u64);
+
+impl ServerId {
+    pub fn of(address: &str) -> Self {
+        Self(stable_hash(address))
+    }
+
+    pub fn point(self) -> Point {
+        Point::scatter(self.0)
     }
 }
 

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::frontend::{LinkId, Refusal};
+use crate::frontend::Refusal;
+use crate::protocol::LinkId;
 use crate::{Point, Time};
 
 /// What a client carries and never looks into.

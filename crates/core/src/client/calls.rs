@@ -6,7 +6,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::{CallId, Payload, Reply};
-use crate::frontend::LinkId;
+use crate::protocol::LinkId;
 use crate::{Point, Time};
 
 pub struct Call<C: Payload> {

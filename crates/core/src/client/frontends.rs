@@ -12,12 +12,10 @@ use rustc_hash::FxSeededState;
 use super::round_trip::RoundTrip;
 use super::{Action, FromClient, Payload};
 use crate::backoff::retry_after;
-use crate::frontend::LinkId;
+use crate::point::MOST_CONNECTIONS;
+use crate::protocol::LinkId;
 use crate::{Point, Time};
 
-/// Each client draws this many at random. With fewer, some frontends would be drawn far more often
-/// than others. An idle connection carries nothing, so more cost only descriptors.
-pub const MOST_CONNECTIONS: usize = 64;
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 /// A new connection is quicker than TCP's backed-off retransmission, once a partition has healed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);

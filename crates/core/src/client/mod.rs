@@ -18,12 +18,12 @@ use std::time::Duration;
 pub use api::{Action, CallId, Event, FromClient, FromFrontend, Payload, Reply, Stats, Status};
 use budget::Budget;
 use calls::{Call, Calls};
-pub(crate) use frontends::MOST_CONNECTIONS;
 use frontends::{Frontends, Health};
 use round_trip::RoundTrip;
 
 use crate::Time;
-use crate::frontend::{LinkId, Refusal};
+use crate::frontend::Refusal;
+use crate::protocol::LinkId;
 
 /// A call goes to no more frontends than this.
 const MOST_TRIES: usize = 4;

@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::api::Refusal;
+use super::api::{Refusal, Tenant};
 use super::servers::Room;
-use super::tenants::Tenant;
 use crate::Time;
 
 /// Beyond its share a tenant may use idle lanes, until this many of all are in use. The rest are

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use super::collection::Claim;
 use super::servers::{Disconnect, Ring, ServerInfo};
 use super::status::VersionStatus;
-use super::tenants::Tenant;
 use super::trust::Suspect;
+use crate::collector::Claim;
 use crate::protocol::{LinkId, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
+
+/// Clients that trust each other. Where nobody is told apart, all are the default one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tenant(pub u64);
 
 /// A query that has passed validation.
 ///
@@ -75,6 +78,19 @@ pub enum Action<C: Code, T> {
         servers: Vec<ServerInfo>,
         code: Arc<C>,
     },
+}
+
+impl<C: Code, T> Action<C, T> {
+    pub(super) fn respond(
+        client: T,
+        deadline: Time,
+        outcome: Result<Answer<C>, Miss>,
+        now: Time,
+    ) -> Self {
+        // If we were paused ourselves, an output may be waiting that is no longer wanted.
+        let too_late = Miss { refusal: Refusal::Deadline, cause: Cause::OwnPause };
+        Self::Respond { client, outcome: if now > deadline { Err(too_late) } else { outcome } }
+    }
 }
 
 pub struct Answer<C: Code> {

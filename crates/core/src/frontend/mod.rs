@@ -2,6 +2,7 @@
 //!
 //! | | |
 //! |---|---|
+//! | [`admission`] | Holds a tenant to its share of the servers. |
 //! | [`tasks`] | A query's life, from its first job to its response. Start there. |
 //! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
 //! | [`plan`] | How long jobs take, what redundancy may cost, and so what each query gets. |
@@ -10,35 +11,32 @@
 //! | [`trust`] | Inputs that harm servers, and servers whose outputs are wrong. |
 
 mod admission;
-mod agreement;
 mod api;
-mod collection;
 mod config;
 mod groups;
 mod plan;
 mod servers;
 mod status;
 mod tasks;
-mod tenants;
 mod trust;
 mod versions;
 
 use std::time::Duration;
 
 pub use admission::{Admitted, Shares};
-pub use api::{Action, Answer, Cause, Event, Miss, Query, Reconstruction, Refusal};
-use collection::Collection;
-pub use collection::{Claim, ServerId};
+pub use api::{Action, Answer, Cause, Event, Miss, Query, Reconstruction, Refusal, Tenant};
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
 pub use servers::{Disconnect, Health, Ring, Room, ServerInfo};
 pub use status::{JobStatus, Stats, Status, VersionStatus};
 use tasks::Tasks;
-pub use tenants::Tenant;
 pub use trust::{Checks, Suspect};
 
-use crate::protocol::JobId;
+pub use crate::collector::Claim;
+use crate::collector::{self, Collector};
+pub use crate::point::ServerId;
 pub use crate::protocol::LinkId;
+use crate::protocol::{JobId, ToServer, Update};
 use crate::{Code, Digest, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
@@ -47,45 +45,89 @@ use crate::{Code, Digest, Role, Time};
 /// `T` is whatever the driver needs to answer a client.
 pub struct Frontend<C: Code, T> {
     tasks: Tasks<C, T>,
-    collection: Collection<C, T>,
+    collector: Collector<Query<C, T>>,
 }
 
 impl<C: Code, T> Frontend<C, T> {
     pub fn new(config: Config) -> Self {
-        Self { collection: Collection::new(&config.name), tasks: Tasks::new(config) }
+        Self { collector: Collector::new(&config.name), tasks: Tasks::new(config) }
     }
 
     /// Applies one event. `now` must never go backwards.
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
-        let Self { tasks, collection } = self;
+        let Self { tasks, collector } = self;
         tasks.look_for_a_pause(now);
         match event {
-            Event::Query(query) => {
-                let expires = tasks.config.expiry(query.deadline, now);
-                collection.begin(query, expires, now, &mut tasks.actions);
-            }
+            Event::Query(query) => match query.claim.clone() {
+                Some(claim) => {
+                    let expires = tasks.config.expiry(query.deadline, now);
+                    collector.begin(query, claim, expires, now);
+                }
+                None => tasks.admit(query, now),
+            },
             Event::ClientsGone(is_gone) => tasks.abandon(is_gone, now),
-            Event::Message { link, message } if collection.owns(link) => {
-                collection.hear(link, message.update, now, &mut tasks.actions);
+            Event::Message { link, message } if collector.owns(link) => {
+                self.collect(link, message.update, now)
             }
-            Event::LinkDown(link) if collection.owns(link) => collection.link_down(link),
+            Event::LinkDown(link) if collector.owns(link) => collector.link_down(link),
             Event::Message { link, message } => tasks.hear(link, message, now),
             Event::LinkDown(link) => tasks.link_down(link, now),
             Event::Fleet(ring) => {
-                collection.follow(&ring);
+                collector.follow(ring.addresses(), ring.frontends());
                 tasks.servers.set_ring(ring);
                 tasks.upkeep(now);
             }
             Event::Suspects(suspects) => tasks.strikes.hear(suspects, now),
             Event::Tick => {
-                collection.tick(now, &mut tasks.actions);
+                collector.tick(now);
                 tasks.tick(now);
             }
         }
-        while let Some(query) = collection.poll_to_run() {
-            tasks.admit(query, now);
+        self.act_for_collector(now);
+        self.tasks.skip_stale_timers();
+    }
+
+    /// Another frontend's output is checked as if we had asked for it ourselves.
+    fn collect(&mut self, link: LinkId, update: Update<C::Output>, now: Time) {
+        let Update::Collected { tag, found } = update else { return self.collector.hear(link) };
+        let answers = |Query { code, .. }: &Query<C, T>| {
+            found
+                .as_ref()
+                .is_some_and(|it| it.0 == code.digest() && code.is_plausible(Role::Model, &it.1))
+        };
+        if let Some((query, (_, output))) = self.collector.settle(link, tag, answers).zip(found) {
+            self.tasks.stats.collected += u64::from(now <= query.deadline);
+            let answer = Answer { output, reconstruction: None };
+            self.tasks.actions.push_back(Action::respond(
+                query.client,
+                query.deadline,
+                Ok(answer),
+                now,
+            ));
         }
-        tasks.skip_stale_timers();
+    }
+
+    fn act_for_collector(&mut self, now: Time) {
+        while let Some(action) = self.collector.poll_action() {
+            let action = match action {
+                collector::Action::Connect(link, address) => Action::Connect { link, address },
+                collector::Action::Disconnect(link) => {
+                    Action::Disconnect(link, Disconnect::Unneeded)
+                }
+                collector::Action::Ask(link, tag) => {
+                    Action::Send { link, message: ToServer::Collect(tag) }
+                }
+                collector::Action::Expired(query) => {
+                    let miss = Miss { refusal: Refusal::Deadline, cause: Cause::StalledServer };
+                    Action::respond(query.client, query.deadline, Err(miss), now)
+                }
+                collector::Action::HandBack(query) => {
+                    self.tasks.admit(query, now);
+                    continue;
+                }
+            };
+            self.tasks.actions.push_back(action);
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action<C, T>> {
@@ -94,12 +136,12 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// When to deliver [`Event::Tick`]. The time may already have passed.
     pub fn next_tick(&self) -> Option<Time> {
-        self.tasks.next_tick().into_iter().chain(self.collection.next_tick()).min()
+        self.tasks.next_tick().into_iter().chain(self.collector.next_tick()).min()
     }
 
     /// Whether every query has had its response.
     pub fn is_idle(&self) -> bool {
-        self.tasks.is_idle() && self.collection.is_idle()
+        self.tasks.is_idle() && self.collector.is_idle()
     }
 
     /// Whether some connected server holds this bundle.
@@ -123,8 +165,6 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     pub fn status(&self) -> Status<C> {
-        let mut status = self.tasks.status();
-        status.stats.collected = self.collection.collected();
-        status
+        self.tasks.status()
     }
 }

@@ -2,9 +2,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use super::Held;
+use super::api::PeerId;
 use super::times::{Kind, RunTimes};
-use crate::protocol::{Load, Opening};
+use crate::protocol::{JobId, Keep, Load, Opening};
 use crate::{Role, Time};
 
 /// About how far back the usage figures look.
@@ -20,6 +20,17 @@ pub struct Lanes {
     extra: Usage,
     /// Spent on jobs that were not redundant.
     demand: Duration,
+}
+
+/// A job that is queued or running.
+pub struct Held {
+    pub peer: PeerId,
+    pub id: JobId,
+    pub received: Time,
+    pub extra: bool,
+    pub heartbeat: Option<Duration>,
+    /// On our own clock.
+    pub keep: Option<Keep>,
 }
 
 pub struct Running {

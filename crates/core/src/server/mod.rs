@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, Event, PeerId};
-use lanes::{Lanes, is_same_model};
+use lanes::{Held, Lanes, is_same_model};
 use retained::Retained;
 use times::Kind;
 
@@ -58,17 +58,6 @@ impl Heartbeat {
     fn within(silence: Duration, now: Time) -> Self {
         Self { latest: now + silence, earliest: now + silence * 7 / 8 }
     }
-}
-
-/// A job that is queued or running.
-struct Held {
-    peer: PeerId,
-    id: JobId,
-    received: Time,
-    extra: bool,
-    heartbeat: Option<Duration>,
-    /// On our own clock.
-    keep: Option<Keep>,
 }
 
 struct Queued<I> {

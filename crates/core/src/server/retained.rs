@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::PeerId;
+use super::api::PeerId;
 use crate::protocol::{Keep, Tag};
 use crate::{Digest, Time};
 

@@ -1,11 +1,13 @@
 //! Groups: how they fill, are sealed, and rebuild a lost member. Nothing is sent from here.
 
+mod agreement;
+
 use std::sync::Arc;
 
+pub use agreement::{Agreement, Stance};
 use rustc_hash::FxHashMap;
 
-use super::api::{Answer, Reconstruction};
-use super::tenants::Tenant;
+use super::api::{Answer, Reconstruction, Tenant};
 use crate::protocol::JobId;
 use crate::{Code, Digest, Fingerprint, SizeId};
 

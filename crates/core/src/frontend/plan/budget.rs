@@ -1,34 +1,8 @@
 //! What redundancy may cost: lanes that are really idle, whether or not they were labelled spare.
 
 use super::overflow::Overflow;
+use super::tuning::*;
 use crate::frontend::servers::Usage;
-
-/// Redundancy may take this share of the lanes, or more where the operator has more to spare.
-const LEAST_SPARE: f32 = 0.25;
-/// Off peak it may take more still, as long as the servers are no busier than this.
-const QUIET: f32 = 0.7;
-/// Past this share of the lanes, queues grow quickly. Redundancy never fills more.
-const FULL: f32 = 0.9;
-/// Servers that are busier than this have more queries than they can answer.
-const SATURATED: f32 = 0.95;
-/// Extra inferences for each query: enough for the last stragglers, and more than any plan needs.
-const ALLOWANCE: (f32, f32) = (0.02, 3.0);
-/// Inferences that can be saved up, for when many queries are late at once.
-const MOST_SAVED: f32 = 50.0;
-/// Re-sends earned by each query. However much goes wrong, they add no more than this share.
-const RESENDS_PER_QUERY: f32 = 0.1;
-/// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
-const MOST_RESENDS_SAVED: f32 = 100.0;
-/// Where batches have fewer jobs than this, devices are often idle, and more work mostly fills that time.
-const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
-/// The extra work that times were measured under is averaged over this many queries, as they are.
-const SPENT_WINDOW: f32 = 512.0;
-/// A parity query waits for a batch of its own, and in a hurry it often finds none. That is too rare
-/// to measure, so at least this share is expected to fail for each further job in a usual batch.
-const UNPLACED_PER_ROW: f32 = 0.02;
-/// The weight of each review. A tenth of a second is too short to tell the load from its noise,
-/// unless it has doubled.
-const SMOOTHING: f32 = 0.3;
 
 /// Each query earns its share of the idle lanes, and copies and parity spend it. The budget is a
 /// share of the servers' lanes, not of our queries, so at night a group of one can afford a copy.

@@ -12,6 +12,7 @@ mod planner;
 mod policy;
 mod rebuilt;
 mod tools;
+mod tuning;
 
 use std::time::Duration;
 

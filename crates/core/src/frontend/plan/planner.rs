@@ -8,25 +8,8 @@ use super::budget::Room;
 use super::latency::Schedule;
 use super::policy::{Rules, Use};
 use super::tools::{Tool, Tools};
+use super::tuning::*;
 use super::{Plan, Seat};
-
-/// One more inference for every query is worth it if it saves this share of them.
-const PRICE_OF_WORK: f32 = 1e-4;
-/// The same for one more heartbeat.
-const PRICE_OF_HEARTBEAT: f32 = 1e-5;
-/// Queries that find no room are taken to grow as this power of the load.
-const OVERFLOW_POWER: f32 = 10.0;
-/// The moments tried for sending a job: those at which this share of such jobs would be late.
-const LATE_SHARES: [f32; 7] = [0.0003, 0.002, 0.01, 0.03, 0.1, 0.25, 0.5];
-/// A group waits for this many times the mean time that it takes to fill.
-const FILL_TIMES: f32 = 1.6;
-/// The heartbeats tried, as shares of the slack.
-const HEARTBEATS: [f32; 4] = [1.0, 0.5, 0.25, 0.125];
-/// A stall is as likely to begin at any of these shares of an inference.
-const ONSETS: [f32; 5] = [0.1, 0.3, 0.5, 0.7, 0.9];
-
-/// A copy is for stragglers if no more than this share of queries get one.
-const STRAGGLERS: f32 = 0.16;
 
 /// How the queries that may share a group come.
 #[derive(Clone, Copy)]

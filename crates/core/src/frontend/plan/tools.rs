@@ -3,10 +3,8 @@
 use smallvec::SmallVec;
 
 use super::latency::{Curve, Latency};
+use super::tuning::WRONG_LABEL;
 use crate::{Code, Role, SizeId};
-
-/// A reconstruction with another label than the model's counts as this much of a miss.
-const WRONG_LABEL: f32 = 0.1;
 
 /// The ways to get a second answer for a version's query, as they run here and now.
 pub struct Tools<'a> {

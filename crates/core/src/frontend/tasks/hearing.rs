@@ -88,8 +88,10 @@ impl<C: Code, T> Tasks<C, T> {
         }
 
         let Some(task) = self.table.get_mut(&id) else { return };
-        if let (Role::Parity(size), Cover::Alone(best)) = (flight.role, &mut task.cover) {
-            best.get_or_insert((size, output));
+        if flight.role != task.role {
+            if let (Role::Parity(size), Cover::Alone(first)) = (flight.role, &mut task.cover) {
+                first.get_or_insert((size, output));
+            }
             self.versions.get_or_add(&task.code).budget.parity_ended(true);
             return self.give_up_if_hopeless(id, Refusal::Deadline, now);
         }

@@ -9,6 +9,7 @@ use super::task::{Cover, Setback, Task};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::servers::{Flight, Needs, Route, Watch};
+use crate::frontend::versions::Version;
 use crate::protocol::{Job, JobId, LinkId, ToServer};
 use crate::{Code, Fingerprint, Role, Time};
 
@@ -75,33 +76,17 @@ impl<C: Code, T> Tasks<C, T> {
             longest_wait: if is_hopeless { schedule.safe_wait() } else { schedule.risky_wait(now) },
             start_by: schedule.last_start,
         };
-
         let has_other = self.counted_on(id) > 0;
-        let is_crowded_out = !has_other && !task.had_trouble();
-        let may_shrink = task.tenant.is_some()
-            && task.group().is_none()
-            && self.rules.chooses_sizes()
-            && version.has_smaller()
-            && (!is_crowded_out
-                || self.rules.parity == Use::AsPlanned
-                    && !route.is_batch
-                    && version.rebuilt.has_room());
-        if !may_shrink {
+        if !self.may_shrink(task, version, route, has_other) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
-        if is_crowded_out && schedule.slack.is_zero() {
-            // The deadline is too short, which is for its plan to deal with.
-            return own;
-        }
-        if now + route.wait < schedule.safe_start && !has_other && has_tries_to_spare {
+        if now + route.wait < schedule.safe_start && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
-            return Attempt {
-                longest_wait: schedule.safe_start - now,
-                start_by: schedule.safe_start,
-                ..own
-            };
+            let start_by = schedule.safe_start;
+            return Attempt { longest_wait: start_by - now, start_by, ..own };
         }
+
         let wait = route.wait_if_first;
         let left = schedule.expires - (now + wait);
         let role = if has_other { version.best_role(1, left) } else { version.best_smaller(left) };
@@ -110,6 +95,27 @@ impl<C: Code, T> Tasks<C, T> {
         let schedule = Schedule::new(timing, now, schedule.expires);
         let longest_wait = (schedule.expires - timing.median) - now;
         Attempt { role, schedule, wait, longest_wait, start_by: schedule.last_start }
+    }
+
+    /// Whether the task may have a smaller job than its own.
+    fn may_shrink(
+        &self,
+        task: &Task<C, T>,
+        version: &Version<C>,
+        route: &Route,
+        has_other: bool,
+    ) -> bool {
+        // If nothing is wrong, it would run in place of the query's own, for want of room. A batch
+        // has as much room for a query as for that.
+        let may_replace = self.rules.parity == Use::AsPlanned
+            && version.rebuilt.has_room()
+            && !route.is_batch
+            && !task.schedule.slack.is_zero();
+        let may_be_alone = task.tenant.is_some() && task.group().is_none();
+        may_be_alone
+            && self.rules.chooses_sizes()
+            && (has_other || task.had_trouble() || may_replace)
+            && version.has_smaller()
     }
 
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
+use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
-use crate::frontend::tenants::Tenant;
 use crate::protocol::{Keep, LinkId, Tag};
 use crate::{Code, Fingerprint, Role, SizeId, Time};
 
@@ -40,7 +39,7 @@ pub enum Cover<O> {
     None,
     /// A parity query's task is in its own group.
     Group(GroupId),
-    /// The task has smaller jobs of its own, as a group of one, and this is the best that they gave.
+    /// The task has smaller jobs of its own, as a group of one, and this is the first output that they gave.
     Alone(Option<(SizeId, O)>),
 }
 
@@ -131,9 +130,6 @@ impl<T> Waiting<T> {
 
     /// The only way to get the client back, so each one gets exactly one response.
     pub fn respond<C: Code>(self, outcome: Result<Answer<C>, Miss>, now: Time) -> Action<C, T> {
-        // If we were paused ourselves, an output may be waiting that is no longer wanted.
-        let too_late = Miss { refusal: Refusal::Deadline, cause: Cause::OwnPause };
-        let outcome = if now > self.deadline { Err(too_late) } else { outcome };
-        Action::Respond { client: self.client, outcome }
+        Action::respond(self.client, self.deadline, outcome, now)
     }
 }

@@ -1,15 +1,18 @@
 //! What a frontend keeps for each bundle that it has had queries for.
 
+mod tenants;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::agreement::{Agreement, Stance};
+use tenants::Tenants;
+
+use super::api::Tenant;
 use super::config::Config;
-use super::groups::Group;
+use super::groups::{Agreement, Group, Stance};
 use super::plan::{Budget, Latency, Plan, Planner, Rebuilt, Rules, Schedule, Tools, Use};
 use super::servers::Usage;
 use super::status::VersionStatus;
-use super::tenants::{Tenant, Tenants};
 use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
 
 /// One query in this many begins a group of the next size in turn, needed or not. Otherwise a size

@@ -4,16 +4,14 @@
 //! for that. So while proxies use this frontend, it keeps idle links to the servers nearest to its
 //! [`Point`], and a proxy picks the collector that is nearest to the server.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::ServerId;
-use crate::client::MOST_CONNECTIONS;
-use crate::frontend::{Action, LinkId, Ring};
-use crate::{Code, Point, Time};
+use crate::Time;
+use crate::point::{MOST_CONNECTIONS, Point, ServerId};
+use crate::protocol::LinkId;
 
 /// Ours are numbered from here, far above the subset's.
 const FIRST_LINK: u64 = 1 << 62;
@@ -37,6 +35,7 @@ pub struct Links {
     point: Point,
     addresses: FxHashMap<ServerId, Arc<str>>,
     open: Vec<Link>,
+    to_dial: Vec<(LinkId, Arc<str>)>,
     last_link: u64,
     /// No link is due to close before this.
     next_sweep: Option<Time>,
@@ -52,6 +51,7 @@ impl Links {
             point,
             addresses: FxHashMap::default(),
             open: Vec::new(),
+            to_dial: Vec::new(),
             last_link: FIRST_LINK,
             next_sweep: None,
             standby: Vec::new(),
@@ -60,13 +60,13 @@ impl Links {
         }
     }
 
-    pub fn follow(&mut self, ring: &Ring) {
+    pub fn follow<'a>(&mut self, servers: impl Iterator<Item = &'a Arc<str>>, frontends: usize) {
         let entry = |address: &Arc<str>| (ServerId::of(address), address.clone());
-        self.addresses = ring.addresses().map(entry).collect();
+        self.addresses = servers.map(entry).collect();
         self.standby = self.addresses.keys().copied().collect();
         self.standby.sort_unstable_by_key(|server| self.point.distance(server.point()));
         // A frontend that is alone has nobody to collect for.
-        let others = ring.frontends().saturating_sub(1).min(MOST_CONNECTIONS);
+        let others = frontends.saturating_sub(1).min(MOST_CONNECTIONS);
         let count = (COLLECTORS * self.standby.len()).checked_div(others).unwrap_or(0);
         self.standby.truncate(count.min(MOST_STANDBY));
     }
@@ -80,17 +80,12 @@ impl Links {
     }
 
     /// A link that stays open until after `until`, or `None` if the fleet has no such server.
-    pub fn reach<C: Code, T>(
-        &mut self,
-        server: ServerId,
-        until: Time,
-        out: &mut VecDeque<Action<C, T>>,
-    ) -> Option<&Link> {
+    pub fn reach(&mut self, server: ServerId, until: Time) -> Option<&Link> {
         let (address, close_at) = (self.addresses.get(&server)?, until + LINGERS);
         let index = self.open.iter().position(|link| link.server == server).unwrap_or_else(|| {
             self.last_link += 1;
             let id = LinkId(self.last_link);
-            out.push_back(Action::Connect { link: id, address: address.clone() });
+            self.to_dial.push((id, address.clone()));
             self.open.push(Link { id, greeted: false, server, close_at });
             self.next_sweep = Some(self.next_sweep.map_or(close_at, |at| at.min(close_at)));
             self.open.len() - 1
@@ -102,13 +97,17 @@ impl Links {
 
     /// Opens or keeps one standby link. Proxies' queries drive this, so it needs no timer, and a
     /// frontend that they do not use has no such links.
-    pub fn stand_by<C: Code, T>(&mut self, now: Time, out: &mut VecDeque<Action<C, T>>) {
+    pub fn stand_by(&mut self, now: Time) {
         if now < self.next_turn || self.standby.is_empty() {
             return;
         }
         (self.turn, self.next_turn) = ((self.turn + 1) % self.standby.len(), now + STANDBY_EVERY);
         let server = self.standby[self.turn];
-        self.reach(server, now + STANDBY_LINGERS, out);
+        self.reach(server, now + STANDBY_LINGERS);
+    }
+
+    pub fn poll_dial(&mut self) -> Option<(LinkId, Arc<str>)> {
+        self.to_dial.pop()
     }
 
     pub fn forget(&mut self, id: LinkId) {

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::Config;
-use super::groups::Group;
+use super::Group;
+use crate::frontend::config::Config;
 use crate::{Code, Time};
 
 /// One complete group in this many is checked.

@@ -9,9 +9,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::agreement::Agreement;
-use super::plan::{Arrivals, Plan};
 use crate::Time;
+use crate::frontend::api::Tenant;
+use crate::frontend::groups::Agreement;
+use crate::frontend::plan::{Arrivals, Plan};
 
 /// Beyond this many for one version, all are forgotten.
 const REMEMBERED: usize = 4096;
@@ -25,10 +26,6 @@ const PLAN_LIFE: Duration = Duration::from_millis(200);
 const ALIKE: u32 = 12;
 /// Beyond this many plans for one tenant, a query makes do with the nearest. Planning takes time.
 const MOST_PLANS: usize = 12;
-
-/// Clients that trust each other. Where nobody is told apart, all are the default one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tenant(pub u64);
 
 /// One tenant's queries for one version.
 pub struct Stream {

@@ -1,0 +1,52 @@
+//! The numbers that decide what a plan may cost, and which is best. Judge a change to any of them on
+//! `tailcut sim-random`: several look worthless on the named workloads, and are not.
+
+// Choosing a plan.
+
+/// One more inference for every query is worth it if it saves this share of them.
+pub const PRICE_OF_WORK: f32 = 1e-4;
+/// The same for one more heartbeat.
+pub const PRICE_OF_HEARTBEAT: f32 = 1e-5;
+/// Queries that find no room are taken to grow as this power of the load.
+pub const OVERFLOW_POWER: f32 = 10.0;
+/// The moments tried for sending a job: those at which this share of such jobs would be late.
+pub const LATE_SHARES: [f32; 7] = [0.0003, 0.002, 0.01, 0.03, 0.1, 0.25, 0.5];
+/// A group waits for this many times the mean time that it takes to fill.
+pub const FILL_TIMES: f32 = 1.6;
+/// The heartbeats tried, as shares of the slack.
+pub const HEARTBEATS: [f32; 4] = [1.0, 0.5, 0.25, 0.125];
+/// A stall is as likely to begin at any of these shares of an inference.
+pub const ONSETS: [f32; 5] = [0.1, 0.3, 0.5, 0.7, 0.9];
+/// A copy is for stragglers if no more than this share of queries get one.
+pub const STRAGGLERS: f32 = 0.16;
+/// A reconstruction with another label than the model's counts as this much of a miss.
+pub const WRONG_LABEL: f32 = 0.1;
+
+// The budget.
+
+/// Redundancy may take this share of the lanes, or more where the operator has more to spare.
+pub const LEAST_SPARE: f32 = 0.25;
+/// Off peak it may take more still, as long as the servers are no busier than this.
+pub const QUIET: f32 = 0.7;
+/// Past this share of the lanes, queues grow quickly. Redundancy never fills more.
+pub const FULL: f32 = 0.9;
+/// Servers that are busier than this have more queries than they can answer.
+pub const SATURATED: f32 = 0.95;
+/// Extra inferences for each query: enough for the last stragglers, and more than any plan needs.
+pub const ALLOWANCE: (f32, f32) = (0.02, 3.0);
+/// Inferences that can be saved up, for when many queries are late at once.
+pub const MOST_SAVED: f32 = 50.0;
+/// Re-sends earned by each query. However much goes wrong, they add no more than this share.
+pub const RESENDS_PER_QUERY: f32 = 0.1;
+/// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
+pub const MOST_RESENDS_SAVED: f32 = 100.0;
+/// Where batches have fewer jobs than this, devices are often idle, and more work mostly fills that time.
+pub const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
+/// The extra work that times were measured under is averaged over this many queries, as they are.
+pub const SPENT_WINDOW: f32 = 512.0;
+/// A parity query waits for a batch of its own, and in a hurry it often finds none. That is too rare
+/// to measure, so at least this share is expected to fail for each further job in a usual batch.
+pub const UNPLACED_PER_ROW: f32 = 0.02;
+/// The weight of each review. A tenth of a second is too short to tell the load from its noise,
+/// unless it has doubled.
+pub const SMOOTHING: f32 = 0.3;
