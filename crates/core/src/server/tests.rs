@@ -107,6 +107,31 @@ fn a_queued_job_outwaits_an_inference_that_runs_a_little_long_but_not_one_that_s
 }
 
 #[test]
+fn a_smaller_job_goes_first_and_counts_as_the_query_that_it_stands_in_for() {
+    let smaller = |id, ms| {
+        let mut event = run(id, ms, 500);
+        if let Event::Message { message: ToServer::Run(job), .. } = &mut event {
+            job.role = Role::Parity(crate::SizeId(0));
+        }
+        event
+    };
+    let mut server = server(1);
+    for (event, from_ms, to_ms) in [(run(1, 0, 500), 0, 30), (smaller(2, 30), 30, 40)] {
+        server.handle(event, at(from_ms));
+        drain(&mut server, from_ms);
+        server.handle(finished(), at(to_ms));
+    }
+    assert_eq!(server.demand(), Duration::from_millis(60));
+
+    server.handle(run(3, 40, 500), at(40));
+    drain(&mut server, 40);
+    server.handle(run(4, 41, 500), at(41));
+    server.handle(smaller(5, 42), at(42));
+    server.handle(finished(), at(70));
+    assert_eq!(drain(&mut server, 70), ["start 5", "done 3"]);
+}
+
+#[test]
 fn a_batch_is_of_one_model_and_nothing_starts_until_it_has_ended() {
     let mut server = connected(Server::with_batches(2));
     server.handle(run(1, 0, 100), at(0));

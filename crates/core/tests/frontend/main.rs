@@ -1,6 +1,7 @@
 //! Scripted cases for the frontend. Queries are 1, 10, 100 and 1000, so their parity is 1111.
 //! `recovery` plays random ones.
 
+mod busy;
 mod coding;
 mod collection;
 mod harness;

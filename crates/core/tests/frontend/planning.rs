@@ -10,8 +10,8 @@ use tailcut_core::protocol::Load;
 use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent, sizes};
 
 /// A frontend with a steady stream of queries, whose servers take known times.
-struct Stream {
-    h: Harness,
+pub struct Stream {
+    pub h: Harness,
     query_ms: f32,
     parity_time: fn(usize) -> f32,
     next_input: i64,
@@ -20,12 +20,12 @@ struct Stream {
     started: Vec<Sent>,
 }
 
-const CPU: fn(usize) -> f32 = |members| 0.1 + 0.25 * members as f32;
-const ACCELERATOR: fn(usize) -> f32 = |_| 1.1;
+pub const CPU: fn(usize) -> f32 = |members| 0.1 + 0.25 * members as f32;
+pub const ACCELERATOR: fn(usize) -> f32 = |_| 1.1;
 
 impl Stream {
     /// The bundle was always measured on a CPU.
-    fn new(query_ms: f32, parity_time: fn(usize) -> f32, load: Load) -> Self {
+    pub fn new(query_ms: f32, parity_time: fn(usize) -> f32, load: Load) -> Self {
         let mut h = Harness::new(Policy::Auto, 16, 8);
         (h.versions[0], h.load) =
             (Arc::new(Multiply { sizes: sizes(CPU), ..Multiply::new(1) }), load);
@@ -34,6 +34,16 @@ impl Stream {
         stream.play(3000);
         stream.started.clear();
         stream
+    }
+
+    /// Lets every job end, and returns the frontend with nothing in flight.
+    pub fn settled(mut self) -> Harness {
+        self.running.drain(..).for_each(|sent| self.h.complete(&sent));
+        while let Some(sent) = self.h.sent.pop() {
+            self.h.complete(&sent);
+        }
+        self.h.outcomes.clear();
+        self.h
     }
 
     fn play(&mut self, ms: u64) {
@@ -74,7 +84,7 @@ impl Stream {
     }
 }
 
-fn half_busy() -> Load {
+pub fn half_busy() -> Load {
     Load { busy_percent: 50, ..Load::default() }
 }
 
@@ -97,6 +107,14 @@ fn where_there_is_time_to_ask_twice_the_answer_is_exact() {
     let mut stream = Stream::new(10.0, ACCELERATOR, half_busy());
     assert!(stream.extra_work() < 0.01);
     assert!(matches!(stream.stall(8), Outcome::Exact(_)));
+}
+
+#[test]
+fn where_servers_are_nearly_idle_every_query_gets_a_copy_at_once() {
+    let mut h =
+        Stream::new(32.0, ACCELERATOR, Load { busy_percent: 3, ..Load::default() }).settled();
+    h.query(0);
+    assert_eq!(h.jobs(0).len(), 2);
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub struct Room {
     pub spent: f32,
     /// The share of queries that find no room in time, with that much spent.
     pub overflow: f32,
+    /// Multiplies the price of work, which is nearly free on servers that are nearly idle.
+    pub price: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
     /// How many times its own time a parity query costs. It cannot share a batch with queries, so it
@@ -91,6 +93,7 @@ impl Budget {
             allowance: self.allowance,
             spent: self.spent,
             overflow: self.overflow.share(),
+            price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
             unplaced: self.unplaced.max(UNPLACED_PER_ROW * (self.usage.batch_rows - 1.0)),

@@ -138,7 +138,12 @@ impl<'a> Planner<'a> {
         }
         let query = &self.tools.query;
         let stragglers = [0.15, 0.05, 0.01].map(|share| query.time_leaving(share));
-        let ages = self.tools.backups().flat_map(|tool| self.moments(tool)).chain(stragglers);
+        let ages = self
+            .tools
+            .backups()
+            .flat_map(|tool| self.moments(tool))
+            .chain(stragglers)
+            .map(|age| self.hastened(age));
         let few_enough =
             |&age: &f32| self.rules.copies != Use::Sparingly || query.unfinished(age) <= STRAGGLERS;
         [Cover::Bare]
@@ -157,6 +162,12 @@ impl<'a> Planner<'a> {
         moments.into_iter()
     }
 
+    /// What nearly every query would get anyway is better begun at once. That leaves time for more
+    /// trouble, and lets a query be sent apart from its group.
+    fn hastened(&self, age: f32) -> f32 {
+        if self.waiting(age) > 0.95 { 0.0 } else { age }
+    }
+
     /// Timers are late too, and a job must be encoded.
     fn margin(&self) -> f32 {
         self.grace * 0.25
@@ -172,8 +183,7 @@ impl<'a> Planner<'a> {
                 let members = tool.members;
                 let fill_time = (members - 1) as f32 / (rate * self.waiting(seal));
                 let join = (seal - FILL_TIMES * fill_time).max(0.0);
-                // A query that joins at once can be sent apart from its group.
-                let join = if always || self.waiting(join) > 0.95 { 0.0 } else { join };
+                let join = if always { 0.0 } else { self.hastened(join) };
                 groupings.push(Grouping { join, seal, members });
             }
         }
@@ -194,7 +204,7 @@ impl<'a> Planner<'a> {
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
         misses += self.room.overflow * ((1.0 + spend) / (1.0 + spent)).powf(OVERFLOW_POWER);
-        misses + PRICE_OF_WORK * spend + PRICE_OF_HEARTBEAT * heartbeats
+        misses + PRICE_OF_WORK * self.room.price * spend + PRICE_OF_HEARTBEAT * heartbeats
     }
 
     /// The share of queries that are unanswered at this age.

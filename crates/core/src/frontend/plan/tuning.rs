@@ -5,6 +5,8 @@
 
 /// One more inference for every query is worth it if it saves this share of them.
 pub const PRICE_OF_WORK: f32 = 1e-4;
+/// That is for servers that are half busy. For idler ones it falls, down to this share.
+pub const LEAST_PRICE: f32 = 0.1;
 /// The same for one more heartbeat.
 pub const PRICE_OF_HEARTBEAT: f32 = 1e-5;
 /// Queries that find no room are taken to grow as this power of the load.

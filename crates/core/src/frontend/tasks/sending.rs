@@ -81,10 +81,13 @@ impl<C: Code, T> Tasks<C, T> {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
-        if now + route.wait < schedule.safe_start && has_tries_to_spare && !has_other {
+        if route.wait < schedule.comfortable_wait(now) && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
-            let start_by = schedule.safe_start;
-            return Attempt { longest_wait: start_by - now, start_by, ..own };
+            return Attempt {
+                longest_wait: schedule.comfortable_wait(now),
+                start_by: schedule.safe_start,
+                ..own
+            };
         }
 
         let wait = route.wait_if_first;

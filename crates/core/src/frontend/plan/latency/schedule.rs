@@ -74,6 +74,11 @@ impl Schedule {
         ((even_odds - (even_odds - self.safe_start) / 2) - now).max(self.safe_wait())
     }
 
+    /// The longest queue that still starts a job safely, though it turn out a little longer.
+    pub fn comfortable_wait(&self, now: Time) -> Duration {
+        (self.safe_start - self.slack / 5) - now
+    }
+
     /// The longest queue that costs a job nothing. The other half of the slack is kept for trouble.
     pub fn safe_wait(&self) -> Duration {
         self.slack / 2

@@ -1,0 +1,134 @@
+//! Servers that have no room for a query's own job.
+
+use std::time::Duration;
+
+use tailcut_core::frontend::{Cause, Claim, Policy, Query, Refusal};
+use tailcut_core::protocol::{Load, Opening, Tag, Update};
+use tailcut_core::{Code, Role};
+
+use crate::harness::{Harness, LANES, Multiply, Outcome, Sent};
+use crate::planning::{ACCELERATOR, CPU, Stream, half_busy};
+
+/// Every server says that a query would wait this long.
+fn fill(h: &mut Harness, wait_ms: u64) {
+    let opening = Some(Opening { wait: Duration::from_millis(wait_ms), room: 1, is_batch: false });
+    h.load = Load { others: 2 * LANES, opening, ..half_busy() };
+    h.run_until(h.now_ms() + 1, &[]);
+}
+
+fn full(parity_time: fn(usize) -> f32) -> Harness {
+    let mut h = Stream::new(32.0, parity_time, half_busy()).settled();
+    fill(&mut h, 30);
+    h
+}
+
+/// Sends a query, and answers whatever job it gets in the usual time.
+fn ask(h: &mut Harness, input: i64, adjust: impl FnOnce(&mut Query<Multiply, i64>)) -> Vec<Sent> {
+    h.query_with(input, adjust);
+    let sent = std::mem::take(&mut h.sent);
+    let is_own = sent.iter().any(|sent| sent.job.role == Role::Model);
+    h.run_until(h.now_ms() + if is_own { 32 } else { 11 }, &[]);
+    sent.iter().for_each(|sent| h.complete(sent));
+    while let Some(check) = h.sent.pop() {
+        h.turn_away(&check);
+    }
+    sent
+}
+
+#[test]
+fn a_smaller_job_runs_in_place_of_one_that_has_no_room_and_answers_at_once() {
+    let h = &mut full(CPU);
+    let claim = Some(Claim { tag: Tag([1; 16]), servers: Default::default() });
+    let [only] = &ask(h, 5, |query| query.claim = claim)[..] else { panic!("expected one job") };
+    // Another frontend would take a kept output for an exact one.
+    assert!(only.job.role.is_parity() && !only.job.extra && only.job.keep.is_none());
+    assert_eq!(h.outcome(5), Some(&Outcome::Rebuilt(5)));
+    assert_eq!(h.frontend.status().stats.rebuilt_for_room, 1);
+}
+
+#[test]
+fn nothing_takes_its_place_where_that_is_no_quicker_or_the_client_has_said_no() {
+    let h = &mut full(ACCELERATOR);
+    ask(h, 1, |_| {});
+    assert_eq!(
+        (h.outcome(1), h.causes[&1]),
+        (Some(&Outcome::Refused(Refusal::Overloaded)), Cause::NoRoom)
+    );
+
+    let h = &mut full(CPU);
+    assert!(ask(h, 1, |query| query.exact_only = true).is_empty());
+    ask(h, 2, |query| query.min_confidence = 0.95);
+    assert!((1..=2).all(|input| matches!(h.outcome(input), Some(Outcome::Refused(_)))));
+}
+
+#[test]
+fn only_so_many_answers_are_rebuilt_for_want_of_room() {
+    for (most_rebuilt, percent) in [(0.0, 0..=0), (0.05, 3..=4), (1.0, 49..=50)] {
+        let h = &mut full(CPU);
+        for input in 0..2000 {
+            // Every other query finds room.
+            fill(h, 30 * (input as u64 % 2));
+            ask(h, input, |query| query.most_rebuilt = most_rebuilt);
+        }
+        let rebuilt =
+            h.outcomes.range(500..).filter(|(_, it)| matches!(it.0, Outcome::Rebuilt(_))).count();
+        let answered =
+            h.outcomes.range(500..).filter(|(_, it)| !matches!(it.0, Outcome::Refused(_))).count();
+        assert!(percent.contains(&(100 * rebuilt / answered)), "{rebuilt} of {answered}");
+    }
+}
+
+#[test]
+fn a_query_leaves_a_queue_while_a_smaller_job_can_still_be_in_time() {
+    let h = &mut full(CPU);
+    fill(h, 10);
+    h.query(1);
+    let own = h.sent.remove(0);
+    assert_eq!(own.job.role, Role::Model);
+    let given_up_after = own.job.start_by - own.job.sent_at;
+    assert!(given_up_after < Duration::from_millis(26), "{given_up_after:?}");
+    h.run_until(h.now_ms() + 25, &[]);
+    h.turn_away(&own);
+    assert!(h.sent[0].job.role.is_parity());
+}
+
+#[test]
+fn a_job_that_is_turned_away_grows_patient_and_its_last_tries_are_smaller() {
+    let h = &mut Stream::new(32.0, CPU, half_busy()).settled();
+    h.query(1);
+    let mut jobs = Vec::new();
+    while let Some(sent) = h.sent.pop() {
+        h.turn_away(&sent);
+        jobs.push(sent.job);
+    }
+    assert!(jobs[2].patience > jobs[0].patience * 3 / 2);
+    let smaller = Vec::from_iter(jobs.iter().map(|job| job.role.is_parity()));
+    assert_eq!(smaller, [[false; 8].as_slice(), &[true; 2]].concat());
+}
+
+#[test]
+fn a_saturated_model_takes_no_parity_from_one_on_other_servers() {
+    let h = &mut Harness::new(Policy::Auto, 12, 6);
+    let links = Vec::from_iter(h.servers.keys().copied());
+    for round in 0..20 {
+        for (index, &link) in links.iter().enumerate() {
+            let bundles = vec![h.versions[index % 2].digest()];
+            h.load = Load { busy_percent: [99, 10][index % 2], ..Load::default() };
+            h.tell(link, Update::Serving { lanes: LANES, bundles });
+        }
+        for (index, code) in h.versions.clone().into_iter().enumerate() {
+            h.query_with(100 + 2 * round + index as i64, |query| query.code = code);
+        }
+        h.pause(100);
+        h.handle(tailcut_core::frontend::Event::Tick);
+    }
+    h.sent.clear();
+    for (index, code) in h.versions.clone().into_iter().enumerate() {
+        (0..4).for_each(|seat| {
+            h.query_with(4 * index as i64 + seat, |query| query.code = code.clone())
+        });
+    }
+    let parity =
+        Vec::from_iter(h.sent.iter().filter(|it| it.job.role.is_parity()).map(|it| it.job.bundle));
+    assert_eq!(parity, [h.versions[1].digest()]);
+}
