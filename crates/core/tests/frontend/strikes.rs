@@ -122,6 +122,25 @@ fn frontends_add_up_their_strikes_and_take_them_back() {
 }
 
 #[test]
+fn an_answer_at_one_frontend_ends_the_quarantine_at_the_others() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Resend, 10, 5));
+    second.query_with(-1, |query| query.input = POISON);
+    let slow = second.sent.remove(0);
+    send(first, POISON, crash);
+    first.run_until(100, &[]);
+    second.handle(Event::Suspects(first.shared.clone()));
+    second.complete(&slow);
+    second.run_until(100, &[]);
+
+    first.handle(Event::Suspects(second.shared.clone()));
+    assert_eq!(send(first, POISON, Harness::complete), 1);
+    first.run_until(200, &[]);
+    second.handle(Event::Suspects(first.shared.clone()));
+    second.run_until(200, &[]);
+    assert!(first.shared.is_empty() && second.shared.is_empty());
+}
+
+#[test]
 fn a_short_stall_is_not_worth_a_write_to_the_store() {
     let h = &mut Harness::new(Policy::Plain, 10, 5);
     h.query(1);

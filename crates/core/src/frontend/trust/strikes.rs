@@ -38,7 +38,8 @@ const MOST_REMEMBERED: usize = 4096;
 /// Counted from the last strike, or from the end of its wait.
 const MEMORY: Duration = Duration::from_secs(300);
 
-/// The strikes that one frontend has given one input.
+/// The strikes that one frontend has given one input. None means that it has had an answer since the
+/// others put the input in quarantine, so that theirs are cleared too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspect {
     input: Fingerprint,
@@ -75,6 +76,8 @@ struct Record {
     /// The other frontends' strikes, and how many of those came before an answer that we saw.
     heard: usize,
     cleared: usize,
+    /// Whether that answer ended a quarantine, which the others have yet to learn.
+    is_acquitted: bool,
     struck_at: Time,
     quarantine: Option<Quarantine>,
 }
@@ -93,6 +96,11 @@ impl Record {
 
     fn quarantine(&self) -> Option<Quarantine> {
         self.quarantine.filter(|_| self.strikes() >= STRIKES)
+    }
+
+    fn clear(&mut self) {
+        self.own.clear();
+        (self.cleared, self.quarantine) = (self.heard, None);
     }
 
     fn matters(&self, now: Time) -> bool {
@@ -148,40 +156,33 @@ impl Strikes {
 
     /// The server has ended this job, and is none the worse.
     pub fn pardon(&mut self, held: Held, now: Time) {
-        self.amend(held.input, now, |record| record.own.retain(|strike| !held.earned(strike)));
+        if let Some(record) = self.records.get_mut(&held.input) {
+            record.own.retain(|strike| !held.earned(strike));
+            self.review_at = Some(now);
+        }
     }
 
     /// The input has been answered.
     pub fn clear(&mut self, input: Fingerprint, now: Time) {
-        self.amend(input, now, |record| {
-            record.own.clear();
-            record.quarantine = None;
-            record.cleared = record.heard;
-        });
-    }
-
-    fn amend(&mut self, input: Fingerprint, now: Time, change: impl FnOnce(&mut Record)) {
-        if let Some(record) = self.records.get_mut(&input) {
-            let before = record.own.len();
-            change(record);
-            if record.own.len() < before {
-                self.review_at = Some(now);
-            }
+        if let Some(record) = self.records.get_mut(&input).filter(|it| it.strikes() > 0) {
+            record.is_acquitted |= record.strikes() >= STRIKES;
+            record.clear();
+            self.review_at = Some(now);
         }
     }
 
     /// Replaces what the other frontends have shared.
     pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
         let mut sums: FxHashMap<Fingerprint, (usize, bool)> = FxHashMap::default();
-        for Suspect { input, strikes, is_news } in suspects {
+        for &Suspect { input, strikes, is_news } in &suspects {
             let sum = sums.entry(input).or_default();
             *sum = (sum.0 + usize::from(strikes), sum.1 || is_news);
         }
         for (input, record) in &mut self.records {
             record.heard = record.heard.min(sums.get(input).map_or(0, |sum| sum.0));
             record.cleared = record.cleared.min(record.heard);
+            record.is_acquitted &= record.heard > 0;
         }
-        self.records.retain(|_, record| record.matters(now));
         for (input, (sum, is_news)) in sums {
             for _ in self.records.entry(input).or_default().heard..sum {
                 self.records.entry(input).or_default().heard += 1;
@@ -190,6 +191,10 @@ impl Strikes {
                 }
             }
         }
+        for answered in suspects.iter().filter(|suspect| suspect.strikes == 0) {
+            self.records.entry(answered.input).or_default().clear();
+        }
+        self.review_at = Some(now);
     }
 
     /// Begins or doubles the input's wait, if the strike that it has just had calls for that.
@@ -228,7 +233,14 @@ impl Strikes {
         let mut ours = Vec::from_iter(self.records.iter().filter(|(_, it)| !it.own.is_empty()));
         ours.sort_unstable_by_key(|&(&input, record)| (record.rank(), input));
 
-        let mut suspects = Vec::new();
+        let is_acquitted = |it: &Record| it.is_acquitted && it.heard > 0 && it.own.is_empty();
+        let acquitted =
+            self.records.iter().filter(|(_, record)| is_acquitted(record)).take(MOST_SHARED / 2);
+        let mut suspects = Vec::from_iter(acquitted.map(|(&input, _)| Suspect {
+            input,
+            strikes: 0,
+            is_news: false,
+        }));
         for &(&input, record) in &ours {
             let delay = if record.quarantine().is_some() { Duration::ZERO } else { SHARE_AFTER };
             let due = record.own.iter().map(|&(_, since)| since + delay);
