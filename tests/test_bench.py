@@ -109,6 +109,9 @@ def test_batches_and_stalls_of_the_model_alone_reach_real_servers(tmp_path):
     summary = checked("bench", file, "--policy", "plain", "--set", "service.batches=true")
     assert summary["exact"] > 0
     assert summary["refused"] > 0, "the stalls did nothing"
+    assert sum(summary["missed_by"].values()) == sum(
+        summary[it] for it in ["refused", "late", "broken"]
+    )
 
 
 def test_clients_leave_a_dead_frontend(tmp_path):

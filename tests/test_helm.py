@@ -157,6 +157,16 @@ def test_the_autoscaler_keeps_the_spare_and_alone_sets_the_number_of_servers():
     assert unset == [scaler["scaleTargetRef"]["name"]]
 
 
+def test_frontends_scale_on_their_own_demand():
+    values = INSECURE | {"frontend": {"autoscaling": {"enabled": True}}}
+    scaler = only(values, "HorizontalPodAutoscaler")["spec"]
+    pods = scaler["metrics"][0]["pods"]
+    assert pods["metric"]["name"] == "tailcut_frontend_demand"
+    assert pods["target"]["averageValue"] == "500m"
+    unset = [r for r in render(values) if r["kind"] == "Deployment" and "replicas" not in r["spec"]]
+    assert [r["metadata"]["name"] for r in unset] == [scaler["scaleTargetRef"]["name"]]
+
+
 def test_the_job_deploys_a_first_version_and_then_rolls_out_another(nodes, tmp_path):
     """Plays the kubelet, with folders for volumes."""
 

@@ -16,6 +16,7 @@ from debian import chromium
 from fleets import ROOT, TAILCUT, frozen, wait_until
 from linear_bundle import Linear, random_pixels
 from monitoring import serving_page, watching
+from test_drills import asking, picture
 
 
 class Page:
@@ -90,6 +91,17 @@ def test_the_page_follows_a_fleet_and_has_no_controls(start_fleet, images, oracl
         assert status_of(address, "/state", {"Host": "evil.example"}, "GET") == 403
         for node in [address, fleet.http]:
             assert status_of(node, "/controls/freeze/rack-0", {"tailcut-demo": "1"}) == 404
+
+
+def test_the_page_says_why_queries_are_missed_and_what_to_do(start_fleet, page):
+    fleet = start_fleet(deadline_ms=20)
+    with watching(fleet) as address, asking(fleet, 1, "/classify", picture(7000, 7000)):
+        page.open(address)
+        page.wait_for("#missed", "100.00%")
+        page.wait_for("#causes b", "decoding")
+        page.wait_for("#advice", "send smaller photos")
+        page.wait_for("#rest-chart .bar.missed")
+        page.check_clean()
 
 
 def test_the_demo_classifies_a_photo_freezes_a_rack_and_rolls_out(page):

@@ -4,22 +4,19 @@ groups:
   - name: tailcut
     rules:
       - alert: TailcutMissingDeadlines
-        # For a deadline promised at the 99.9th percentile.
+        # For a deadline promised at the 99.9th percentile. Requests that failed before their model
+        # was known have no such label, and count against all queries.
         expr: |
-          sum by (model) (rate(tailcut_queries_total{kind="refused", reason!="model_failed"}[5m]))
-            / sum by (model) (rate(tailcut_queries_total[5m])) > 0.001
+          sum by (model) (rate(tailcut_queries_total{kind="refused", cause!~"client|input"}[5m]))
+            / (sum by (model) (rate(tailcut_queries_total{model!=""}[5m])) or sum(rate(tailcut_queries_total[5m])))
+            > 0.001
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the queries for {{ $labels.model }} are refused"
-
-      - alert: TailcutTurningRequestsAway
-        # Also sees the requests that are turned away before they become queries.
-        expr: sum by (reason) (rate(tailcut_request_errors_total{reason=~"overloaded|unavailable"}[2m])) > 1
-        for: 10m
-        labels: { severity: warning }
-        annotations:
-          summary: "Requests keep being turned away as {{ $labels.reason }}"
+          summary: >-
+            {{ $value | humanizePercentage }} of the queries{{ with $labels.model }} for {{ . }}{{ end }} are missed, most by
+            {{ printf `topk(1, sum by (cause) (rate(tailcut_queries_total{model="%s", kind="refused", cause!~"client|input"}[5m])))` $labels.model
+            | query | first | label "cause" }}; `tailcut status` says what to do
 
       - alert: TailcutServerAnswersWrongly
         expr: sum by (reason) (increase(tailcut_cut_offs_total{reason=~"wrong_bundle|garbage"}[10m])) > 0
@@ -107,12 +104,11 @@ groups:
           summary: "The model keeps failing on {{ $labels.instance }}"
 
       - alert: TailcutFrontendNearlyFull
-        # A frontend may have only one core. Only frontends export the second metric.
-        expr: rate(process_cpu_seconds_total[5m]) > 0.7 and on (instance) tailcut_cover_ratio
+        expr: rate(tailcut_frontend_demand_seconds_total[5m]) > 0.7
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "The frontend {{ $labels.instance }} uses {{ $value | humanizePercentage }} of a core"
+          summary: "The frontend {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
 
       - alert: TailcutNodeDown
         expr: up{job=~".*tailcut.*"} == 0
@@ -126,3 +122,6 @@ groups:
       # For a load of 0.65 and a spare of 0.25, which are the chart's defaults. Change them to yours.
       - record: tailcut:servers_needed
         expr: ceil(sum(rate(tailcut_server_demand_seconds_total[2m])) / 0.65 * 1.25)
+      # For a load of 0.5, likewise.
+      - record: tailcut:frontends_needed
+        expr: ceil(sum(rate(tailcut_frontend_demand_seconds_total[2m])) / 0.5)

@@ -7,8 +7,10 @@ tests:
     input_series:
       - series: tailcut_queries_total{model="m", kind="exact"}
         values: 0+9900x60
-      - series: tailcut_queries_total{model="m", kind="refused"}
-        values: 0+1x19 119+100x40
+      - series: tailcut_queries_total{model="m", kind="refused", cause="decoding"}
+        values: 0x19 99+99x40
+      - series: tailcut_queries_total{model="m", kind="refused", cause="no_room"}
+        values: 0+1x60
     alert_rule_test:
       - { alertname: TailcutMissingDeadlines, eval_time: 19m }
       - alertname: TailcutMissingDeadlines
@@ -16,23 +18,27 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, model: m }
             exp_annotations:
-              summary: 1% of the queries for m are refused
+              summary: 1% of the queries for m are missed, most by decoding; `tailcut status` says what to do
 
-  - name: Clients' own mistakes raise no alert
+  - name: Clients' own mistakes raise no alert, and requests that were never read do
     interval: 1m
     input_series:
-      - series: tailcut_request_errors_total{reason="bad_input"}
-        values: 0+600x60
-      - series: tailcut_request_errors_total{reason="unavailable"}
+      - series: tailcut_queries_total{model="m", kind="exact"}
+        values: 0+4000x60
+      - series: tailcut_queries_total{model="m", kind="refused", cause="client"}
+        values: 0+700x60
+      - series: tailcut_queries_total{kind="refused", cause="input"}
+        values: 0+700x60
+      - series: tailcut_queries_total{kind="refused", cause="socket"}
         values: 0x19 600+600x40
     alert_rule_test:
-      - { alertname: TailcutTurningRequestsAway, eval_time: 19m }
-      - alertname: TailcutTurningRequestsAway
+      - { alertname: TailcutMissingDeadlines, eval_time: 19m }
+      - alertname: TailcutMissingDeadlines
         eval_time: 40m
         exp_alerts:
-          - exp_labels: { severity: warning, reason: unavailable }
+          - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Requests keep being turned away as unavailable
+              summary: 10% of the queries are missed, most by socket; `tailcut status` says what to do
 
   - name: One wrong digest is enough, and a frozen server is not
     interval: 1m
@@ -147,12 +153,14 @@ tests:
   - name: A busy server is not a busy frontend
     interval: 1m
     input_series:
-      - series: process_cpu_seconds_total{instance="server"}
-        values: 0+240x60
-      - series: process_cpu_seconds_total{instance="front"}
+      - series: tailcut_frontend_demand_seconds_total{instance="quiet"}
+        values: 0+24x60
+      - series: tailcut_frontend_demand_seconds_total{instance="front"}
         values: 0+54x60
-      - series: tailcut_cover_ratio{instance="front"}
-        values: 1x60
+    promql_expr_test:
+      - expr: tailcut:frontends_needed
+        eval_time: 10m
+        exp_samples: [{ labels: "tailcut:frontends_needed", value: 3 }]
     alert_rule_test:
       - { alertname: TailcutFrontendNearlyFull, eval_time: 5m }
       - alertname: TailcutFrontendNearlyFull
@@ -160,7 +168,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: front }
             exp_annotations:
-              summary: The frontend front uses 90% of a core
+              summary: The frontend front is 90% busy
 
   - name: Only our own nodes count
     interval: 1m

@@ -26,8 +26,8 @@ enum Command {
     Deploy(commands::deploy::Args),
     /// Moves a model's traffic to another version, or back.
     Rollout(commands::rollout::Args),
-    /// Shows the fleet's members, versions and rollouts.
-    Status(commands::status::Args),
+    /// Shows the fleet, what it missed in the last minute and why, and what to do.
+    Status(tailcut_observe::status::command::Args),
     /// Sets a model's default deadline and confidence, and the servers that hold it.
     Configure(commands::configure::Args),
     /// Removes a version, or a whole model, from the fleet.
@@ -53,7 +53,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Undeploy(args) => commands::undeploy::run(args),
         Command::Configure(args) => commands::configure::run(args),
         Command::Rollout(args) => commands::rollout::run(args),
-        Command::Status(args) => commands::status::run(args),
+        Command::Status(args) => tailcut_observe::status::command::run(args),
         Command::Watch(args) => tailcut_observe::live::command::run(args),
         Command::Server(args) => lab::server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),

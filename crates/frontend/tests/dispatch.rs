@@ -14,7 +14,7 @@ use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Claim, Config, Policy, Ring, ServerInfo};
 use tailcut_core::protocol::{Job, JobId, Load, Tag, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Role};
-use tailcut_frontend::dispatch::{Dispatcher, Prediction, Refusal, Request, Tracking};
+use tailcut_frontend::dispatch::{Dispatcher, Miss, Prediction, Refusal, Request, Tracking};
 use tailcut_wire::{Link, LinkError};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -148,7 +148,7 @@ impl Frontend {
         &self,
         pixel: u8,
         timeout: Duration,
-    ) -> impl Future<Output = Result<Prediction, Refusal>> + use<> {
+    ) -> impl Future<Output = Result<Prediction, Miss>> + use<> {
         self.dispatcher.submit(self.request(pixel, timeout))
     }
 
@@ -158,6 +158,7 @@ impl Frontend {
             bundle: Arc::clone(&self.bundle),
             input: Input::new(data, Some("album".into()), pixel.into()),
             deadline: Instant::now() + timeout,
+            delay: None,
             tenant: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
@@ -169,7 +170,7 @@ impl Frontend {
     }
 }
 
-fn is_exact(response: &Result<Prediction, Refusal>, pixel: u8) -> bool {
+fn is_exact(response: &Result<Prediction, Miss>, pixel: u8) -> bool {
     response.as_ref().is_ok_and(|prediction| {
         prediction.reconstructed.is_none() && *prediction.scores == [f32::from(pixel); 10]
     })
@@ -189,7 +190,7 @@ async fn a_server_that_sends_garbage_is_lost_and_its_query_refused() {
         let servers = [Fake::start(conduct)];
         let frontend = Frontend::start(Policy::Plain, &servers, None).await;
         let response = frontend.ask(1, PATIENCE).await;
-        assert_eq!(response.unwrap_err(), Refusal::Unavailable, "{conduct:?}");
+        assert_eq!(response.unwrap_err().refusal, Refusal::Unavailable, "{conduct:?}");
         until(async || servers[0].seen.cut_off.load(SeqCst)).await;
     }
 }

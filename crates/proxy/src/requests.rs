@@ -10,6 +10,7 @@ use hyper::header::{CONTENT_ENCODING, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use tailcut_core::client::{Reply, Stats};
+use tailcut_core::frontend::Cause;
 use tailcut_observe::{metrics, web};
 use tailcut_transport::body::{self, Encoding};
 use tailcut_transport::error::{Error, Reason};
@@ -143,7 +144,7 @@ impl Proxy {
     ) -> Result<Response, Error> {
         let timeout = self.timeout(protocol, head, &body).await;
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
-            return Err(Error::shed("proxy"));
+            return Err(Error::shed("proxy").because(Cause::Client));
         }
         let request = payload::Request { head: RequestHead::new(protocol, head), body };
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();

@@ -9,6 +9,7 @@ use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::header::HeaderValue;
+use tailcut_core::frontend::Cause;
 
 use crate::error::{Error, Reason};
 use crate::memory::{Lease, SMALL_BYTES};
@@ -53,6 +54,7 @@ async fn collect(
     while let Some(frame) = body.frame().await.map(Result::ok) {
         let frame = frame.ok_or_else(|| {
             Error::bad_input("the body was cut short; send as many bytes as you declared")
+                .because(Cause::Client)
         })?;
         let Ok(chunk) = frame.into_data() else { continue };
         on_chunk();

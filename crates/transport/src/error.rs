@@ -1,7 +1,7 @@
 //! Every way in which a request can fail, and how each transport says so.
 
 use hyper::StatusCode;
-use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::{Cause, Miss, Refusal};
 use tonic::Code;
 
 /// The reason leads the text too, because some clients show their callers nothing else.
@@ -9,6 +9,8 @@ use tonic::Code;
 #[error("{}: {message}", reason.word())]
 pub struct Error {
     pub reason: Reason,
+    /// What the operator is told, if the request was for an inference.
+    pub cause: Cause,
     /// What was wrong, and the fix.
     pub message: String,
 }
@@ -16,9 +18,6 @@ pub struct Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
     Refused(Refusal),
-    /// Refused for a photo's decoding: `Deadline` if the photo itself takes too long, and
-    /// `Overloaded` if others were ahead of it. Clients see the same words as for any refusal.
-    Undecoded(Refusal),
     Unauthenticated,
     BadInput,
     TooLarge,
@@ -37,7 +36,7 @@ impl Reason {
     /// The word that programs read.
     pub fn word(self) -> &'static str {
         match self {
-            Self::Refused(refusal) | Self::Undecoded(refusal) => refusal.reason(),
+            Self::Refused(refusal) => refusal.reason(),
             Self::Unauthenticated => "unauthenticated",
             Self::BadInput => "bad_input",
             Self::TooLarge => "too_large",
@@ -65,7 +64,6 @@ impl Reason {
             Self::Refused(Refusal::ModelFailed) => {
                 (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition)
             }
-            Self::Undecoded(refusal) => Self::Refused(refusal).statuses(),
             Self::Unauthenticated => (Http::UNAUTHORIZED, Code::Unauthenticated),
             Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
             // Not `ResourceExhausted`, which would invite a retry that cannot succeed.
@@ -83,7 +81,18 @@ impl Reason {
 
 impl Error {
     pub fn new(reason: Reason, message: impl Into<String>) -> Self {
-        Self { reason, message: message.into() }
+        let cause = match reason {
+            Reason::Refused(Refusal::Overloaded) => Cause::Socket,
+            Reason::Refused(_) => Cause::OwnPause,
+            Reason::Stalled | Reason::Gone | Reason::Unauthenticated => Cause::Client,
+            _ => Cause::Input,
+        };
+        Self { reason, cause, message: message.into() }
+    }
+
+    /// A refusal is put down to this process, unless it is given another cause.
+    pub fn because(self, cause: Cause) -> Self {
+        Self { cause, ..self }
     }
 
     pub fn bad_input(message: impl Into<String>) -> Self {
@@ -116,12 +125,13 @@ impl Error {
 
     /// The body of an HTTP error response.
     pub fn to_json(&self) -> String {
-        serde_json::json!({ "error": self.to_string(), "reason": self.reason.word() }).to_string()
+        let (error, reason, cause) = (self.to_string(), self.reason.word(), self.cause.name());
+        serde_json::json!({ "error": error, "reason": reason, "cause": cause }).to_string()
     }
 }
 
-impl From<Refusal> for Error {
-    fn from(refusal: Refusal) -> Self {
-        Self::new(Reason::Refused(refusal), refusal.to_string())
+impl From<Miss> for Error {
+    fn from(Miss { refusal, cause }: Miss) -> Self {
+        Self::new(Reason::Refused(refusal), refusal.to_string()).because(cause)
     }
 }

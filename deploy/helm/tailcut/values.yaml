@@ -70,6 +70,15 @@ server:
 
 frontend:
   replicas: 3
+  # Takes the place of `replicas`, and needs an adapter, as the servers' does.
+  autoscaling:
+    enabled: false
+    minReplicas: 3
+    maxReplicas: 50
+    # How busy the traffic may keep the frontends. Beyond a half, bursts begin to queue.
+    load: 0.5
+    # What the adapter calls the rate of tailcut_frontend_demand_seconds_total.
+    metric: tailcut_frontend_demand
   deadlineMs: 60
   spare: 0.25
   # How long a frontend goes on answering after it is told to stop. It must be longer than your

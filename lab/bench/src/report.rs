@@ -27,8 +27,6 @@ pub struct Report {
     pub proxy_cpu_us: f64,
     pub proxy_rss_mb: f64,
     pub generator_lag_p999_ms: f64,
-    /// Those of the missed queries whose own client was paused while they waited.
-    pub missed_in_client_pauses: u64,
     /// For each rollout that finished, the time from its order to its end.
     pub rollout_s: Vec<f64>,
     pub crashes: Vec<String>,
@@ -97,7 +95,6 @@ impl Report {
             generator_lag_p999_ms: verdict.generator_lag.quantile_ms(0.999).unwrap_or(0.0),
             proxy_cpu_us: per_query_us(usage.proxy_cpu),
             proxy_rss_mb: usage.proxy_rss_kib as f64 / 1024.0,
-            missed_in_client_pauses: verdict.missed_in_client_pauses,
             rollout_s,
             crashes: records.iter().flat_map(|record| record.crashes.clone()).collect(),
             hosts: records
@@ -126,7 +123,6 @@ impl Report {
             ("time to be ready", format!("{:.1} s", most(|host| host.ready_s))),
             ("busiest machine", format!("{:.0}%", most(|host| host.busy) * 100.0)),
             ("generator lag, p99.9", format!("{:.2} ms", self.generator_lag_p999_ms)),
-            ("missed in clients' pauses", self.missed_in_client_pauses.to_string()),
         ]);
         if self.proxy_rss_mb > 0.0 {
             rows.push(("proxy CPU per query", format!("{:.0} us", self.proxy_cpu_us)));

@@ -73,6 +73,8 @@ struct Run {
     audit: Vec<Value>,
     more: Vec<Entry<'static>>,
     faults: Vec<FaultEvent>,
+    /// Of the client, before it sends.
+    pause: Duration,
 }
 
 impl Run {
@@ -93,13 +95,18 @@ impl Run {
         let mut replies: Vec<_> = (0..9).map(exact).collect();
         replies[0].marks = Response { kind: Some("reconstructed"), group: Some("a"), ..marks };
         replies[0].scores = decode(1, [1, 2, 3].map(|query| direct(1, query))).to_vec();
-        replies[8].marks =
-            Response { status: 429, reason: Some("overloaded"), ..Response::default() };
+        replies[8].marks = Response {
+            status: 429,
+            reason: Some("overloaded"),
+            cause: Some("no_room"),
+            ..Response::default()
+        };
         Self {
             replies,
             audit: vec![audit_line("a", [0, 1, 2, 3])],
             more: Vec::new(),
             faults: Vec::new(),
+            pause: Duration::ZERO,
         }
     }
 
@@ -109,7 +116,7 @@ impl Run {
             log.push(Entry::Sent {
                 query: id(query),
                 due: DUE,
-                at: DUE,
+                at: DUE + self.pause,
                 image: query as u32,
                 frontend: Some(0),
             });
@@ -151,6 +158,20 @@ fn a_sound_run_passes_and_lateness_is_only_counted() {
         (counts.offered, counts.exact, counts.reconstructed, counts.refused, counts.late),
         (9, 6, 1, 1, 1)
     );
+}
+
+#[test]
+fn a_miss_has_its_frontends_cause_unless_its_client_was_paused() {
+    let missed_by = |pause_ms| {
+        let verdict = expect(&[], |run| {
+            run.replies[5].after = Duration::from_millis(61);
+            run.pause = Duration::from_millis(pause_ms);
+        });
+        Vec::from_iter(verdict.tally.summary(Default::default(), 5).missed_by)
+    };
+    assert_eq!(missed_by(0), [("no_room", 1), ("socket", 1)]);
+    assert_eq!(missed_by(5), [("client", 1), ("no_room", 1)]);
+    assert_eq!(missed_by(20), [("client", 2)]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tailcut_core::frontend::{Answer, Miss, Refusal};
+use tailcut_core::frontend::{Answer, Cause, Miss, Refusal};
 use tailcut_workload::{Arrivals, Ending, Tally, Workload};
 
 use crate::frontends::Accepted;
@@ -90,9 +90,10 @@ impl World<'_> {
             self.violation(frontend, "responded after the deadline");
         }
         let refusal = outcome.as_ref().err().map(|miss| miss.refusal);
-        if let (Err(miss), true) = (&outcome, self.clients.tally.measures(request.due)) {
-            *self.counters.refused_by.entry(miss.cause.name()).or_default() += 1;
-        }
+        let cause = match &outcome {
+            Err(miss) if !excused && !cut => miss.cause,
+            _ => Cause::OwnPause,
+        };
         if refusal == Some(Refusal::Quarantined) && image_of(input) != poison::IMAGE {
             self.counters.last_wrongly_quarantined = Some(self.elapsed());
         }
@@ -116,13 +117,13 @@ impl World<'_> {
             Ending::Reconstructed { good: size.agreement.into() }
         });
         match proxy_call {
-            Some(proxy_call) => self.respond_to_proxy(&proxy_call, ending, refusal),
-            None => self.record(&request, if cut { Ending::Unanswered } else { ending }),
+            Some(proxy_call) => self.respond_to_proxy(&proxy_call, (ending, cause), refusal),
+            None => self.record(&request, if cut { Ending::Unanswered } else { ending }, cause),
         }
     }
 
-    pub fn record(&mut self, request: &Request, ending: Ending) {
-        self.clients.tally.record(request.home, request.due, self.latency(request), ending);
+    pub fn record(&mut self, request: &Request, ending: Ending, cause: Cause) {
+        self.clients.tally.record(request.home, request.due, self.latency(request), ending, cause);
     }
 
     /// Accounts for the queries that are still open when the run ends.
@@ -137,7 +138,7 @@ impl World<'_> {
                     self.violation(frontend, "dropped a query");
                 }
                 if proxy_call.is_none() {
-                    self.record(&request, Ending::Unanswered);
+                    self.record(&request, Ending::Unanswered, Cause::OwnPause);
                 }
             }
             if self.proxies.get(frontend).is_some_and(|proxy| !proxy.core.is_idle()) {
@@ -145,7 +146,7 @@ impl World<'_> {
             }
             for event in backlog {
                 if let Event::Request { request, .. } = event {
-                    self.record(&request, Ending::Unanswered);
+                    self.record(&request, Ending::Unanswered, Cause::OwnPause);
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use tailcut_core::Time;
-use tailcut_core::frontend::{Action, Config, Event, Frontend, LinkId, Query, Suspect};
+use tailcut_core::frontend::{Action, Cause, Config, Event, Frontend, LinkId, Query, Suspect};
 use tailcut_core::protocol::{Job, ToServer};
 use tailcut_workload::{Ending, Node};
 
@@ -60,13 +60,13 @@ impl World<'_> {
         self.close_channels_of(index);
         let accepted = std::mem::take(&mut self.frontends[index].accepted);
         for lost in accepted.into_values().filter(|accepted| accepted.proxy_call.is_none()) {
-            self.record(&lost.request, Ending::Broken);
+            self.record(&lost.request, Ending::Broken, Cause::OwnPause);
         }
     }
 
     pub fn take_request(&mut self, index: usize, request: Request) -> Option<Node> {
         if self.frontends[index].core.is_none() {
-            self.record(&request, Ending::Broken);
+            self.record(&request, Ending::Broken, Cause::OwnPause);
             return None;
         }
         self.submit(index, request, None)

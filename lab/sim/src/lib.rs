@@ -18,7 +18,6 @@ mod servers;
 mod symbols;
 mod world;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use poison::{Harm, Poison};
@@ -59,8 +58,6 @@ pub struct Report {
     pub health_messages: f64,
     /// Jobs sent, and so copies of an input on the network, per query offered.
     pub jobs: f64,
-    /// What the frontends gave as the causes of their refusals.
-    pub refused_by: BTreeMap<&'static str, u64>,
     /// All messages between frontends and servers, per query offered.
     pub messages: f64,
     /// With tailcut's client: its pings, and the calls that it sent again with a receipt and

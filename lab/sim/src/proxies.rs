@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tailcut_core::client::{
     self, Action, CallId, Client, Config, FromClient, FromFrontend, Payload,
 };
-use tailcut_core::frontend::{Claim, LinkId, Refusal, ServerId};
+use tailcut_core::frontend::{Cause, Claim, LinkId, Refusal, ServerId};
 use tailcut_core::protocol::Tag;
 use tailcut_core::{PeerClock, Point, Time};
 use tailcut_workload::{Ending, Node};
@@ -23,7 +23,7 @@ impl Payload for Symbolic {
     type Caller = Request;
     type Request = Request;
     type Receipt = Receipt;
-    type Response = Ending;
+    type Response = (Ending, Cause);
 }
 
 #[derive(Clone)]
@@ -128,12 +128,13 @@ impl World<'_> {
                     }
                 }
                 Action::Respond { caller, outcome } => {
-                    let ending = outcome.map_or(Ending::Refused, |reply| reply.response);
+                    let (ending, cause) =
+                        outcome.map_or((Ending::Refused, Cause::OwnPause), |reply| reply.response);
                     // Unless the frontend that knows the deadline is alive, the proxy must keep it.
                     if self.now - (START + caller.due) > self.workload.deadline() * 2 {
                         self.violation(caller.home, "has a proxy that let the deadline pass");
                     }
-                    self.record(&caller, ending);
+                    self.record(&caller, ending, cause);
                 }
             }
         }
@@ -218,7 +219,12 @@ impl World<'_> {
         );
     }
 
-    pub fn respond_to_proxy(&mut self, to: &ProxyCall, response: Ending, refusal: Option<Refusal>) {
+    pub fn respond_to_proxy(
+        &mut self,
+        to: &ProxyCall,
+        response: (Ending, Cause),
+        refusal: Option<Refusal>,
+    ) {
         let message = FromFrontend::Response { id: to.id, response, refusal };
         self.relay(to.channel, Relayed::ToProxy(message));
     }

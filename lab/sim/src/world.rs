@@ -1,6 +1,5 @@
 //! The simulated cluster, and the loop that moves it through time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,7 +66,6 @@ pub struct Counters {
     pub heartbeats: u64,
     pub messages: u64,
     pub jobs: u64,
-    pub refused_by: BTreeMap<&'static str, u64>,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
 }
@@ -232,7 +230,6 @@ impl<'a> World<'a> {
             health_messages: summary.counts.per_query(self.counters.heartbeats as f64),
             messages: summary.counts.per_query(self.counters.messages as f64),
             jobs: summary.counts.per_query(self.counters.jobs as f64),
-            refused_by: self.counters.refused_by,
             poisonings: self.counters.poisonings,
             last_wrongly_quarantined: self.counters.last_wrongly_quarantined,
             most_frontend_links: self.counters.most_frontend_links,

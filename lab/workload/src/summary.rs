@@ -1,8 +1,10 @@
 //! The result of a run, as JSON (through serde) and as a table.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
+use tailcut_core::frontend::Cause;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {
@@ -43,6 +45,10 @@ pub struct Summary {
     pub counts: Counts,
     pub violations: u64,
     pub missed: f64,
+    /// Every missed query, under the name of its cause.
+    pub missed_by: BTreeMap<&'static str, u64>,
+    /// The share of queries that got a reconstruction.
+    pub rebuilt: f64,
     pub good: f64,
     pub worst_second_missed: f64,
     pub worst_frontend_missed: f64,
@@ -70,9 +76,10 @@ impl Summary {
         let ms = |latency: Option<f64>, none: &str| {
             latency.map_or(none.into(), |ms| format!("{ms:.1} ms"))
         };
-        vec![
+        let mut rows = vec![
             ("missed", percent(self.missed)),
             ("good", percent(self.good)),
+            ("rebuilt", percent(self.rebuilt)),
             ("violations", self.violations.to_string()),
             ("p50", ms(self.p50_ms, "missed")),
             ("p99", ms(self.p99_ms, "missed")),
@@ -90,7 +97,10 @@ impl Summary {
             ("cost per query", format!("{:.3}", self.cost)),
             ("servers", self.servers.to_string()),
             ("rollouts finished", self.rollouts_finished.to_string()),
-        ]
+        ];
+        let count = |cause: Cause| self.missed_by.get(cause.name()).map(u64::to_string);
+        rows.splice(3..3, Cause::ALL.map(|it| (it.name(), count(it).unwrap_or_default())));
+        rows
     }
 }
 
@@ -100,7 +110,7 @@ impl fmt::Display for Summary {
     }
 }
 
-/// Lays out runs with the same rows side by side, each under its title.
+/// Lays out runs with the same rows side by side, each under its title. Empty rows are left out.
 pub fn table(columns: &[(&str, Vec<Row>)]) -> String {
     let mut text = String::new();
     let mut line = |label: &str, cells: Vec<&str>| {
@@ -111,7 +121,12 @@ pub fn table(columns: &[(&str, Vec<Row>)]) -> String {
         line("", columns.iter().map(|(title, _)| *title).collect());
     }
     for (index, (label, _)) in columns.first().into_iter().flat_map(|(_, rows)| rows).enumerate() {
-        line(label, columns.iter().map(|(_, rows)| rows[index].1.as_str()).collect());
+        let cells = Vec::from_iter(columns.iter().map(|(_, rows)| rows[index].1.as_str()));
+        match Cause::named(label) {
+            _ if cells.iter().all(|cell| cell.is_empty()) => {}
+            Some(_) => line(&format!("missed by {label}"), cells),
+            None => line(label, cells),
+        }
     }
     text
 }

@@ -1,7 +1,10 @@
 //! Counts how queries ended, by the rules under "What is counted" in `workloads/README.md`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
+
+use tailcut_core::frontend::Cause;
 
 use crate::{Counts, Histogram, Spent, Summary, Workload};
 
@@ -28,6 +31,7 @@ pub struct Tally {
     seconds: Vec<Counts>,
     frontends: Vec<Counts>,
     good: f64,
+    missed_by: BTreeMap<&'static str, u64>,
     answers: Histogram,
     refusals: Histogram,
 }
@@ -40,6 +44,7 @@ impl Tally {
             seconds: vec![Counts::default(); workload.duration_s.ceil() as usize],
             frontends: vec![Counts::default(); workload.fleet.frontends],
             good: 0.0,
+            missed_by: BTreeMap::new(),
             answers: Histogram::default(),
             refusals: Histogram::default(),
         }
@@ -50,8 +55,16 @@ impl Tally {
         self.measured.contains(&moment)
     }
 
-    /// Counts one query, unless it was due in the warm-up. `latency` runs from `due`.
-    pub fn record(&mut self, frontend: usize, due: Duration, latency: Duration, ending: Ending) {
+    /// Counts one query, unless it was due in the warm-up. `latency` runs from `due`, and `cause` is
+    /// what to blame if it was missed.
+    pub fn record(
+        &mut self,
+        frontend: usize,
+        due: Duration,
+        latency: Duration,
+        ending: Ending,
+        cause: Cause,
+    ) {
         if !self.measures(due) {
             return;
         }
@@ -71,6 +84,9 @@ impl Tally {
                 self.answers.record(latency);
             }
         }
+        if one.answered() == 0 {
+            *self.missed_by.entry(cause.name()).or_default() += 1;
+        }
         self.seconds[(due - self.measured.start).as_secs() as usize].add(&one);
         self.frontends[frontend].add(&one);
     }
@@ -80,6 +96,9 @@ impl Tally {
         let ours = self.seconds.iter_mut().chain(&mut self.frontends);
         for (ours, theirs) in ours.zip(other.seconds.iter().chain(&other.frontends)) {
             ours.add(theirs);
+        }
+        for (cause, count) in &other.missed_by {
+            *self.missed_by.entry(cause).or_default() += count;
         }
         self.good += other.good;
         self.answers.merge(&other.answers);
@@ -109,6 +128,8 @@ impl Tally {
             counts,
             violations: 0,
             missed: counts.missed(),
+            missed_by: self.missed_by.clone(),
+            rebuilt: counts.per_query(counts.reconstructed as f64),
             good: counts.per_query(self.good),
             worst_second_missed: worst(&self.seconds),
             worst_frontend_missed: worst(&self.frontends),

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use tailcut_core::frontend::Cause;
 use tailcut_workload::{Change, Ending, Job, ModelClock, Node, Spent, Tally, Workload};
 
 const BASE: &str = "duration_s = 100\nwarmup_s = 10\ndeadline_ms = 60
@@ -212,13 +213,15 @@ fn a_missed_query_is_infinitely_slow() {
     let workload = workload("");
     let (ms, second) = (Duration::from_millis, Duration::from_secs);
     let (mut tally, mut other) = (Tally::new(&workload), Tally::new(&workload));
-    tally.record(0, second(9), ms(1), Ending::Broken);
-    (0..995).for_each(|_| tally.record(0, second(10), ms(2), Ending::Exact { good: 1.0 }));
-    other.record(1, second(11), ms(60), Ending::Reconstructed { good: 0.0 });
-    other.record(1, second(11), ms(61), Ending::Exact { good: 1.0 });
-    other.record(1, second(11), ms(61), Ending::Refused);
-    other.record(1, second(11), ms(1), Ending::Refused);
-    other.record(1, second(12), ms(1), Ending::Broken);
+    tally.record(0, second(9), ms(1), Ending::Broken, Cause::Socket);
+    (0..995).for_each(|_| {
+        tally.record(0, second(10), ms(2), Ending::Exact { good: 1.0 }, Cause::Socket)
+    });
+    other.record(1, second(11), ms(60), Ending::Reconstructed { good: 0.0 }, Cause::Socket);
+    other.record(1, second(11), ms(61), Ending::Exact { good: 1.0 }, Cause::Socket);
+    other.record(1, second(11), ms(61), Ending::Refused, Cause::NoRoom);
+    other.record(1, second(11), ms(1), Ending::Refused, Cause::NoRoom);
+    other.record(1, second(12), ms(1), Ending::Broken, Cause::Socket);
     tally.merge(&other);
 
     let spent = Spent { query_runs: 1000, query_ns: 32_000, parity_runs: 250, parity_ns: 2_000 };
@@ -229,7 +232,8 @@ fn a_missed_query_is_infinitely_slow() {
         "violations": 0, "missed": 0.004, "good": 0.995, "worst_second_missed": 1.0,
         "worst_frontend_missed": 0.8, "p50_ms": 2.0, "p99_ms": 2.0, "p999_ms": null,
         "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "cost": 1.0625,
-        "servers": 10, "rollouts_finished": 0,
+        "servers": 10, "rollouts_finished": 0, "rebuilt": 0.001,
+        "missed_by": { "socket": 2, "no_room": 2 },
     });
     assert_eq!(summary, expected);
 }

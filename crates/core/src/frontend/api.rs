@@ -122,9 +122,15 @@ pub struct Miss {
     pub cause: Cause,
 }
 
-/// Where a missed query's time went, as far as the core can see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Where a missed query's time went, in the order of its path. The first three are the edge's to find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
+    /// Its client sent it slowly, hung up, or was over its share.
+    Client,
+    /// It waited to be read, or the frontend had no room to read it.
+    Socket,
+    /// It was being decoded, or waited to be.
+    Decoding,
     /// No server could have started it in time.
     NoRoom,
     /// It waited for a lane, and then had too little time left.
@@ -133,16 +139,31 @@ pub enum Cause {
     SlowModel,
     /// Its server fell silent or was lost, or there was none.
     StalledServer,
-    /// This frontend was not running.
+    /// Its frontend was not running.
     OwnPause,
-    /// The model fails on it, or it is in quarantine.
+    /// It is malformed, the model fails on it, or it is in quarantine.
     Input,
 }
 
 impl Cause {
+    pub const ALL: [Self; 9] = [
+        Self::Client,
+        Self::Socket,
+        Self::Decoding,
+        Self::NoRoom,
+        Self::ServerQueue,
+        Self::SlowModel,
+        Self::StalledServer,
+        Self::OwnPause,
+        Self::Input,
+    ];
+
     /// The word that programs read.
     pub fn name(self) -> &'static str {
         match self {
+            Self::Client => "client",
+            Self::Socket => "socket",
+            Self::Decoding => "decoding",
             Self::NoRoom => "no_room",
             Self::ServerQueue => "server_queue",
             Self::SlowModel => "slow_model",
@@ -150,6 +171,10 @@ impl Cause {
             Self::OwnPause => "frontend_pause",
             Self::Input => "input",
         }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|cause| cause.name() == name)
     }
 }
 
@@ -172,8 +197,9 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    pub const ALL: [Self; 5] =
-        [Self::Overloaded, Self::Unavailable, Self::Deadline, Self::ModelFailed, Self::Quarantined];
+    pub fn because(self, cause: Cause) -> Miss {
+        Miss { refusal: self, cause }
+    }
 
     /// The word that programs read.
     pub fn reason(self) -> &'static str {

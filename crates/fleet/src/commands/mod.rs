@@ -3,7 +3,6 @@
 pub mod configure;
 pub mod deploy;
 pub mod rollout;
-pub mod status;
 pub mod undeploy;
 
 use std::time::{Duration, Instant};

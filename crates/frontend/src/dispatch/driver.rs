@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Admitted, Answer, Config, Event, Frontend, LinkId, Query, Refusal, Ring, ServerId,
+    Action, Admitted, Answer, Cause, Config, Event, Frontend, LinkId, Miss, Query, Ring, ServerId,
     Shares, Suspect,
 };
 use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer};
@@ -24,7 +24,7 @@ use super::audit::{Audit, Written};
 use super::encoder::Encoder;
 use super::report::Reporter;
 use super::tracer::{Ticket, Tracer};
-use super::{Prediction, Reconstructed};
+use super::{Delay, Prediction, Reconstructed};
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
 const COMMANDS_PER_TURN: usize = 128;
@@ -48,13 +48,14 @@ pub enum Command {
 }
 
 /// A query's outcome, and the line of the audit log that it must wait for.
-pub type Response = (Result<Prediction, Refusal>, Option<Written>);
+pub type Response = (Result<Prediction, Miss>, Option<Written>);
 
 /// The right to answer one query.
 pub struct Client {
     pub reply: oneshot::Sender<Response>,
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
+    pub delay: Option<Delay>,
     pub counted: Option<Admitted>,
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
@@ -184,7 +185,9 @@ impl Driver {
         let outlook = || (self.core.room(bundle, now), done_at());
         match self.shares.admit(query.tenant, opens_batch, outlook, now) {
             Ok(counted) => query.client.counted = counted,
-            Err(refusal) => return drop(query.client.reply.send((Err(refusal), None))),
+            Err(refusal) => {
+                return drop(query.client.reply.send((Err(refusal.because(Cause::Client)), None)));
+            }
         }
         if let Some(tracer) = &mut self.tracer {
             tracer.admitted(&mut query.client.ticket, now);
@@ -311,7 +314,9 @@ impl Driver {
                 Action::Respond { client, outcome } => {
                     let made = outcome.as_ref().ok().and_then(|it| it.reconstruction.as_ref());
                     let written = made.and_then(|made| self.audit.record(&client.bundle, made));
-                    let response = outcome.map(|it| self.prediction(it)).map_err(|it| it.refusal);
+                    let response = outcome
+                        .map(|it| self.prediction(it))
+                        .map_err(|miss| self.explain(miss, &client));
                     if let Some(tracer) = &mut self.tracer {
                         tracer.answered(client.ticket, &client.bundle, &response, &self.audit, now);
                     }
@@ -320,6 +325,11 @@ impl Driver {
                 }
             }
         }
+    }
+
+    fn explain(&self, miss: Miss, client: &Client) -> Miss {
+        let model = || self.core.service_time(client.bundle.digest()).unwrap_or_default();
+        client.delay.map_or(miss, |delay| delay.explain(miss, model()))
     }
 
     fn prediction(&self, answer: Answer<Bundle>) -> Prediction {

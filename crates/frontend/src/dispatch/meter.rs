@@ -1,18 +1,21 @@
-//! Counts what clients are told. It is fed at the edge and not by the core, because an answer that
-//! the core released in time is still refused if this process was paused before it could leave.
+//! Counts what clients are told. It is fed at the edge and not by the core, because many requests
+//! never reach the core, and an answer that it released in time may still be too late to leave.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
+use tailcut_core::frontend::Cause;
 use tailcut_observe::metrics::{Histogram, Outcomes};
+use tailcut_transport::error::Error;
 
-use super::{Prediction, Refusal};
+use super::demand::Demand;
+use super::{Miss, Prediction};
 
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
 const ERRORS: [&str; 13] = [
@@ -31,15 +34,23 @@ const ERRORS: [&str; 13] = [
     "other",
 ];
 
-/// A few queries may be shed in any hiccup of the machine.
-const WORTH_A_WARNING: u64 = 64;
-
 /// Only a version's first query allocates, and none takes a lock.
 #[derive(Default)]
 pub struct Meter {
     versions: ArcSwap<Vec<Arc<Version>>>,
+    /// Requests that failed before their rows were known, each as one query.
+    unparsed: Counts,
     errors: [AtomicU64; ERRORS.len()],
-    shed: AtomicU64,
+    pub(super) demand: Mutex<Demand>,
+}
+
+/// One request, from its arrival. It is counted once: when it ends, or else when it is dropped,
+/// which is all that happens to a request whose client has gone.
+pub struct Entry {
+    meter: Arc<Meter>,
+    arrived: Instant,
+    rows: OnceLock<(Arc<Version>, usize)>,
+    is_open: AtomicBool,
 }
 
 struct Version {
@@ -54,7 +65,7 @@ struct Version {
 struct Counts {
     exact: AtomicU64,
     reconstructed: AtomicU64,
-    refused: [AtomicU64; Refusal::ALL.len()],
+    refused: [AtomicU64; Cause::ALL.len()],
     latency: [AtomicU64; Histogram::BUCKETS],
     latency_sum_us: AtomicU64,
     /// Whole requests and their time: those with every row answered, and then the rest.
@@ -79,55 +90,89 @@ pub struct Requests {
     pub total_us: u64,
 }
 
-impl Meter {
-    /// Counts the rows of one request, which `took` this long from its arrival.
-    pub fn count(
-        &self,
-        bundle: &Arc<Bundle>,
-        rows: &[Result<Prediction, Refusal>],
-        took: Duration,
-    ) {
-        let digest = bundle.digest();
-        let versions = self.versions.load();
-        let Some(version) = versions.iter().find(|version| version.digest == digest) else {
-            self.add(bundle);
-            return self.count(bundle, rows, took);
-        };
+impl Entry {
+    /// Only a request that `is_inference` can be a miss.
+    pub fn new(meter: &Arc<Meter>, arrived: Instant, is_inference: bool) -> Arc<Self> {
+        let (meter, is_open) = (meter.clone(), is_inference.into());
+        Arc::new(Self { meter, arrived, rows: OnceLock::new(), is_open })
+    }
+
+    pub fn is_for(&self, bundle: &Arc<Bundle>, rows: usize) {
+        self.rows.get_or_init(|| (self.meter.version(bundle), rows));
+    }
+
+    /// Its rows have their outcomes, which `took` this long.
+    pub fn end(&self, rows: &[Result<Prediction, Miss>], took: Duration) {
+        let Some((counts, _)) = self.close() else { return };
         for row in rows {
             let counter = match row {
-                Ok(Prediction { reconstructed: None, .. }) => &version.counts.exact,
-                Ok(_) => &version.counts.reconstructed,
-                Err(refusal) => &version.counts.refused[*refusal as usize],
+                Ok(Prediction { reconstructed: None, .. }) => &counts.exact,
+                Ok(_) => &counts.reconstructed,
+                Err(miss) => &counts.refused[miss.cause as usize],
             };
             counter.fetch_add(1, Relaxed);
         }
-        let (answers, took_us) = (rows.iter().flatten().count() as u64, took.as_micros() as u64);
-        version.counts.latency[Histogram::bucket(took_us)].fetch_add(answers, Relaxed);
-        version.counts.latency_sum_us.fetch_add(answers * took_us, Relaxed);
-
-        let (count, total_us) = &version.counts.requests[usize::from(answers < rows.len() as u64)];
-        count.fetch_add(1, Relaxed);
-        total_us.fetch_add(took_us, Relaxed);
-        let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        version.counts.last_unix_ms.store(unix_ms as u64, Relaxed);
+        let (answers, took_us) = (rows.iter().flatten().count(), took.as_micros() as u64);
+        counts.latency[Histogram::bucket(took_us)].fetch_add(answers as u64, Relaxed);
+        counts.latency_sum_us.fetch_add(answers as u64 * took_us, Relaxed);
+        counts.count_request(answers < rows.len(), took);
     }
 
-    /// Counts the rows of a request that was refused because this frontend is short of CPU.
-    pub fn count_shed(&self, bundle: &Arc<Bundle>, rows: usize, took: Duration) {
-        self.count(bundle, &vec![Err(Refusal::Overloaded); rows], took);
-        let before = self.shed.fetch_add(rows as u64, Relaxed);
-        let queries = before + rows as u64;
-        if queries >= WORTH_A_WARNING && queries.checked_ilog2() > before.checked_ilog2() {
-            tracing::warn!(
-                queries,
-                "this frontend has had to refuse queries for want of CPU; give it a core of its \
-                 own, or spread its clients over more frontends"
-            );
+    pub fn fail(&self, error: &Error) {
+        let index = ERRORS.iter().position(|&known| known == error.reason.word());
+        self.meter.errors[index.unwrap_or(ERRORS.len() - 1)].fetch_add(1, Relaxed);
+        self.miss(error.cause);
+    }
+
+    fn miss(&self, cause: Cause) {
+        let Some((counts, rows)) = self.close() else { return };
+        counts.refused[cause as usize].fetch_add(rows as u64, Relaxed);
+        counts.count_request(true, self.arrived.elapsed());
+    }
+
+    /// Where to count its rows and how many they are, unless that has been done.
+    fn close(&self) -> Option<(&Counts, usize)> {
+        let known = self.rows.get().map(|(version, rows)| (&version.counts, *rows));
+        self.is_open.swap(false, Relaxed).then(|| known.unwrap_or((&self.meter.unparsed, 1)))
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.miss(Cause::Client);
+    }
+}
+
+impl Counts {
+    fn count_request(&self, is_refused: bool, took: Duration) {
+        let (count, total_us) = &self.requests[usize::from(is_refused)];
+        count.fetch_add(1, Relaxed);
+        total_us.fetch_add(took.as_micros() as u64, Relaxed);
+        let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        self.last_unix_ms.store(unix_ms as u64, Relaxed);
+    }
+
+    fn outcomes(&self, model: &str, version: &str) -> Outcomes {
+        let read = |counter: &AtomicU64| counter.load(Relaxed);
+        Outcomes {
+            model: model.into(),
+            version: version.into(),
+            exact: read(&self.exact),
+            reconstructed: read(&self.reconstructed),
+            refused: Cause::ALL
+                .map(|it| (it.name().into(), read(&self.refused[it as usize])))
+                .into(),
+            latency: Histogram {
+                counts: self.latency.each_ref().map(read),
+                sum_us: read(&self.latency_sum_us),
+            },
         }
     }
+}
 
-    pub fn shed(&self) -> u64 {
-        self.shed.load(Relaxed)
+impl Meter {
+    pub fn set_decode_threads(&self, threads: usize) {
+        self.demand.lock().unwrap().decode_threads = threads;
     }
 
     pub fn usage(&self, bundle: &Bundle) -> Usage {
@@ -144,8 +189,11 @@ impl Meter {
         Usage { rows, answered, refused, last_unix_ms: last_unix_ms.load(Relaxed) }
     }
 
-    /// Also forgets the versions that are no longer served, or every rollout would add series.
-    fn add(&self, bundle: &Arc<Bundle>) {
+    /// A new one makes us forget those that are no longer served, or every rollout would add series.
+    fn version(&self, bundle: &Arc<Bundle>) -> Arc<Version> {
+        if let Some(known) = self.versions.load().iter().find(|it| it.digest == bundle.digest()) {
+            return known.clone();
+        }
         let new = Arc::new(Version {
             bundle: Arc::downgrade(bundle),
             digest: bundle.digest(),
@@ -158,12 +206,7 @@ impl Meter {
                 |old: &&Arc<Version>| old.bundle.strong_count() > 0 && old.digest != new.digest;
             Vec::from_iter(known.iter().filter(stays).chain([&new]).cloned())
         });
-    }
-
-    /// Counts a request that got an error response with this reason.
-    pub fn count_error(&self, reason: &str) {
-        let index = ERRORS.iter().position(|&known| known == reason).unwrap_or(ERRORS.len() - 1);
-        self.errors[index].fetch_add(1, Relaxed);
+        new
     }
 
     pub fn errors(&self) -> BTreeMap<String, u64> {
@@ -172,20 +215,8 @@ impl Meter {
     }
 
     pub fn outcomes(&self) -> Vec<Outcomes> {
-        let read = |counter: &AtomicU64| counter.load(Relaxed);
-        let outcomes = |version: &Arc<Version>| Outcomes {
-            model: version.model.clone(),
-            version: version.name.clone(),
-            exact: read(&version.counts.exact),
-            reconstructed: read(&version.counts.reconstructed),
-            refused: Refusal::ALL
-                .map(|why| (why.reason().into(), read(&version.counts.refused[why as usize])))
-                .into(),
-            latency: Histogram {
-                counts: version.counts.latency.each_ref().map(read),
-                sum_us: read(&version.counts.latency_sum_us),
-            },
-        };
-        self.versions.load().iter().map(outcomes).collect()
+        let versions = self.versions.load();
+        let named = versions.iter().map(|it| it.counts.outcomes(&it.model, &it.name));
+        named.chain([self.unparsed.outcomes("", "")]).collect()
     }
 }

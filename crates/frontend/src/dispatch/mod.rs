@@ -4,6 +4,8 @@
 //! through a [`Dispatcher`].
 
 mod audit;
+mod delay;
+mod demand;
 mod driver;
 mod encoder;
 mod meter;
@@ -18,8 +20,10 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
-pub use tailcut_core::frontend::Refusal;
-use tailcut_core::frontend::{Claim, Config, Query, Ring, ServerId, Shares, Suspect, Tenant};
+use tailcut_core::frontend::{
+    Cause, Claim, Config, Query, Ring, ServerId, Shares, Suspect, Tenant,
+};
+pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Output};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -29,8 +33,9 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
 use self::audit::Audit;
+pub use self::delay::Delay;
 use self::driver::{Client, Command, Driver, Response};
-pub use self::meter::{Meter, Requests, Usage};
+pub use self::meter::{Entry, Meter, Requests, Usage};
 use self::tracer::Ticket;
 
 pub struct Request {
@@ -42,6 +47,7 @@ pub struct Request {
     pub tenant: Tenant,
     /// When the client needs the response in hand.
     pub deadline: Instant,
+    pub delay: Option<Delay>,
     pub exact_only: bool,
     pub min_confidence: f32,
     pub most_rebuilt: f32,
@@ -102,13 +108,14 @@ impl Dispatcher {
     pub fn submit(
         &self,
         request: Request,
-    ) -> impl Future<Output = Result<Prediction, Refusal>> + Send + use<> {
+    ) -> impl Future<Output = Result<Prediction, Miss>> + Send + use<> {
         let Request {
             bundle,
             input,
             opens_batch,
             tenant,
             deadline,
+            delay,
             exact_only,
             min_confidence,
             most_rebuilt,
@@ -123,6 +130,7 @@ impl Dispatcher {
                 bundle: Arc::clone(&bundle),
                 ticket: Ticket::new(trace_parent),
                 on_sent,
+                delay,
                 counted: None,
             },
             code: bundle,
@@ -138,7 +146,7 @@ impl Dispatcher {
         let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {
             let (outcome, written) = awaited.response().await?;
-            let prediction = outcome?;
+            let (prediction, too_late) = (outcome?, Refusal::Deadline.because(Cause::OwnPause));
             // Whoever asks for an audit log relies on every reconstruction being in it.
             if let Some(written) = written
                 && !matches!(Box::pin(timeout_at(deadline.into(), written)).await, Ok(Ok(())))
@@ -146,10 +154,10 @@ impl Dispatcher {
                 tracing::warn!(
                     "withheld a reconstruction: the audit log did not take its line in time"
                 );
-                return Err(Refusal::Deadline);
+                return Err(too_late);
             }
             // The core released it in time, but we may have been paused since.
-            if Instant::now() < deadline { Ok(prediction) } else { Err(Refusal::Deadline) }
+            if Instant::now() < deadline { Ok(prediction) } else { Err(too_late) }
         }
     }
 
@@ -182,7 +190,7 @@ impl Dispatcher {
         Some(FrontendSnapshot {
             outcomes: self.meter.outcomes(),
             errors: self.meter.errors(),
-            shed: self.meter.shed(),
+            demand_s: self.meter.demand.lock().unwrap().seconds(),
             ..rest
         })
     }
@@ -220,8 +228,8 @@ struct Awaited {
 }
 
 impl Awaited {
-    async fn response(&mut self) -> Result<Response, Refusal> {
-        (&mut self.response).await.map_err(|_| Refusal::Unavailable)
+    async fn response(&mut self) -> Result<Response, Miss> {
+        (&mut self.response).await.map_err(|_| Refusal::Unavailable.because(Cause::OwnPause))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::json;
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::{JobStatus, LinkId, Refusal, ServerInfo};
+use tailcut_core::frontend::{JobStatus, LinkId, Miss, ServerInfo};
 use tailcut_core::protocol::{DropReason, JobId, Update};
 use tailcut_core::{Role, Time};
 use tailcut_observe::trace::{Exporter, Parent, Span, Trace};
@@ -113,7 +113,7 @@ impl Tracer {
         &mut self,
         ticket: Ticket,
         bundle: &Bundle,
-        response: &Result<Prediction, Refusal>,
+        response: &Result<Prediction, Miss>,
         audit: &Audit,
         now: Time,
     ) {
@@ -147,7 +147,7 @@ impl Tracer {
         });
 
         let (manifest, reason) =
-            (bundle.manifest(), response.as_ref().err().map(|why| why.reason()));
+            (bundle.manifest(), response.as_ref().err().map(|miss| miss.refusal.reason()));
         let attributes = vec![
             ("tailcut.model", json!(manifest.model)),
             ("tailcut.version", json!(manifest.version)),

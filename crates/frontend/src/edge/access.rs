@@ -79,6 +79,7 @@ impl Access {
                     "the model servers are busy, and this tenant's share of them is {share}; \
                      send less, or raise its `--tenant-share`"
                 ))
+                .because(error.cause)
             }
             _ => error,
         }

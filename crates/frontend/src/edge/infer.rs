@@ -1,10 +1,9 @@
 //! Turns a batch into queries, and their outcomes into a reply. All transports come through here.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::{Cause, Miss};
 use tailcut_fleet::Defaults;
 
 use super::batch::Batch;
@@ -28,37 +27,37 @@ impl Edge {
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let Question { bundle, options, selection, .. } = &batch.question;
+        caller.entry.is_for(bundle, batch.rows());
         let lease = reserve(self.memory_of(caller.tenant), bundle.manifest(), batch.rows())?;
         let deadline = self.deadline(bundle, caller.arrived, options.timeout);
         let writing = selection.time_to_write(bundle.manifest(), batch.rows());
         let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
-        self.shed(bundle, batch.rows(), caller, deadline)?;
+        caller.shed(deadline)?;
         if due <= Instant::now() {
-            self.count_late(bundle, batch.rows(), caller);
-            return Err(Error::too_late("read"));
+            // If nothing has held it up, its deadline is too short for any model.
+            let cause = caller.delay(deadline).map_or(Cause::SlowModel, |delay| delay.cause);
+            return Err(Error::too_late("read").because(cause));
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         let rows = self.ask(&batch, caller, due).await;
         self.compare_versions(&batch, &rows, due - caller.arrived);
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
-            self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
+            caller.entry.end(&rows, caller.arrived.elapsed());
             return Reply::new(batch.question, rows, lease).map(write).map_err(explain);
         };
 
-        let (bundle, answered) = (bundle.clone(), rows.clone());
+        let answered = rows.clone();
         let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
         let job = move || Ok(Reply::new(batch.question, answered, lease).map(write));
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
-                self.dispatcher.meter.count(&bundle, &rows, caller.arrived.elapsed());
+                caller.entry.end(&rows, caller.arrived.elapsed());
                 response.map_err(explain)
             }
-            _ => {
-                self.count_late(&bundle, rows.len(), caller);
-                Err(Error::too_late("answered in JSON, which is slower than binary"))
-            }
+            _ => Err(Error::too_late("answered in JSON, which is slower than binary")
+                .because(Cause::Decoding)),
         }
     }
 
@@ -67,9 +66,9 @@ impl Edge {
         batch: &Batch,
         caller: &Caller,
         deadline: Instant,
-    ) -> Vec<Result<Prediction, Refusal>> {
+    ) -> Vec<Result<Prediction, Miss>> {
         let Question { bundle, options, .. } = &batch.question;
-        let defaults = self.defaults(bundle);
+        let (defaults, delay) = (self.defaults(bundle), caller.delay(deadline));
         let submit = |input: Input| {
             self.dispatcher.submit(Request {
                 bundle: bundle.clone(),
@@ -81,6 +80,7 @@ impl Edge {
                 input,
                 tenant: caller.tenant,
                 deadline,
+                delay,
                 exact_only: options.exact_only,
                 min_confidence: options.min_confidence.unwrap_or(defaults.min_confidence),
                 most_rebuilt: defaults.most_rebuilt(),
@@ -94,27 +94,6 @@ impl Edge {
             rows.push(row.await);
         }
         rows
-    }
-
-    /// Refuses a request that was passed over for too long while this frontend was short of CPU.
-    pub(super) fn shed(
-        &self,
-        bundle: &Arc<Bundle>,
-        rows: usize,
-        caller: &Caller,
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        if !caller.turn.is_shed(deadline - caller.arrived) {
-            return Ok(());
-        }
-        self.dispatcher.meter.count_shed(bundle, rows, caller.arrived.elapsed());
-        Err(Error::shed("frontend"))
-    }
-
-    /// Counts rows whose time ran out here, and not among the servers.
-    fn count_late(&self, bundle: &Arc<Bundle>, rows: usize, caller: &Caller) {
-        let rows = vec![Err(Refusal::Deadline); rows];
-        self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
     }
 
     /// When a batch is due that came at `arrived`.

@@ -48,7 +48,8 @@ use hyper::Request;
 use hyper::body::Incoming;
 pub use settings::Settings;
 use tailcut_core::Digest;
-use tailcut_core::frontend::Tenant;
+use tailcut_core::frontend::{Cause, Tenant};
+use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::http::closing;
 use tailcut_transport::memory::Memory;
@@ -58,7 +59,7 @@ use tokio::sync::watch;
 use self::receipt::ProxyCall;
 use self::workers::Workers;
 use crate::catalog::Catalog;
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{Delay, Dispatcher, Entry};
 
 /// What every connection shares.
 struct Edge {
@@ -90,14 +91,39 @@ struct Caller {
     /// The deadline counts from this.
     arrived: Instant,
     uploaded: Instant,
+    read: Instant,
     turn: Turn,
+    entry: Arc<Entry>,
     proxy_call: Option<Arc<ProxyCall>>,
 }
 
 impl Caller {
-    fn new(tenant: Tenant, origin: &Origin, proxy_call: Option<Arc<ProxyCall>>) -> Self {
+    /// For a request that has just been read.
+    fn new(
+        tenant: Tenant,
+        origin: &Origin,
+        entry: &Arc<Entry>,
+        proxy_call: Option<Arc<ProxyCall>>,
+    ) -> Self {
         let Origin { arrived, uploaded, turn, .. } = *origin;
-        Self { tenant, arrived, uploaded, turn, proxy_call }
+        let (read, entry) = (Instant::now(), entry.clone());
+        Self { tenant, arrived, uploaded, read, turn, entry, proxy_call }
+    }
+
+    /// Where its time has gone so far.
+    fn delay(&self, deadline: Instant) -> Option<Delay> {
+        let parts = [
+            (self.uploaded - self.arrived, Cause::Client),
+            (self.read - self.uploaded, Cause::Socket),
+            (self.read.elapsed(), Cause::Decoding),
+        ];
+        Delay::of(parts, deadline - self.arrived)
+    }
+
+    /// Refuses a request that was passed over for too long while this frontend was short of CPU.
+    fn shed(&self, deadline: Instant) -> Result<(), Error> {
+        let is_shed = self.turn.is_shed(deadline - self.arrived);
+        if is_shed { Err(Error::shed("frontend")) } else { Ok(()) }
     }
 
     /// A photo may take longer to upload than the whole deadline, so that does not count.
@@ -107,6 +133,10 @@ impl Caller {
 }
 
 impl Edge {
+    fn entry(&self, origin: &Origin, is_inference: bool) -> Arc<Entry> {
+        Entry::new(&self.dispatcher.meter, origin.arrived, is_inference)
+    }
+
     /// The models as this caller should see them: a request that has been to another frontend keeps
     /// its version, or its output could not be collected.
     fn catalog_for(&self, caller: &Caller) -> Catalog {
@@ -162,6 +192,7 @@ pub async fn serve(
         tls: access.tls(protocol),
     });
     dispatcher.set_shares(&access.shares);
+    dispatcher.meter.set_decode_threads(settings.decode_threads.into());
     let memory = Memory::new(settings.limits.max_buffered_bytes());
     let part = |&(tenant, share): &(Tenant, f32)| {
         (tenant, memory.part(settings.buffered_bytes_for(share)))

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_bundle::{Bundle, PhotoError};
-use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::{Cause, Refusal};
 
 use super::batch::Batch;
 use super::question::Question;
@@ -32,8 +32,9 @@ impl Edge {
         caller: &Caller,
     ) -> Result<Batch, Error> {
         let (bundle, count) = (&question.bundle, files.len());
+        caller.entry.is_for(bundle, count);
         let in_row = move |index: usize, error: PhotoError| match describe(error) {
-            Error { reason, message } if count > 1 => {
+            Error { reason, message, .. } if count > 1 => {
                 Error::new(reason, format!("in row {index}, {message}"))
             }
             error => error,
@@ -48,7 +49,7 @@ impl Edge {
         let decoding = times.iter().copied().fold(shared, Duration::max);
 
         let deadline = self.deadline(bundle, caller.arrived, question.options.timeout);
-        self.shed(bundle, count, caller, deadline)?;
+        caller.shed(deadline)?;
         let (timeout, model) = (deadline - caller.arrived, self.model_time(bundle).await);
         // A model that is too slow by itself is no fault of the photo's. The core will say so.
         let kept = if model + 2 * TIMER_SLACK < timeout { model } else { Duration::ZERO };
@@ -67,25 +68,19 @@ impl Edge {
             let row = self.workers.run_taking(takes, work, caller.tenant, deadline - kept, job);
             self.memory_of(caller.tenant).hold(row.await.map_err(|error| match error.reason {
                 Reason::Refused(Refusal::Deadline) => too_slow(),
-                Reason::Refused(refusal) => Error { reason: Reason::Undecoded(refusal), ..error },
                 _ => error,
             })?)
         };
 
-        let rows = if decoding + kept + TIMER_SLACK > timeout {
-            Err(too_slow())
-        } else if deadline <= Instant::now() + decoding + kept + TIMER_SLACK {
-            Err(Error::too_late("read"))
-        } else {
-            let files = stream::iter(files.into_iter().zip(times).enumerate());
-            files.map(decode).buffered(at_once).try_collect().await
-        };
-        let rows = rows.inspect_err(|error| {
-            if let Reason::Refused(refusal) | Reason::Undecoded(refusal) = error.reason {
-                let rows = vec![Err(refusal); count];
-                self.dispatcher.meter.count(bundle, &rows, caller.arrived.elapsed());
-            }
-        })?;
+        if decoding + kept + TIMER_SLACK > timeout {
+            return Err(too_slow());
+        }
+        if deadline <= Instant::now() + decoding + kept + TIMER_SLACK {
+            let delay = caller.delay(deadline).filter(|delay| delay.took > decoding);
+            return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
+        }
+        let files = stream::iter(files.into_iter().zip(times).enumerate());
+        let rows = files.map(decode).buffered(at_once).try_collect().await?;
         Ok(Batch::of_photos(question, rows))
     }
 
@@ -115,5 +110,5 @@ fn too_slow(decoding: Duration, timeout: Duration, enough: Duration) -> Error {
          `timeout={}` (it is in microseconds)",
         enough.as_micros().next_multiple_of(10_000)
     );
-    Error::new(Reason::Undecoded(Refusal::Deadline), advice)
+    Error::new(Reason::Refused(Refusal::Deadline), advice).because(Cause::Decoding)
 }

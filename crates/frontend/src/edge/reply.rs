@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::Refusal;
+use tailcut_core::frontend::Miss;
 
 use super::question::Question;
 use super::selection::Source;
@@ -13,7 +13,7 @@ use crate::dispatch::{Prediction, Reconstructed};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Lease;
 
-type Row = Result<Prediction, Refusal>;
+type Row = Result<Prediction, Miss>;
 
 pub struct Reply {
     pub bundle: Arc<Bundle>,
@@ -39,15 +39,15 @@ impl Reply {
         let Question { bundle, id, options, selection } = question;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
         match refusals().next() {
-            Some(&refusal) if refusals().count() == rows.len() => return Err(refusal.into()),
-            Some(&refusal) if !options.allow_partial => {
+            Some(&miss) if refusals().count() == rows.len() => return Err(miss.into()),
+            Some(&Miss { refusal, cause }) if !options.allow_partial => {
                 let advice = format!(
                     "{} of {} rows were refused: {refusal}. Set the parameter `allow_partial` \
                      to get the other rows",
                     refusals().count(),
                     rows.len()
                 );
-                return Err(Error::new(Reason::Refused(refusal), advice));
+                return Err(Error::new(Reason::Refused(refusal), advice).because(cause));
             }
             _ => {}
         }
@@ -100,7 +100,10 @@ impl Reply {
             ]);
         }
         if self.rows.iter().any(Result::is_err) {
-            parameters.push(("row_reasons", self.by_row(|row| Some(row.as_ref().err()?.reason()))));
+            parameters.push((
+                "row_reasons",
+                self.by_row(|row| Some(row.as_ref().err()?.refusal.reason())),
+            ));
         }
         parameters
     }

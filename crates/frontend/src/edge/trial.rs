@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
 use tailcut_core::Output;
-use tailcut_core::frontend::{Refusal, Tenant};
+use tailcut_core::frontend::{Miss, Refusal, Tenant};
 use tailcut_fleet::Served;
 use tailcut_fleet::rollout::Trial;
 
@@ -17,7 +17,7 @@ use crate::dispatch::{Prediction, Request};
 /// Nothing is mirrored for this long after a query was refused as overloaded.
 const MIRROR_PAUSE: Duration = Duration::from_secs(1);
 
-type Row = Result<Prediction, Refusal>;
+type Row = Result<Prediction, Miss>;
 
 impl Edge {
     /// Takes note of how a batch ended that was given `allowed` to run. One that pinned a version
@@ -29,7 +29,7 @@ impl Edge {
             return;
         };
         if mirror_share == 0.0 {
-            let refusal = rows.iter().find_map(|row| row.as_ref().err().copied());
+            let refusal = rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal));
             trial.count_request(bundle.digest() == new.digest(), refusal);
         } else if self.has_room_to_mirror(rows) && rand::random_bool(mirror_share.min(1.0)) {
             self.mirror(batch, rows, &new, &trial, Instant::now() + allowed);
@@ -38,7 +38,7 @@ impl Edge {
 
     fn has_room_to_mirror(&self, rows: &[Row]) -> bool {
         let mut overloaded_at = self.overloaded_at.lock().unwrap();
-        if rows.iter().any(|row| matches!(row, Err(Refusal::Overloaded))) {
+        if rows.iter().any(|row| matches!(row, Err(Miss { refusal: Refusal::Overloaded, .. }))) {
             *overloaded_at = Some(Instant::now());
         }
         overloaded_at.is_none_or(|then| then.elapsed() >= MIRROR_PAUSE)
@@ -61,6 +61,7 @@ impl Edge {
                 input,
                 tenant: Tenant::default(),
                 deadline: by,
+                delay: None,
                 exact_only: true,
                 min_confidence: 0.0,
                 most_rebuilt: 0.0,
@@ -71,7 +72,7 @@ impl Edge {
             let (old, served) = (batch.question.bundle.clone(), served.clone());
             let (new, trial) = (new.clone(), trial.clone());
             tokio::spawn(async move {
-                let copy = copy.await;
+                let copy = copy.await.map_err(|miss| miss.refusal);
                 trial.count_mirrored(copy.map(|copy| agree((&old, &served), (&new, &copy.scores))));
             });
         }

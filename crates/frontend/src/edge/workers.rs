@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tailcut_core::frontend::Tenant;
+use tailcut_core::frontend::{Cause, Tenant};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
@@ -76,8 +76,8 @@ impl Workers {
         deadline: Instant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let (end_by, too_late) = (deadline - TIMER_SLACK, || Error::too_late("decoded"));
-        let now = Instant::now();
+        let too_late = || Error::too_late("decoded").because(Cause::Decoding);
+        let (now, end_by) = (Instant::now(), deadline - TIMER_SLACK);
         if end_by < now + takes {
             return Err(too_late());
         }
@@ -98,7 +98,8 @@ impl Workers {
                 return Err(Error::overloaded(
                     "this frontend is busy decoding your other requests; retry later, send less \
                      to decode, or give it more cores and `--decode-threads`",
-                ));
+                )
+                .because(Cause::Decoding));
             }
             Err(_) => timeout_at(end_by.into(), result).await.map_err(|_| too_late())?,
         };

@@ -4,12 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::Serialize;
-use tailcut_core::frontend::Stats;
 
-use crate::metrics::{FrontendSnapshot, Histogram, Outcomes};
-
-/// The nodes that answered, by name.
-pub type Snapshots<S> = BTreeMap<String, S>;
+use crate::metrics::{FrontendSnapshot, Minute, Minutes};
+use crate::status::Rates;
 
 /// A little more than the charts show.
 const KEEP_S: f64 = 65.0;
@@ -21,34 +18,27 @@ const TAIL_SPAN_S: f64 = 5.0;
 pub struct History {
     points: VecDeque<Point>,
     #[serde(skip)]
-    last_heard: Snapshots<FrontendSnapshot>,
+    last_heard: BTreeMap<String, FrontendSnapshot>,
 }
 
-/// Counts are for each second.
 #[derive(Default, Serialize)]
 struct Point {
     unix_s: f64,
-    exact: f64,
-    reconstructed: f64,
-    refused: f64,
-    extra_jobs: f64,
-    /// Queries, by `MODEL/VERSION`.
-    versions: BTreeMap<String, f64>,
+    #[serde(flatten)]
+    rates: Rates,
     /// The 50th, 99th and 99.9th percentiles of answers.
     tail_ms: [Option<f64>; 3],
-    #[serde(skip)]
-    latency: Histogram,
 }
 
 impl History {
-    pub fn add(&mut self, frontends: Snapshots<FrontendSnapshot>) {
+    pub fn add(&mut self, frontends: Minutes<FrontendSnapshot>) {
         let unix_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
         let (mut point, mut is_known) = (Point { unix_s, ..Point::default() }, false);
-        for (name, now) in frontends {
+        for (name, Minute { now, .. }) in frontends {
             // A frontend that has restarted counts from zero again.
             if let Some(before) = self.last_heard.get(&name).filter(|it| it.uptime_s < now.uptime_s)
             {
-                point.add(before, &now);
+                point.rates.add(before, &now);
                 is_known = true;
             }
             self.last_heard.insert(name, now);
@@ -56,9 +46,13 @@ impl History {
         self.points.retain(|old| unix_s - old.unix_s < KEEP_S);
         if is_known {
             let recent = self.points.iter().filter(|old| unix_s - old.unix_s < TAIL_SPAN_S);
-            let mut latency = point.latency.clone();
+            let mut latency = point.rates.latency.clone();
             for old in recent {
-                latency.counts.iter_mut().zip(old.latency.counts).for_each(|(sum, n)| *sum += n);
+                latency
+                    .counts
+                    .iter_mut()
+                    .zip(old.rates.latency.counts)
+                    .for_each(|(sum, n)| *sum += n);
             }
             point.tail_ms = [0.5, 0.99, 0.999].map(|share| latency.quantile_ms(share));
             self.points.push_back(point);
@@ -66,40 +60,15 @@ impl History {
     }
 }
 
-impl Point {
-    fn add(&mut self, before: &FrontendSnapshot, now: &FrontendSnapshot) {
-        let rate =
-            |old: u64, new: u64| new.saturating_sub(old) as f64 / (now.uptime_s - before.uptime_s);
-        let extra = |it: &Stats| it.copies + it.resends + it.groups_by_size.iter().sum::<u64>();
-        self.extra_jobs += rate(extra(&before.stats), extra(&now.stats));
-
-        let nothing = Outcomes::default();
-        for new in &now.outcomes {
-            let is_same =
-                |old: &&Outcomes| (&old.model, &old.version) == (&new.model, &new.version);
-            let old = before.outcomes.iter().find(is_same).unwrap_or(&nothing);
-            let (exact, reconstructed) =
-                (rate(old.exact, new.exact), rate(old.reconstructed, new.reconstructed));
-            let refused = rate(old.refused.values().sum(), new.refused.values().sum());
-            self.exact += exact;
-            self.reconstructed += reconstructed;
-            self.refused += refused;
-            let version = format!("{}/{}", new.model, new.version);
-            *self.versions.entry(version).or_default() += exact + reconstructed + refused;
-            for (bucket, count) in self.latency.counts.iter_mut().enumerate() {
-                *count += new.latency.counts[bucket].saturating_sub(old.latency.counts[bucket]);
-            }
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::metrics::Outcomes;
 
-    fn after(uptime_s: f64, exact: u64) -> FrontendSnapshot {
+    fn after(uptime_s: f64, exact: u64) -> Minute<FrontendSnapshot> {
         let outcomes = vec![Outcomes { exact, ..Outcomes::default() }];
-        FrontendSnapshot { uptime_s, outcomes, ..FrontendSnapshot::default() }
+        let now = FrontendSnapshot { uptime_s, outcomes, ..FrontendSnapshot::default() };
+        Minute { now, ..Minute::default() }
     }
 
     #[test]
@@ -116,6 +85,9 @@ mod tests {
         for look in looks {
             history.add(look.map(|snapshot| ("a".to_owned(), snapshot)).into_iter().collect());
         }
-        assert_eq!(Vec::from_iter(history.points.iter().map(|point| point.exact)), [100.0; 3]);
+        assert_eq!(
+            Vec::from_iter(history.points.iter().map(|point| point.rates.exact)),
+            [100.0; 3]
+        );
     }
 }

@@ -7,8 +7,9 @@ use serde_json::{Value, json};
 use tailcut_core::frontend::Health;
 use tailcut_fleet::{Kind, Member, Status};
 
-use super::history::{History, Snapshots};
-use crate::metrics::{Agreement, FrontendSnapshot, ServerSnapshot};
+use super::history::History;
+use crate::metrics::{Agreement, FrontendSnapshot, Minutes, ServerSnapshot};
+use crate::status::Traffic;
 
 #[derive(Default, Serialize)]
 pub struct View {
@@ -17,7 +18,9 @@ pub struct View {
     warnings: Vec<String>,
     store_error: Option<String>,
     frontends: usize,
-    frontends_answering: usize,
+    traffic: Traffic,
+    causes: Vec<(String, f64, &'static str)>,
+    advice: String,
     deadline_ms: Option<f64>,
     servers: BTreeMap<String, Server>,
     /// For each version, at the frontend where it is worst.
@@ -29,7 +32,7 @@ pub struct View {
     #[serde(skip)]
     pub targets: Vec<Value>,
     #[serde(skip)]
-    last_heard: Snapshots<ServerSnapshot>,
+    last_heard: Minutes<ServerSnapshot>,
 }
 
 #[derive(Default, Serialize)]
@@ -63,15 +66,17 @@ impl View {
 
     pub fn take_snapshots(
         &mut self,
-        frontends: Snapshots<FrontendSnapshot>,
-        servers: Snapshots<ServerSnapshot>,
+        frontends: Minutes<FrontendSnapshot>,
+        servers: Minutes<ServerSnapshot>,
     ) {
-        self.frontends_answering = frontends.len();
-        self.deadline_ms = frontends.values().next().map(|it| it.deadline_ms).or(self.deadline_ms);
+        self.traffic = Traffic::new(&self.members, &frontends, &servers);
+        (self.causes, self.advice) = (self.traffic.causes(), self.traffic.advice(&self.warnings));
+        self.deadline_ms =
+            frontends.values().next().map(|it| it.now.deadline_ms).or(self.deadline_ms);
         self.servers = self.describe_servers(&frontends, &servers);
         self.last_heard = servers;
 
-        self.agreement = frontends.values().flat_map(|it| it.agreement.clone()).collect();
+        self.agreement = frontends.values().flat_map(|it| it.now.agreement.clone()).collect();
         self.agreement.sort_by(|a, b| {
             let version = (&a.model, &a.version).cmp(&(&b.model, &b.version));
             version.then(b.withheld.cmp(&a.withheld)).then(a.live.total_cmp(&b.live))
@@ -82,12 +87,12 @@ impl View {
 
     fn describe_servers(
         &self,
-        frontends: &Snapshots<FrontendSnapshot>,
-        snapshots: &Snapshots<ServerSnapshot>,
+        frontends: &Minutes<FrontendSnapshot>,
+        snapshots: &Minutes<ServerSnapshot>,
     ) -> BTreeMap<String, Server> {
         let mut servers = BTreeMap::<String, Server>::new();
         for Member { name, rack, .. } in self.members.iter().filter(|it| it.kind == Kind::Server) {
-            let (now, before) = (snapshots.get(name), self.last_heard.get(name));
+            let [now, before] = [snapshots, &self.last_heard].map(|all| Some(&all.get(name)?.now));
             let busy = now.zip(before).and_then(|(now, before)| {
                 let ran_s = now.jobs.ran.sum_us.checked_sub(before.jobs.ran.sum_us)? as f64 / 1e6;
                 let lane_s = (now.uptime_s - before.uptime_s) * f64::from(now.lanes);
@@ -98,7 +103,7 @@ impl View {
                 .insert(name.clone(), Server { rack: rack.clone(), health: None, busy, versions });
         }
         // Frontends remember a dead server for longer than the store does.
-        for seen in frontends.values().flat_map(|frontend| &frontend.servers) {
+        for seen in frontends.values().flat_map(|frontend| &frontend.now.servers) {
             let server = servers.entry(seen.name.clone()).or_default();
             (server.rack, server.health) =
                 (seen.rack.clone(), server.health.max(Some(seen.health)));

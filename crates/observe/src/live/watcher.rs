@@ -5,14 +5,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use serde::de::DeserializeOwned;
 use tailcut_fleet::store::Store;
-use tailcut_fleet::{Kind, Member, Status};
+use tailcut_fleet::{Kind, Status};
 use tokio::time::MissedTickBehavior;
 
-use super::history::Snapshots;
 use super::view::View;
+use crate::metrics::ask;
 use crate::web;
 
 pub struct Watcher {
@@ -46,19 +44,11 @@ impl Watcher {
         loop {
             ticks.tick().await;
             let members = view.borrow().members.clone();
-            let (frontends, servers) =
-                tokio::join!(self.ask(&members, Kind::Frontend), self.ask(&members, Kind::Server));
+            let (frontends, servers) = tokio::join!(
+                ask(&self.client, &members, Kind::Frontend),
+                ask(&self.client, &members, Kind::Server)
+            );
             view.borrow_mut().take_snapshots(frontends, servers);
         }
-    }
-
-    async fn ask<S: DeserializeOwned>(&self, members: &[Member], kind: Kind) -> Snapshots<S> {
-        let ask = async |member: &Member| {
-            let url = format!("http://{}/snapshot", member.metrics.as_ref()?);
-            let body = self.client.get(url).send().await.ok()?.bytes().await.ok()?;
-            Some((member.name.clone(), serde_json::from_slice(&body).ok()?))
-        };
-        let asked = members.iter().filter(|member| member.kind == kind).map(ask);
-        join_all(asked).await.into_iter().flatten().collect()
     }
 }

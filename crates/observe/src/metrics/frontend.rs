@@ -20,9 +20,9 @@ pub struct FrontendSnapshot {
     pub stats: Stats,
     pub cut_offs: BTreeMap<String, u64>,
     pub cover: f32,
-    /// Queries refused because the frontend itself was behind.
+    /// The time for which the traffic has filled this frontend.
     #[serde(default)]
-    pub shed: u64,
+    pub demand_s: f64,
     /// On the links to servers.
     #[serde(default)]
     pub bytes_sent: u64,
@@ -32,14 +32,14 @@ pub struct FrontendSnapshot {
     pub servers: Vec<ServerHealth>,
 }
 
-/// What became of one version's queries.
+/// What became of one version's queries. Those that failed before it was known have empty names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outcomes {
     pub model: String,
     pub version: String,
     pub exact: u64,
     pub reconstructed: u64,
-    /// By reason.
+    /// By cause.
     pub refused: BTreeMap<String, u64>,
     /// Of answers only. A quick refusal would flatter it.
     pub latency: Histogram,
@@ -89,8 +89,8 @@ impl FrontendSnapshot {
             let (model, version) = (("model", &**model), ("version", &**version));
             queries.with(&[model, version, ("kind", "exact")], *exact);
             queries.with(&[model, version, ("kind", "reconstructed")], *reconstructed);
-            for (reason, count) in refused {
-                queries.with(&[model, version, ("kind", "refused"), ("reason", reason)], *count);
+            for (cause, count) in refused {
+                queries.with(&[model, version, ("kind", "refused"), ("cause", cause)], *count);
             }
         }
         let mut durations = text.histogram(
@@ -102,13 +102,16 @@ impl FrontendSnapshot {
         }
         let mut errors = text.counter(
             "tailcut_request_errors_total",
-            "Requests that got an error response, whether or not they became queries.",
+            "Requests of any kind that got an error response.",
         );
         for (reason, count) in &self.errors {
             errors.with(&[("reason", reason)], *count);
         }
-        text.counter("tailcut_shed_total", "Queries refused because this frontend was behind.")
-            .with(&[], self.shed);
+        text.counter(
+            "tailcut_frontend_demand_seconds_total",
+            "Time at work, or waiting for CPU. Its summed rate is the frontends that traffic fills.",
+        )
+        .value(self.demand_s);
     }
 
     fn write_groups(&self, text: &mut Text) {

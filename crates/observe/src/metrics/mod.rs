@@ -5,22 +5,32 @@ mod histogram;
 mod server;
 mod text;
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth};
+use futures::future::join_all;
 pub use histogram::Histogram;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 pub use server::{JobCounts, ServerSnapshot};
+use tailcut_fleet::{Kind, Member};
 use tailcut_secure::Exposure;
 pub use text::{CONTENT_TYPE, Text, render};
 use tokio::net::TcpListener;
 
 use crate::web::{self, Request, StatusCode};
 
+/// A node keeps this many snapshots, this far apart, so that one look shows its last minute.
+const KEPT: (usize, Duration) = (12, Duration::from_secs(5));
+
 /// All that a node has counted since it started.
-pub trait Snapshot: serde::Serialize + Send + Sync + Sized + 'static {
+pub trait Snapshot: Serialize + DeserializeOwned + Clone + Default + Send + Sync + 'static {
     fn write(&self, text: &mut Text);
 
     /// What `/ready` says. Frontends have none here: theirs is on the port that clients use.
@@ -37,9 +47,33 @@ pub trait Snapshot: serde::Serialize + Send + Sync + Sized + 'static {
     }
 }
 
+/// What `/snapshot` gives.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Minute<S> {
+    #[serde(flatten)]
+    pub now: S,
+    /// A minute ago, or else at the node's start.
+    #[serde(default)]
+    pub before: S,
+}
+
+/// The nodes that answered, by name.
+pub type Minutes<S> = BTreeMap<String, Minute<S>>;
+
+/// Asks all the nodes of one kind at once.
+pub async fn ask<S: Snapshot>(client: &web::Client, members: &[Member], kind: Kind) -> Minutes<S> {
+    let ask = async |member: &Member| {
+        let url = format!("http://{}/snapshot", member.metrics.as_ref()?);
+        let body = client.get(url).send().await.ok()?.bytes().await.ok()?;
+        Some((member.name.clone(), serde_json::from_slice(&body).ok()?))
+    };
+    let asked = members.iter().filter(|member| member.kind == kind).map(ask);
+    join_all(asked).await.into_iter().flatten().collect()
+}
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct MetricsArgs {
-    /// Where Prometheus and `tailcut watch` read this node's metrics, in plain HTTP. Port 0 picks a
+    /// Where Prometheus, `tailcut status` and `watch` read this node's metrics, in plain HTTP. Port 0 picks a
     /// free one, which the ready line on stdout and `tailcut status --json` name.
     #[arg(long, env = "TAILCUT_METRICS", value_name = "ADDR", default_value = "127.0.0.1:0")]
     metrics: SocketAddr,
@@ -77,6 +111,16 @@ impl MetricsPort {
 
     /// `snapshot` gives `None` once the node has stopped.
     pub async fn serve<S: Snapshot>(self, snapshot: impl AsyncFn() -> Option<S>) -> Infallible {
+        let kept = RefCell::new(VecDeque::from(vec![S::default(); KEPT.0]));
+        let keep = async {
+            loop {
+                tokio::time::sleep(KEPT.1).await;
+                if let Some(now) = snapshot().await {
+                    kept.borrow_mut().pop_front();
+                    kept.borrow_mut().push_back(now);
+                }
+            }
+        };
         let respond = async |request: Request| {
             let as_text = match request.uri().path() {
                 "/metrics" => true,
@@ -88,11 +132,11 @@ impl MetricsPort {
             };
             match snapshot().await {
                 Some(snapshot) if as_text => web::ok(CONTENT_TYPE, snapshot.into_text()),
-                Some(snapshot) => web::json(&snapshot),
+                Some(now) => web::json(&Minute { now, before: kept.borrow()[0].clone() }),
                 None => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"),
             }
         };
-        web::serve(self.listener, respond).await
+        tokio::join!(web::serve(self.listener, respond), keep).0
     }
 }
 

@@ -38,6 +38,7 @@ pub fn describe(error: &Error) -> Response {
     let (_, code) = error.reason.statuses();
     let mut status = tonic::Status::new(code, error.to_string());
     status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
+    status.metadata_mut().insert("cause", MetadataValue::from_static(error.cause.name()));
     status.into_http()
 }
 

@@ -28,7 +28,6 @@ pub struct Verdict {
     pub tally: Tally,
     /// How long after they were due the queries left.
     pub generator_lag: Histogram,
-    pub missed_in_client_pauses: u64,
 }
 
 /// Checks the records of one run, one from each host. `bundles` must include those it served.
@@ -75,17 +74,17 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         rebuilt: Vec::new(),
         queries_move: first.client == Client::Tailcut,
         lost_audit_logs: lost_audit_logs(records, &workload),
-        pauses: Pauses::new(workload.deadline()),
+        pauses: Pauses::default(),
+        deadline: workload.deadline(),
         verdict: Verdict {
             violations: Violations::default(),
             tally: Tally::new(&workload),
             generator_lag: Histogram::default(),
-            missed_in_client_pauses: 0,
         },
     };
     for log in records.iter().flat_map(|record| &record.logs) {
+        checker.pauses = Pauses::of(log)?;
         log.entries().try_for_each(|entry| checker.read(entry?))?;
-        checker.verdict.missed_in_client_pauses += checker.pauses.count_and_reset();
     }
     checker.find_dropped();
     checker.check_groups(
@@ -129,7 +128,9 @@ struct Checker<'a> {
     /// frontend's fault excuses a broken connection.
     queries_move: bool,
     lost_audit_logs: Vec<String>,
+    /// Of the thread whose log is being read.
     pauses: Pauses,
+    deadline: Duration,
     verdict: Verdict,
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tailcut_core::frontend::Cause;
 use tailcut_workload::{Change, Ending, Node};
 
 use super::oracle::{Upload, scores};
@@ -30,7 +31,6 @@ impl<'a> Checker<'a> {
                     ended: frontend.is_none(),
                     version: None,
                 });
-                self.pauses.sent(due, at);
                 if self.verdict.tally.measures(due) {
                     self.verdict.generator_lag.record(at.saturating_sub(due));
                 }
@@ -40,13 +40,15 @@ impl<'a> Checker<'a> {
                         due,
                         Duration::ZERO,
                         Ending::Broken,
+                        Cause::Socket,
                     );
                 }
             }
             Entry::Received { query: id, at, response } => {
                 if let Some(query) = self.end(id)? {
                     let ending = self.judge(id, query, response);
-                    self.count(query, at, ending);
+                    let cause = self.blame(query, at, response);
+                    self.count(query, at, ending, cause);
                 }
             }
             Entry::Broken { query: id, at } => {
@@ -54,7 +56,7 @@ impl<'a> Checker<'a> {
                     if self.queries_move || !self.was_disturbed(query, at) {
                         self.flag(Violation::Disconnected, format_args!("query {id}, at {at:?}"));
                     }
-                    self.count(query, at, Ending::Broken);
+                    self.count(query, at, Ending::Broken, Cause::OwnPause);
                 }
             }
             Entry::Stray { frontend, bytes } => {
@@ -80,7 +82,7 @@ impl<'a> Checker<'a> {
                         Violation::Dropped,
                         format_args!("query {id}, due at {:?}", query.due),
                     );
-                    self.count(query, Duration::MAX, Ending::Unanswered);
+                    self.count(query, Duration::MAX, Ending::Unanswered, Cause::OwnPause);
                 }
             }
         }
@@ -96,17 +98,27 @@ impl<'a> Checker<'a> {
         Ok(Some(*query))
     }
 
-    fn count(&mut self, query: Query, at: Duration, ending: Ending) {
+    fn count(&mut self, query: Query, at: Duration, ending: Ending, cause: Cause) {
         let frontend = query.frontend.expect("only a query that was sent can end later");
-        if self.verdict.tally.measures(query.due) {
-            self.pauses.ended(query.due, at, ending);
-        }
         self.verdict.tally.record(
             frontend as usize,
             query.due,
             at.saturating_sub(query.due),
             ending,
+            cause,
         );
+    }
+
+    /// What to blame if this response is a miss. A refusal says, but no frontend can know that its
+    /// client was paused. An answer was in time when it left, so one that is late was held up by its
+    /// client or on the way.
+    fn blame(&self, query: Query, at: Duration, response: Response) -> Cause {
+        let paused = self.pauses.within(query.due..at);
+        match response.cause.and_then(Cause::named) {
+            Some(cause) if paused < self.deadline / 4 => cause,
+            None if paused.is_zero() => Cause::Socket,
+            _ => Cause::Client,
+        }
     }
 
     /// A response that a client could make nothing of counts as broken.

@@ -123,6 +123,7 @@ struct Body<'a> {
     id: Option<&'a str>,
     model_version: Option<&'a str>,
     reason: Option<&'a str>,
+    cause: Option<&'a str>,
     #[serde(default, borrow)]
     parameters: Marks<'a>,
 }
@@ -149,11 +150,20 @@ pub fn parse(bytes: &[u8]) -> Parsed<'_> {
     let json_length = number("inference-header-content-length").unwrap_or(body_length);
     let Some((json, scores)) = body.split_at_checked(json_length) else { return Parsed::Garbage };
 
-    let Body { id, model_version, reason, parameters: Marks { kind, group } } =
+    let Body { id, model_version, reason, cause, parameters: Marks { kind, group } } =
         serde_json::from_slice(json).unwrap_or_default();
     let status = head.code.unwrap_or_default();
     Parsed::Whole {
-        response: Response { status, id, version: model_version, kind, group, reason, scores },
+        response: Response {
+            status,
+            id,
+            version: model_version,
+            kind,
+            group,
+            reason,
+            cause,
+            scores,
+        },
         length: body_at + body_length,
         closes: header("connection")
             .is_some_and(|header| header.value.eq_ignore_ascii_case(b"close")),

@@ -19,7 +19,7 @@ pub use crate::query_id::QueryId;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
-const MAGIC: &[u8] = b"tailcut record 7\n";
+const MAGIC: &[u8] = b"tailcut record 8\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -181,6 +181,7 @@ pub struct Response<'a> {
     pub kind: Option<&'a str>,
     pub group: Option<&'a str>,
     pub reason: Option<&'a str>,
+    pub cause: Option<&'a str>,
     /// Little-endian FP32.
     pub scores: &'a [u8],
 }

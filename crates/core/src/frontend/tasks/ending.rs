@@ -128,7 +128,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Ends a task, and responds to its client.
-    fn finish(&mut self, id: JobId, outcome: Result<Answer<C>, Miss>, now: Time) {
+    fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
         let task = self.table.remove(&id).expect("only a task that we have can end");
         let version = self.versions.get_or_add(&task.code);
@@ -148,6 +148,9 @@ impl<C: Code, T> Tasks<C, T> {
                 version.budget.crowded_out();
             }
             (Err(_), Role::Model) => {}
+        }
+        if task.waiting.is_some() {
+            version.review(&mut outcome);
         }
         if let Some(group) = task.group().and_then(|group| self.groups.leave(group)) {
             self.group_ended(group, now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tenants::Tenants;
 
-use super::api::Tenant;
+use super::api::{Answer, Cause, Miss, Tenant};
 use super::config::Config;
 use super::groups::{Agreement, Group, Stance};
 use super::plan::{Budget, Latency, Plan, Planner, Rebuilt, Rules, Schedule, Tools, Use};
@@ -18,6 +18,8 @@ use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
 /// One query in this many begins a group of the next size in turn, needed or not. Otherwise a size
 /// that no plan uses would never be timed, and where parity is rare, agreement would go unchecked.
 const TRIAL_EVERY: u64 = 512;
+/// This many overruns in a row are no chance.
+const ALWAYS: u32 = 4;
 
 pub struct Version<C> {
     pub code: Arc<C>,
@@ -28,6 +30,8 @@ pub struct Version<C> {
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
     queries: u64,
+    /// Queries that the model was too slow for, since it last gave an answer.
+    overruns: u32,
 }
 
 /// What a query's plan depends on, besides its version.
@@ -47,6 +51,22 @@ impl<C: Code> Version<C> {
     pub fn allows_parity(&self, tenant: Tenant, now: Time) -> bool {
         let stance = self.tenants.agreement_of(tenant).stance(now);
         !self.code.sizes().is_empty() && stance != Stance::Withhold
+    }
+
+    /// A model that never ends in time also fills the servers, and more of them would not help.
+    pub fn review(&mut self, outcome: &mut Result<Answer<C>, Miss>) {
+        match outcome {
+            Ok(Answer { reconstruction: None, .. }) => self.overruns = 0,
+            Err(Miss { cause: Cause::SlowModel, .. }) => {
+                self.overruns = ALWAYS.min(self.overruns + 1)
+            }
+            Err(Miss { cause: cause @ (Cause::NoRoom | Cause::ServerQueue), .. })
+                if self.overruns == ALWAYS =>
+            {
+                *cause = Cause::SlowModel
+            }
+            _ => {}
+        }
     }
 
     fn tools(&self) -> Option<Tools<'_>> {
@@ -185,6 +205,7 @@ impl<C: Code> Versions<C> {
                 rebuilt: Rebuilt::default(),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 queries: 0,
+                overruns: 0,
                 tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
             });
             self.list.len() - 1

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::HeaderMap;
 use prost::Message;
+use tailcut_core::frontend::Tenant;
 use tailcut_transport::Origin;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::grpc::stream::{self, Reader, Responded};
@@ -23,6 +24,7 @@ use super::receipt::ProxyCall;
 use super::unsupported::Extension;
 use super::workers::Work;
 use super::{Caller, Edge};
+use crate::dispatch::Entry;
 
 const SERVICE: &str = "inference.GRPCInferenceService";
 /// Up to this size, parsing takes tens of microseconds and stays on the runtime's thread.
@@ -43,8 +45,11 @@ pub async fn handle(
     origin: Origin,
     proxy_call: Option<Arc<ProxyCall>>,
 ) -> Response {
-    respond(edge, request, origin, proxy_call).await.unwrap_or_else(|error| {
-        edge.dispatcher.meter.count_error(error.reason.word());
+    let tenant = edge.access.tenant(request.headers());
+    let infers = tenant.is_ok() && request.uri().path().ends_with("/ModelInfer");
+    let entry = edge.entry(&origin, infers);
+    respond(edge, request, origin, tenant, &entry, proxy_call).await.unwrap_or_else(|error| {
+        entry.fail(&error);
         describe(&error)
     })
 }
@@ -53,6 +58,8 @@ async fn respond(
     edge: &Arc<Edge>,
     request: hyper::Request<impl RequestBody>,
     mut origin: Origin,
+    tenant: Result<Tenant, Error>,
+    entry: &Arc<Entry>,
     proxy_call: Option<Arc<ProxyCall>>,
 ) -> Result<Response, Error> {
     let uri = request.uri().clone();
@@ -60,24 +67,23 @@ async fn respond(
     if let Some(probe) = Probe::at(service, method) {
         return Box::pin(probe.answer(edge, request.into_body())).await;
     }
-    let tenant = edge.access.tenant(request.headers())?;
+    let tenant = tenant?;
     match (service, method) {
         (SERVICE, stream::METHOD) => {
             let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant).clone());
             let reader = Reader::new(body, origin, edge.settings.limits, memory);
-            let (edge, meter, headers) =
-                (edge.clone(), edge.dispatcher.meter.clone(), Arc::new(head.headers));
+            let (edge, entry, headers) = (edge.clone(), entry.clone(), Arc::new(head.headers));
             let answer = move |framed, origin| {
                 answer_message(edge.clone(), headers.clone(), framed, origin, proxy_call.clone())
             };
-            Ok(stream::serve(reader, answer, move |error| meter.count_error(error.reason.word())))
+            Ok(stream::serve(reader, answer, move |error| entry.fail(error)))
         }
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
             let (framed, timeout) =
                 (edge.read_body(body, tenant, &mut origin).await?, call_timeout(&head.headers)?);
             origin.take_turn().await;
-            let caller = Caller::new(tenant, &origin, proxy_call);
+            let caller = Caller::new(tenant, &origin, entry, proxy_call);
             let call = unpack(edge, &head.headers, framed, caller, timeout).await?;
             match method {
                 "ModelInfer" => {
@@ -103,17 +109,16 @@ async fn answer_message(
     origin: Origin,
     proxy_call: Option<Arc<ProxyCall>>,
 ) -> Responded {
-    let mut id = stream::id_of(&framed);
+    let (mut id, entry) = (stream::id_of(&framed), edge.entry(&origin, true));
     let outcome = async {
         // The token may have been withdrawn since the stream began.
-        let caller = Caller::new(edge.access.tenant(&headers)?, &origin, proxy_call);
+        let caller = Caller::new(edge.access.tenant(&headers)?, &origin, &entry, proxy_call);
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
         let call = unpack(&edge, &headers, framed, caller, None).await?;
         id = peek(&call.message).id;
         infer::answer(&edge, &headers, call, infer::response).await
     };
-    let outcome =
-        outcome.await.inspect_err(|it| edge.dispatcher.meter.count_error(it.reason.word()));
+    let outcome = outcome.await.inspect_err(|error| entry.fail(error));
     Responded::new(id, outcome)
 }
 

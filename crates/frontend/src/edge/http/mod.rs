@@ -15,7 +15,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use serde_json::json;
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::{Refusal, Tenant};
+use tailcut_core::frontend::{Cause, Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::trace::Parent;
 use tailcut_observe::web;
@@ -110,13 +110,15 @@ impl<'a> Route<'a> {
         Some(Self::Model { name, version, action })
     }
 
+    fn infers(&self) -> bool {
+        matches!(
+            self,
+            Self::Classify | Self::Model { action: Action::Infer | Action::Classify, .. }
+        )
+    }
+
     fn method(&self) -> Method {
-        match self {
-            Self::Classify
-            | Self::Index
-            | Self::Model { action: Action::Infer | Action::Classify, .. } => Method::POST,
-            _ => Method::GET,
-        }
+        if self.infers() || *self == Self::Index { Method::POST } else { Method::GET }
     }
 }
 
@@ -128,12 +130,15 @@ pub async fn handle(
     proxy_call: Option<Arc<ProxyCall>>,
     gone: impl Future<Output = ()>,
 ) -> Response {
+    let (head, body) = request.into_parts();
+    // A stranger's request is no query, or anyone could fill the operator's view with misses.
+    let tenant = edge.access.tenant(&head.headers);
+    let entry = edge.entry(&origin, tenant.is_ok() && route(&head).is_ok_and(|it| it.infers()));
     let fail = |error: Error| {
-        edge.dispatcher.meter.count_error(error.reason.word());
+        entry.fail(&error);
         describe(&error)
     };
-    let (head, body) = request.into_parts();
-    let tenant = match edge.access.tenant(&head.headers) {
+    let tenant = match tenant {
         Ok(tenant) => tenant,
         // Load balancers and kubelets probe without a token.
         Err(_)
@@ -148,7 +153,7 @@ pub async fn handle(
         Ok(body) => body,
         Err(error) => return closing(fail(error)),
     };
-    let request = Received { head, body, caller: Caller::new(tenant, &origin, proxy_call) };
+    let request = Received { head, body, caller: Caller::new(tenant, &origin, &entry, proxy_call) };
     tokio::select! {
         biased;
         response = answer(edge, request) => response.unwrap_or_else(fail),
@@ -240,7 +245,8 @@ fn asks_for_ready(body: &[u8]) -> bool {
 
 /// The same as on the metrics port, for scrapers that should come in as clients do.
 async fn metrics(edge: &Edge) -> Result<Response, Error> {
-    let snapshot = edge.dispatcher.snapshot().await.ok_or(Refusal::Unavailable)?;
+    let snapshot =
+        edge.dispatcher.snapshot().await.ok_or(Refusal::Unavailable.because(Cause::OwnPause))?;
     Ok(web::ok(metrics::CONTENT_TYPE, snapshot.into_text()))
 }
 

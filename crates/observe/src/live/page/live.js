@@ -3,7 +3,6 @@
 import { Chart } from "./charts.js";
 
 const REFRESH_MS = 500;
-const FIGURES_SPAN_S = 30;
 const DENSE_ABOVE = 48;
 const PHASES = ["loading", "canary", "promoting"];
 
@@ -30,14 +29,7 @@ export function meter(tint, share, label, mark) {
   return element("div", `meter ${tint}`, bar, element("span", "", label));
 }
 
-function drawHeader({
-  servers,
-  frontends,
-  frontends_answering,
-  deadline_ms,
-  warnings,
-  store_error,
-}) {
+function drawHeader({ servers, frontends, traffic, deadline_ms, warnings, store_error }) {
   const racks = new Set(Object.values(servers).map((server) => server.rack));
   const facts = [`${count(Object.keys(servers).length, "server")} on ${count(racks.size, "rack")}`];
   facts.push(count(frontends, "frontend"), ...(deadline_ms ? [`deadline ${deadline_ms} ms`] : []));
@@ -46,24 +38,30 @@ function drawHeader({
   const all = [...warnings];
   if (store_error)
     all.push(`The store is out of reach, so members and versions may be stale: ${store_error}`);
-  if (frontends_answering < frontends) {
-    all.push(
-      `The figures leave out ${count(frontends - frontends_answering, "frontend")} whose --metrics port does not answer.`,
-    );
-  }
+  const unheard = traffic.unheard_frontends.length;
+  if (unheard > 0)
+    all.push(`The figures leave out ${count(unheard, "frontend")} whose --metrics port is silent.`);
   byId("warnings").replaceChildren(...all.map((warning) => element("li", "", warning)));
 }
 
-function drawFigures(history) {
-  const last = history.at(-1);
-  const recent = history.filter((point) => last.unix_s - point.unix_s < FIGURES_SPAN_S);
-  const total = (field) => sum(recent.map((point) => point[field]));
-  const kinds = ["exact", "reconstructed", "refused"];
-  const queries = sum(kinds.map(total));
-  byId("rate").textContent = Math.round(queries / recent.length).toLocaleString("en");
-  for (const kind of kinds) byId(kind).textContent = percent(total(kind) / queries, 2);
-  byId("p999").textContent = last.tail_ms[2] === null ? "–" : `${last.tail_ms[2].toFixed(0)} ms`;
-  byId("extra").textContent = percent(total("extra_jobs") / queries);
+function drawFigures({ traffic, causes, advice, history }) {
+  const rates = traffic.per_second;
+  byId("rate").textContent = Math.round(rates.queries).toLocaleString("en");
+  for (const kind of ["exact", "reconstructed", "missed"])
+    byId(kind).textContent = percent(rates[kind] / rates.queries, 2);
+  const p999 = history.at(-1)?.tail_ms[2];
+  byId("p999").textContent = p999 ? `${p999.toFixed(0)} ms` : "–";
+  byId("extra").textContent = percent(rates.extra_jobs / rates.queries);
+  for (const kind of ["servers", "frontends"])
+    byId(`${kind}-busy`).textContent = percent(traffic[kind].nodes ? traffic[kind].busy : NaN);
+
+  byId("advice").textContent = advice.replaceAll("`", "");
+  const row = (tint, share, name, meaning) =>
+    element("li", tint, element("b", "", `${percent(share, 2)} ${name}`), " ", meaning);
+  const rows = causes.map(([name, share, meaning]) => row("missed", share, name, meaning));
+  const forRoom = rates.rebuilt_for_room / rates.queries;
+  if (forRoom > 0) rows.push(row("reconstructed", forRoom, "rebuilt", "for want of room"));
+  byId("causes").replaceChildren(...rows);
 }
 
 function drawCharts({ history, deadline_ms }) {
@@ -82,10 +80,10 @@ function drawCharts({ history, deadline_ms }) {
   exact.line("exact", (point) => point.exact, { filled: true });
 
   // On the scale of the exact answers, these would not show at all.
-  const most = highest((point) => point.reconstructed + point.refused);
+  const most = highest((point) => point.reconstructed + point.missed);
   const rest = new Chart(byId("rest-chart"), history, Math.max(10, most));
   rest.bands(bands);
-  rest.bars(["reconstructed", "refused"]);
+  rest.bars(["reconstructed", "missed"]);
 
   // A deadline far above every answer would flatten the lines.
   const slowest = Math.max(
@@ -165,7 +163,7 @@ function versionRow(model, version, { servers, agreement, history }) {
     meter("p50", loaded / all, `${loaded}/${all}`),
     meter("p99", share, percent(share)),
     live
-      ? meter(live.withheld ? "refused" : "exact", live.live, verdict, live.floor)
+      ? meter(live.withheld ? "missed" : "exact", live.live, verdict, live.floor)
       : element("small", "", "no checks yet"),
   ];
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
@@ -193,16 +191,14 @@ async function refresh() {
   const asking = fetch("state", { signal: AbortSignal.timeout(10 * REFRESH_MS) });
   const state = await asking.then((response) => response.json()).catch(() => null);
   setTimeout(refresh, REFRESH_MS);
-  byId("connection").className = state ? "exact" : "refused";
+  byId("connection").className = state ? "exact" : "missed";
   byId("connection").textContent = state ? "● live" : "disconnected";
   if (!state) return;
   drawHeader(state);
   drawRacks(state.servers);
   byId("models").replaceChildren(...state.models.map((model) => drawModel(model, state)));
-  if (state.history.length > 0) {
-    drawFigures(state.history);
-    drawCharts(state);
-  }
+  drawFigures(state);
+  if (state.history.length > 0) drawCharts(state);
 }
 
 refresh();

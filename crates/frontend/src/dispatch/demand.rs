@@ -1,0 +1,36 @@
+//! How much of this frontend its traffic fills, which is what an autoscaler needs to know.
+//!
+//! CPU use does not say. One thread reads every request however many cores there are, and a
+//! frontend that is denied CPU uses little of it. So it is as full as the fuller of two things: that
+//! thread, counting the time that it waits for a core, and the cores that it may decode on.
+
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+#[derive(Default)]
+pub struct Demand {
+    pub decode_threads: usize,
+    thread_s: f64,
+    process_s: f64,
+    total_s: f64,
+}
+
+impl Demand {
+    /// Since the start. It must be asked every few seconds, as the fuller of the two may change.
+    pub fn seconds(&mut self) -> f64 {
+        // Of the main thread: nanoseconds running, and waiting to. Some kernels do not say.
+        let text = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
+        let nanos = text.split(' ').take(2).filter_map(|field| field.parse::<f64>().ok());
+        let thread_s = nanos.sum::<f64>() / 1e9;
+        let process = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
+        let process_s = process.unwrap_or_default().as_secs_f64();
+
+        let cores = available_parallelism().map_or(1, |it| it.get().min(self.decode_threads));
+        let each_core_s = (process_s - self.process_s) / cores.max(1) as f64;
+        self.total_s += each_core_s.max(thread_s - self.thread_s);
+        (self.thread_s, self.process_s) = (thread_s.max(self.thread_s), process_s);
+        self.total_s
+    }
+}

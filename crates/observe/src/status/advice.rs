@@ -1,0 +1,158 @@
+//! The one thing that an operator should do next. The limits are those of the alerts.
+
+use tailcut_core::frontend::Cause;
+
+use super::{Traffic, names, percent};
+
+/// For a deadline that is promised at the 99.9th percentile.
+const MOST_MISSED: f64 = 0.001;
+/// For what no deadline depends on: answers rebuilt for want of room, and clients' own mistakes.
+const MOST_OTHERWISE: f64 = 0.01;
+/// Beyond this, bursts queue.
+const BUSY: f64 = 0.7;
+
+impl Traffic {
+    /// One sentence.
+    pub fn advice(&self, warnings: &[String]) -> String {
+        let unheard = names(&self.unheard_frontends);
+        if self.frontends.nodes == 0 && unheard.is_empty() {
+            "Start a frontend with `tailcut frontend`, as none is running.".into()
+        } else if self.frontends.nodes == 0 {
+            format!(
+                "Check {unheard}: no frontend answers, so they are frozen, or their `--metrics` \
+                 ports cannot be reached from here."
+            )
+        } else if let Some((cause, share)) = self.worst() {
+            self.remedy(cause, &percent(share), warnings)
+        } else if !unheard.is_empty() {
+            format!(
+                "Check {unheard}: frozen, gone, or with a `--metrics` port that is out of reach."
+            )
+        } else if !self.lost_servers.is_empty() {
+            format!(
+                "Restart or replace {}, though the others are coping.",
+                names(&self.lost_servers)
+            )
+        } else if let Some((name, _)) = self.busy_frontend() {
+            format!("Add frontends, or spread clients more evenly, as {name} is nearly full.")
+        } else if !warnings.is_empty() {
+            "Deadlines are being met, but see to the warnings.".into()
+        } else if self.per_second.queries == 0.0 {
+            "No query has come, so if you expect some, check the clients and the load balancer."
+                .into()
+        } else {
+            "Nothing needs doing.".into()
+        }
+    }
+
+    /// What matters most, if anything does, and its share. Causes with one remedy count as one.
+    fn worst(&self) -> Option<(Cause, f64)> {
+        let of = |cause| (cause, self.missed_by(cause));
+        let both = |one, other| (one, self.missed_by(one) + self.missed_by(other));
+        let ours = [
+            both(Cause::Socket, Cause::OwnPause),
+            of(Cause::Decoding),
+            both(Cause::NoRoom, Cause::ServerQueue),
+            of(Cause::SlowModel),
+            of(Cause::StalledServer),
+        ];
+        let others = [(Cause::NoRoom, self.unmet()), of(Cause::Input), of(Cause::Client)];
+        let largest = |all: &[(Cause, f64)]| all.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1));
+        if ours.iter().map(|(_, share)| share).sum::<f64>() > MOST_MISSED {
+            largest(&ours)
+        } else {
+            largest(&others).filter(|&(_, share)| share > MOST_OTHERWISE)
+        }
+    }
+
+    fn busy_frontend(&self) -> Option<&(String, f64)> {
+        self.frontends.busiest.as_ref().filter(|(_, busy)| *busy > BUSY)
+    }
+
+    fn remedy(&self, cause: Cause, share: &str, warnings: &[String]) -> String {
+        let (lost, unmet) = (names(&self.lost_servers), percent(self.unmet()));
+        match cause {
+            Cause::Socket | Cause::OwnPause => match self.busy_frontend() {
+                Some((name, _)) => format!(
+                    "Add frontends, not servers, and check that {name} gets the CPU that it asks \
+                     for: {share} of queries waited too long for one."
+                ),
+                None => format!(
+                    "Look for CPU limits, busy neighbours or restarts on the frontends' machines: \
+                     {share} of queries waited too long for a frontend that was not full."
+                ),
+            },
+            Cause::Decoding if self.busy_frontend().is_some() => format!(
+                "Add frontends, not servers, or have clients send smaller photos: {share} of \
+                 queries could not be decoded in time."
+            ),
+            Cause::Decoding => format!(
+                "Have clients send smaller photos, or allow a longer deadline: {share} of queries \
+                 could not be decoded in time."
+            ),
+            Cause::NoRoom | Cause::ServerQueue if !lost.is_empty() => format!(
+                "Restart or replace {lost}: the other servers had no room for {unmet} of queries."
+            ),
+            Cause::NoRoom | Cause::ServerQueue if self.servers.busy < BUSY / 2.0 => format!(
+                "Add servers, or have clients spread their bursts: {unmet} of queries found no \
+                 room, though the servers are mostly idle."
+            ),
+            Cause::NoRoom | Cause::ServerQueue => {
+                format!("Add servers: they had no room for {unmet} of queries.")
+            }
+            Cause::SlowModel => format!(
+                "Allow a longer deadline, or make the model quicker: for {share} of queries it \
+                 took longer than was allowed."
+            ),
+            Cause::StalledServer if !lost.is_empty() => format!(
+                "Restart or replace {lost}: {share} of queries were lost with their servers."
+            ),
+            Cause::StalledServer if !warnings.is_empty() => {
+                format!("See to the warnings: {share} of queries had no working server.")
+            }
+            Cause::StalledServer => format!(
+                "Look for CPU limits, busy neighbours or a bad network on the servers' machines: \
+                 {share} of queries were lost in stalls that have since ended."
+            ),
+            Cause::Input => format!(
+                "Have clients read the errors that they get: {share} of queries were malformed, \
+                 or made the model fail."
+            ),
+            Cause::Client => format!(
+                "Check the clients' own timeouts, uplinks and shares: they cost {share} of queries."
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::{Load, Rates};
+
+    /// Of 1,000 queries a second.
+    fn traffic(missed_by: &[(&str, f64)], rebuilt_for_room: f64) -> Traffic {
+        let missed_by = missed_by.iter().map(|&(cause, rate)| (cause.into(), rate)).collect();
+        let load = |busy| Load { nodes: 1, busy, busiest: Some(("a".into(), busy)) };
+        Traffic {
+            per_second: Rates { queries: 1000.0, missed_by, rebuilt_for_room, ..Rates::default() },
+            servers: load(0.9),
+            frontends: load(0.1),
+            ..Traffic::default()
+        }
+    }
+
+    #[test]
+    fn answers_rebuilt_for_want_of_room_are_unmet_demand() {
+        assert_eq!(traffic(&[("no_room", 0.5)], 2.0).advice(&[]), "Nothing needs doing.");
+        let advice = traffic(&[("no_room", 0.5)], 40.5).advice(&[]);
+        assert_eq!(advice, "Add servers: they had no room for 4.1% of queries.");
+    }
+
+    #[test]
+    fn our_own_misses_come_before_clients_mistakes_and_add_up_by_remedy() {
+        let mixed = [("input", 500.0), ("socket", 2.0), ("frontend_pause", 2.0), ("no_room", 3.0)];
+        assert!(traffic(&mixed, 0.0).advice(&[]).contains("frontends' machines: 0.40% of"));
+        assert!(traffic(&mixed[..1], 0.0).advice(&[]).starts_with("Have clients read"));
+    }
+}

@@ -1,0 +1,59 @@
+//! `tailcut status`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tailcut_fleet::store::StoreArgs;
+use tailcut_fleet::{Kind, Member, Report, Status};
+
+use super::Traffic;
+use crate::metrics::ask;
+use crate::web;
+
+/// How long a frozen node keeps the operator waiting.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    store: StoreArgs,
+    /// Print one JSON object, which also lists every node
+    #[arg(long)]
+    json: bool,
+    /// Print a line for each node: its kind, name, address, rack and release
+    #[arg(long, conflicts_with = "json")]
+    nodes: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // It opens a connection to every node.
+    tailcut_wire::raise_open_file_limit();
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(show(args))
+}
+
+async fn show(args: Args) -> Result<()> {
+    let status = Status::read(&*args.store.address().open_existing()?).await?;
+    if args.nodes {
+        for Report { member, release, .. } in &status.nodes {
+            let Member { kind, name, address, rack, .. } = member;
+            let (kind, rack) =
+                if *kind == Kind::Server { ("server", &**rack) } else { ("frontend", "-") };
+            println!("{kind:8}  {name:24}  {address:21}  {rack:16}  {}", release.name);
+        }
+        return Ok(());
+    }
+    let members = Vec::from_iter(status.nodes.iter().map(|node| node.member.clone()));
+    let client = web::client(PATIENCE);
+    let (frontends, servers) =
+        tokio::join!(ask(&client, &members, Kind::Frontend), ask(&client, &members, Kind::Server));
+    let traffic = Traffic::new(&members, &frontends, &servers);
+    let advice = traffic.advice(&status.warnings);
+    if args.json {
+        let mut json = serde_json::to_value(&status)?;
+        (json["traffic"], json["advice"]) = (serde_json::to_value(&traffic)?, advice.into());
+        println!("{json}");
+    } else {
+        println!("{status}{traffic}\n{advice}");
+    }
+    Ok(())
+}
