@@ -9,7 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -112,6 +112,7 @@ impl System for External {
             Change::Pause => json!({"do": "pause"}),
             Change::Resume => json!({"do": "resume"}),
             Change::Slow { factor } => json!({"do": "slow", "factor": factor}),
+            Change::Starve { .. } => bail!("only a tailcut fleet can be starved of CPU"),
             Change::Cut => json!({"do": "cut"}),
             Change::Reconnect => json!({"do": "reconnect"}),
             Change::StallModel => json!({"do": "stall_model"}),

@@ -225,6 +225,7 @@ impl Director<'_> {
                 Change::Reconnect => cut.remove(&node),
                 Change::Restart { .. }
                 | Change::Slow { .. }
+                | Change::Starve { .. }
                 | Change::StallModel
                 | Change::ResumeModel => None,
             };

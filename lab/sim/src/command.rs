@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::{Config, Policy};
-use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, share, table};
+use tailcut_workload::{Client, FaultKind, Job, Service, Workload, WorkloadArgs, share, table};
 
 use crate::{Settings, simulate};
 
@@ -71,6 +71,11 @@ impl Scenario {
         let (mut workload, _) = self.workload.load()?;
         let bundle = self.assumptions.bundle()?;
         let mut settings = self.assumptions.settings_for(&bundle, policy);
+        if workload.faults.iter().any(|fault| fault.kind == FaultKind::Starve) {
+            eprintln!(
+                "warning: the simulator charges no CPU, so it leaves out `starve` faults; use `tailcut bench`"
+            );
+        }
         if workload.service.median_ms == 0.0 {
             take_measured_times(&bundle, &mut workload.service, &mut settings)?;
         }

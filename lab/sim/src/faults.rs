@@ -76,6 +76,8 @@ impl World<'_> {
             Change::Pause => (condition.paused, condition.held_up_at) = (true, now),
             Change::Cut => (condition.cut, condition.held_up_at) = (true, now),
             Change::Slow { factor } => condition.slowdown = Some(factor),
+            // Nothing here costs CPU, so none can be taken away.
+            Change::Starve { .. } => {}
             Change::StallModel | Change::ResumeModel => {
                 self.set_model_stalled(node, change == Change::StallModel)
             }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::service::{Service, one};
 
@@ -80,6 +80,7 @@ pub struct Fault {
     pub share: Option<f64>,
     pub median_ms: Option<f64>,
     pub sigma: Option<f64>,
+    pub by: Option<Thief>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -90,6 +91,16 @@ pub enum FaultKind {
     Pause,
     Slow,
     Cut,
+    Starve,
+}
+
+/// What takes a starved node's CPU.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Thief {
+    #[default]
+    Neighbour,
+    Quota,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -21,7 +21,9 @@ mod work_log;
 pub use args::{WorkloadArgs, share};
 pub use arrivals::{Arrival, Arrivals};
 pub use client::Client;
-pub use file::{Count, Fault, FaultKind, Fleet, Rollout, Target, Traffic, Workload, WorkloadError};
+pub use file::{
+    Count, Fault, FaultKind, Fleet, Rollout, Target, Thief, Traffic, Workload, WorkloadError,
+};
 pub use histogram::Histogram;
 pub use schedule::{Change, FaultEvent, Node};
 pub use service::{Job, ModelClock, Service, Spent};

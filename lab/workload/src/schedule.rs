@@ -8,7 +8,7 @@ use rand::Rng;
 use rand_distr::{Exp1, LogNormal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Count, Fault, FaultKind, Target, Workload};
+use crate::{Count, Fault, FaultKind, Target, Thief, Workload};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Node {
@@ -48,6 +48,11 @@ pub enum Change {
     /// Inference stands still, but the process keeps talking. A death ends it, as it does a pause.
     StallModel,
     ResumeModel,
+    /// The node has one core, less this share. 0 ends that, and so does a death.
+    Starve {
+        share: f64,
+        by: Thief,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +173,7 @@ struct State {
     model_stalled: bool,
     cut: bool,
     factor: f64,
+    starved: (f64, Thief),
 }
 
 impl State {
@@ -180,8 +186,11 @@ impl State {
                 .any(|fault| fault.kind == FaultKind::Stalls && is_of_model(fault) == of_model)
         };
         let dead = any(FaultKind::Kill);
+        let thefts = faults.iter().filter(|fault| fault.kind == FaultKind::Starve && !dead);
+        let thefts = thefts.filter_map(|fault| Some((fault.share?, fault.by.unwrap_or_default())));
         Self {
             dead,
+            starved: thefts.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default(),
             paused: !dead && (any(FaultKind::Pause) || stalls(false)),
             model_stalled: !dead && stalls(true),
             cut: any(FaultKind::Cut),
@@ -225,6 +234,10 @@ fn merge(mut edges: Vec<Edge>, mut emit: impl FnMut(f64, Change)) {
         }
         if !now.dead && now.factor != before.factor {
             emit(Change::Slow { factor: now.factor });
+        }
+        if !now.dead && now.starved != before.starved {
+            let (share, by) = now.starved;
+            emit(Change::Starve { share, by });
         }
         if !now.dead && now.model_stalled != before.model_stalled {
             emit(if now.model_stalled { Change::StallModel } else { Change::ResumeModel });

@@ -13,6 +13,8 @@ pub struct Counts {
     pub reconstructed: u64,
     pub refused: u64,
     pub late: u64,
+    /// Those of the late that were not refusals.
+    pub late_answers: u64,
     pub broken: u64,
 }
 
@@ -35,6 +37,7 @@ impl Counts {
         self.reconstructed += other.reconstructed;
         self.refused += other.refused;
         self.late += other.late;
+        self.late_answers += other.late_answers;
         self.broken += other.broken;
     }
 }

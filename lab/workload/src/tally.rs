@@ -72,7 +72,9 @@ impl Tally {
         match ending {
             Ending::Broken => one.broken = 1,
             Ending::Unanswered => one.late = 1,
-            _ if latency > self.deadline => one.late = 1,
+            _ if latency > self.deadline => {
+                (one.late, one.late_answers) = (1, u64::from(ending != Ending::Refused));
+            }
             Ending::Refused => {
                 one.refused = 1;
                 self.refusals.record(latency);

@@ -96,6 +96,7 @@ impl Workload {
             FaultKind::Stalls => (&["share", "median_ms", "sigma"], &["at_s", "target"]),
             FaultKind::Kill => (&["target", "at_s"], &["count", "wipe"]),
             FaultKind::Slow => (&["target", "at_s", "factor"], &["count"]),
+            FaultKind::Starve => (&["target", "at_s", "share"], &["count", "by"]),
             FaultKind::Pause | FaultKind::Cut => (&["target", "at_s"], &["count"]),
         };
         let kind = format!("{:?}", fault.kind).to_lowercase();
@@ -108,6 +109,7 @@ impl Workload {
             ("share", fault.share.is_some()),
             ("median_ms", fault.median_ms.is_some()),
             ("sigma", fault.sigma.is_some()),
+            ("by", fault.by.is_some()),
         ] {
             if required.contains(&name) && !present {
                 return impossible(&key(name), format!("is needed by a `{kind}` fault"));
@@ -131,6 +133,12 @@ impl Workload {
         let available = match (fault.kind, fault.target) {
             (FaultKind::Slow, Some(Target::Frontend | Target::Control | Target::Model)) => {
                 return impossible(&key("target"), "must be `server` or `rack` for a `slow` fault");
+            }
+            (FaultKind::Starve, Some(Target::Control | Target::Model)) => {
+                return impossible(
+                    &key("target"),
+                    "must be `server`, `rack` or `frontend` for `starve`",
+                );
             }
             (FaultKind::Stalls, Some(Target::Control)) => {
                 return impossible(

@@ -194,7 +194,10 @@ impl<'a> Checker<'a> {
                 Change::Restart { .. } => dead = false,
                 Change::Pause | Change::Resume => paused = event.change == Change::Pause,
                 Change::Cut | Change::Reconnect => cut = event.change == Change::Cut,
-                Change::Slow { .. } | Change::StallModel | Change::ResumeModel => {}
+                Change::Slow { .. }
+                | Change::Starve { .. }
+                | Change::StallModel
+                | Change::ResumeModel => {}
             }
         }
         dead || paused || cut

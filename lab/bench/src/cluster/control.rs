@@ -161,7 +161,10 @@ impl ControlPlane {
             Change::Resume => _ = self.paused.remove(&member),
             Change::Cut => _ = self.cut.insert(member),
             Change::Reconnect => _ = self.cut.remove(&member),
-            Change::Slow { .. } | Change::StallModel | Change::ResumeModel => {}
+            Change::Slow { .. }
+            | Change::Starve { .. }
+            | Change::StallModel
+            | Change::ResumeModel => {}
         }
         let silent = self.paused.contains(&member) || self.cut.contains(&member);
         match self.members.get_mut(&member) {

@@ -7,6 +7,7 @@ mod port;
 mod process;
 mod proxies;
 mod relay;
+mod starve;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ use self::launch::{Home, Launcher};
 use self::port::Addresses;
 use self::process::{Footprint, Process};
 use self::proxies::Proxies;
+use self::starve::Starved;
 use crate::record::Usage;
 use crate::split::{Kind, Part, Split, share};
 use crate::{interrupt, load};
@@ -95,6 +97,7 @@ pub fn raise_open_file_limit() -> Result<()> {
 
 /// Every process ends when this is dropped, or when the thread that made it does.
 pub struct Cluster {
+    starved: BTreeMap<Node, Starved>,
     running: BTreeMap<Node, Process>,
     /// Reaping waits until the restart, so that killing a rack takes no time.
     killed: BTreeMap<Node, Process>,
@@ -127,6 +130,7 @@ impl Cluster {
 
         let launcher = Launcher::new(setup, &homes)?;
         let mut cluster = Self {
+            starved: BTreeMap::new(),
             running: BTreeMap::new(),
             killed: BTreeMap::new(),
             restarting: BTreeSet::new(),
@@ -241,7 +245,15 @@ impl Cluster {
             (Change::Slow { factor }, Some(process)) => process.tell(&format!("slow {factor}")),
             (Change::StallModel, Some(process)) => process.tell("stall"),
             (Change::ResumeModel, Some(process)) => process.tell("resume"),
+            (Change::Starve { share, by }, Some(process)) => {
+                self.starved.remove(&node);
+                let (Node::Server(number) | Node::Frontend(number) | Node::Control(number)) = node;
+                if share > 0.0 {
+                    self.starved.insert(node, Starved::start(process.pid(), number, share, by)?);
+                }
+            }
             (Change::Kill, Some(process)) => {
+                self.starved.remove(&node);
                 let spent = self.spent.entry(node).or_default();
                 *spent = spent.plus(process.footprint());
                 process.signal(Signal::KILL)?;
@@ -326,6 +338,7 @@ impl Cluster {
 impl Drop for Cluster {
     /// Kills all before each is waited for, so that they die side by side.
     fn drop(&mut self) {
+        self.starved.clear();
         for process in self.running.values().rev() {
             let _ = process.signal(Signal::KILL);
         }

@@ -28,10 +28,18 @@ pub struct Clients<'a> {
     templates: Vec<Template>,
     scratch: Vec<u8>,
     log: LogWriter,
+    /// Each waiting query holds a file. Past this many the next ones fail at once, as they do in a
+    /// client whose pool is used up. Queued here, they would be late whatever the fleet did.
+    most_waiting: usize,
 }
 
 impl<'a> Clients<'a> {
-    pub fn new(load: &'a Load<'a>, registry: Registry, log: LogWriter) -> Self {
+    pub fn new(
+        load: &'a Load<'a>,
+        registry: Registry,
+        log: LogWriter,
+        most_waiting: usize,
+    ) -> Self {
         Self {
             load,
             registry,
@@ -41,6 +49,7 @@ impl<'a> Clients<'a> {
             templates: Template::all(load),
             scratch: vec![0; 16 << 10],
             log,
+            most_waiting,
         }
     }
 
@@ -69,6 +78,7 @@ impl<'a> Clients<'a> {
         self.load.progress.sent.fetch_add(1, Relaxed);
         let first = self.load.first_frontend;
         let frontend = self.balancer.choose(query.home as usize - first, now);
+        let frontend = frontend.filter(|_| self.waiting() < self.most_waiting);
         self.log.push(Entry::Sent {
             query,
             due,

@@ -124,9 +124,6 @@ pub struct Player<'a> {
     streams: Vec<Stream>,
     /// Each stream's next arrival, as due time, stream and image.
     upcoming: BinaryHeap<Reverse<(Duration, usize, u32)>>,
-    /// Each waiting query holds a file. Past this many the next ones leave late, which counts against
-    /// the fleet, where running out of files would lose the whole run.
-    most_waiting: usize,
 }
 
 impl<'a> Player<'a> {
@@ -147,12 +144,11 @@ impl<'a> Player<'a> {
             queries * (LOG_BYTES_PER_QUERY + 4 * load.manifest.output.classes),
         );
 
-        let mut clients = Clients::new(load, poll.registry().try_clone()?, log);
+        let mut clients = Clients::new(load, poll.registry().try_clone()?, log, most_waiting);
         homes.iter().try_for_each(|&home| {
             clients.open_pool(home - load.first_frontend, load.pool_size(home))
         })?;
-        let mut player =
-            Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new(), most_waiting };
+        let mut player = Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new() };
         (0..homes.len()).for_each(|stream| player.queue_next(stream));
         Ok(player)
     }
@@ -189,7 +185,7 @@ impl<'a> Player<'a> {
             for event in events.iter().filter(|event| event.token() != TIMER) {
                 self.clients.handle(event, since(start));
             }
-            self.send_due(start, if now > give_up { usize::MAX } else { self.most_waiting })?;
+            self.send_due(start)?;
         }
         Ok(self.clients.finish())
     }
@@ -203,12 +199,11 @@ impl<'a> Player<'a> {
         Ok(())
     }
 
-    fn send_due(&mut self, start: Instant, most_waiting: usize) -> io::Result<()> {
+    fn send_due(&mut self, start: Instant) -> io::Result<()> {
         // What falls due meanwhile waits its turn, so that responses are read however far behind we are.
         let until = Instant::now();
         while let Some(&Reverse((due, stream, image))) = self.upcoming.peek()
             && start + due <= until
-            && self.clients.waiting() < most_waiting
         {
             self.upcoming.pop();
             self.clients.send(self.streams[stream].next, Arrival { due, image }, since(start))?;

@@ -1,0 +1,106 @@
+//! Takes a share of one core away from a node, in the two ways that real machines do.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use anyhow::{Context, Result};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tailcut_workload::Thief;
+
+/// Kubernetes's.
+const PERIOD_US: f64 = 100_000.0;
+const CGROUPS: &str = "/sys/fs/cgroup";
+
+/// Lasts until it is dropped.
+pub struct Starved {
+    pid: u32,
+    means: Means,
+}
+
+enum Means {
+    Quota { cgroup: PathBuf, home: PathBuf },
+    Neighbour { _spins_while: Arc<()> },
+}
+
+impl Starved {
+    /// Nodes of different `number` get different cores, while there are enough.
+    pub fn start(pid: u32, number: usize, share: f64, by: Thief) -> Result<Self> {
+        let means = match by {
+            Thief::Quota => limit(pid, share).context(
+                "cannot set a CPU quota\n\
+                 hint: that needs root and the `cpu` cgroup controller; `by = \"neighbour\"` does not",
+            )?,
+            Thief::Neighbour => crowd(pid, number, share)?,
+        };
+        Ok(Self { pid, means })
+    }
+}
+
+impl Drop for Starved {
+    /// The node may have died, so any of this may fail.
+    fn drop(&mut self) {
+        match &self.means {
+            Means::Quota { cgroup, home } => {
+                _ = fs::write(home.join("cgroup.procs"), self.pid.to_string());
+                _ = fs::remove_dir(cgroup);
+            }
+            Means::Neighbour { .. } => _ = sched_getaffinity(None).map(|all| pin(self.pid, &all)),
+        }
+    }
+}
+
+/// Puts the node in a cgroup of its own, under either version of the kernel's interface.
+fn limit(pid: u32, share: f64) -> Result<Means> {
+    let groups = fs::read_to_string(format!("/proc/{pid}/cgroup"))?;
+    let group_of = |controller| {
+        let mut lines = groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/"));
+        lines.find(|(names, _)| names.split(',').any(|it| it == controller)).map(|(_, path)| path)
+    };
+    let (name, root) = (format!("tailcut-{pid}"), Path::new(CGROUPS));
+    let (home, cgroup, file) = match (group_of("cpu"), group_of("")) {
+        (Some(path), _) => {
+            let home = root.join("cpu").join(path);
+            (home.clone(), home.join(name), "cpu.cfs_quota_us")
+        }
+        // In the second version, a group with processes can have no children with limits.
+        (None, path) => (root.join(path.unwrap_or_default()), root.join(name), "cpu.max"),
+    };
+    fs::create_dir(&cgroup)?;
+    let quota_us = ((1.0 - share) * PERIOD_US).max(1000.0).round();
+    fs::write(cgroup.join(file), quota_us.to_string())
+        .and_then(|()| fs::write(cgroup.join("cgroup.procs"), pid.to_string()))
+        .inspect_err(|_| _ = fs::remove_dir(&cgroup))?;
+    Ok(Means::Quota { cgroup, home })
+}
+
+/// Keeps the node to one core, beside threads that never sleep and are due `share` of it.
+fn crowd(pid: u32, number: usize, share: f64) -> Result<Means> {
+    let all = sched_getaffinity(None)?;
+    let mut cores = (0..CpuSet::MAX_CPU).rev().filter(|&core| all.is_set(core)).cycle();
+    let mut core = CpuSet::new();
+    core.set(cores.nth(number).expect("we are running on one"));
+    pin(pid, &core)?;
+
+    // Against the node's weight of 1. Each step of niceness takes a fifth off a thread's weight.
+    let weight = share / (1.0 - share);
+    let niceness = (weight.ceil() / weight).log(1.25).round() as i32;
+    let spins_while = Arc::new(());
+    for _ in 0..weight.ceil() as usize {
+        let wanted: Weak<()> = Arc::downgrade(&spins_while);
+        std::thread::spawn(move || {
+            _ = (sched_setaffinity(None, &core), rustix::process::nice(niceness));
+            while wanted.strong_count() > 0 {}
+        });
+    }
+    Ok(Means::Neighbour { _spins_while: spins_while })
+}
+
+fn pin(pid: u32, cores: &CpuSet) -> Result<()> {
+    for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+        let thread = thread?.file_name().to_string_lossy().parse()?;
+        _ = sched_setaffinity(Pid::from_raw(thread), cores);
+    }
+    Ok(())
+}
