@@ -61,7 +61,7 @@ def run(rate: int, arguments, flags: list[str], folder: Path) -> dict:
         "answered": [it["exact"] + it["reconstructed"] for it in flood],
         "refused_in_time": sum(it["refused"] for it in flood) // FLOOD_S,
         "missed_after": [it["refused"] + it["late"] + it["broken"] for it in after],
-        "late_answers": report["late_answers"],
+        "late_answers": [it["late_answers"] for it in report["seconds"]],
         "mb": [round(report[f"{role}_rss_mb"]) for role in ("frontend", "proxy")],
         "violations": report["violations"],
         "generator_lag_ms": round(report["generator_lag_p999_ms"], 1),

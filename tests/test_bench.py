@@ -121,12 +121,14 @@ def test_clients_leave_a_dead_frontend(tmp_path):
     assert last_second["exact"] + last_second["reconstructed"] == last_second["offered"]
 
 
-def test_clients_that_are_short_of_files_fall_behind_and_lose_no_query(tmp_path):
+def test_clients_that_are_short_of_files_count_what_they_cannot_send_as_missed(tmp_path):
     faults = '{ kind = "pause", target = "frontend", count = "all", at_s = 0.5, for_s = 3 }'
     bench = [TAILCUT, "bench", workload(tmp_path, faults), "--json"]
     run = subprocess.run(["prlimit", "--nofile=500", *bench], capture_output=True, text=True)
     assert run.returncode == 0, run.stderr
-    assert json.loads(run.stdout)["generator_lag_p999_ms"] > 1000
+    report = json.loads(run.stdout)
+    endings = ("exact", "reconstructed", "refused", "late", "broken")
+    assert report["broken"] > 0 and sum(report[it] for it in endings) == report["offered"]
 
 
 def test_a_bundle_with_another_input_gets_synthetic_images(tmp_path):

@@ -39,7 +39,7 @@ impl Activity {
         self.head_begun.fetch_or(self.state() == State::Idle, Relaxed);
     }
 
-    fn state(&self) -> State {
+    pub fn state(&self) -> State {
         if self.started.load(Relaxed) > self.finished.load(Relaxed) {
             State::Busy
         } else if self.head_begun.load(Relaxed) {

@@ -1,16 +1,18 @@
 //! Accepts clients' connections, and ends each one without losing a response.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::join_all;
-use hyper::body::{Body, Incoming};
+use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper::{Request, StatusCode};
@@ -18,12 +20,12 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustix::process::{Resource, getrlimit};
 use tailcut_secure::EdgeTls;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::activity::{Activity, Observer, State};
 use crate::error::{Error, Reason};
-use crate::gate::Gate;
+use crate::gate::{Gate, Turn};
 use crate::hangup::SharedSocket;
 use crate::origin::Line;
 use crate::socket::{BACKLOG, Listener, Socket};
@@ -33,6 +35,8 @@ use crate::{Limits, Origin, Protocol, grpc, http, runtime};
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
 /// Between two new connections while the gate is crowded. Health checks must still get in.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
+/// More in a row would hold up the requests that are under way.
+const ACCEPTED_AT_ONCE: u64 = 8;
 /// Longer than load balancers keep theirs, so that it is the client who closes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a closing connection waits for a silent client.
@@ -143,7 +147,7 @@ impl<S: Service> Door<S> {
     }
 
     async fn accept(self: &Arc<Self>, port: &Port) {
-        loop {
+        for accepted in 1_u64.. {
             match port.listener.accept().await {
                 Ok(socket) => self.admit(socket, port),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -154,6 +158,8 @@ impl<S: Service> Door<S> {
             }
             if self.gate.is_crowded() {
                 sleep(CROWDED_PAUSE).await;
+            } else if accepted.is_multiple_of(ACCEPTED_AT_ONCE) {
+                tokio::task::yield_now().await;
             }
         }
     }
@@ -230,28 +236,29 @@ impl<S: Service> Door<S> {
 
     async fn converse_in_http(&self, socket: &mut impl Io, line: &Arc<Line>) {
         let mut socket = &SharedSocket::new(socket, line.activity.clone());
-        let is_upgraded = &AtomicBool::new(false);
-        let service = service_fn(move |request: Request<Incoming>| {
-            let (mut origin, busy) = (Origin::on(line), line.activity.start_request());
-            async move {
-                let _busy = busy;
-                // Health checks have no body, and never wait.
-                if !request.body().is_end_stream() {
-                    origin.take_turn().await;
+        let (wind_down, is_upgraded) = (Notify::new(), AtomicBool::new(false));
+        let connection = async {
+            loop {
+                let start = tokio::select! {
+                    biased;
+                    start = socket.peek() => start,
+                    () = wind_down.notified() => return,
+                };
+                let mut origin = Origin::on(line);
+                match start.first() {
+                    None => return,
+                    // Health checks never wait.
+                    Some(b'G') => {}
+                    Some(_) => origin.take_turn().await,
                 }
-                let response = Box::pin(self.service.http(request, origin, socket.gone())).await;
-                is_upgraded.store(response.status() == StatusCode::SWITCHING_PROTOCOLS, Relaxed);
-                // A pipelined request has been waiting for this one, and not for us.
-                line.arrival.advance_to(Instant::now());
-                Ok::<_, Infallible>(response)
+                let turn = origin.turn;
+                drop((start, origin));
+                if !Box::pin(self.exchange(socket, line, turn, &is_upgraded)).await {
+                    return;
+                }
             }
-        });
-        let connection = http1::Builder::new()
-            .half_close(true)
-            .auto_date_header(false)
-            .max_buf_size(READ_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(socket), service);
-        let ending = self.supervise(connection, |c| c.graceful_shutdown(), &line.activity).await;
+        };
+        let ending = self.supervise(connection, |_| wind_down.notify_one(), &line.activity).await;
         if is_upgraded.load(Relaxed) {
             Box::pin(self.service.upgraded(socket, self.stopping())).await;
         } else if let Ending::StalledHead = ending {
@@ -262,6 +269,58 @@ impl<S: Service> Door<S> {
             );
             send_error(&mut socket, &Error::new(Reason::Stalled, advice)).await;
         }
+    }
+
+    /// Serves the requests that have come, and returns whether the connection is open for more.
+    /// Hyper is given it only for that long, since its buffers are most of what a connection costs.
+    async fn exchange(
+        &self,
+        socket: &SharedSocket<impl Io>,
+        line: &Arc<Line>,
+        turn: Turn,
+        is_upgraded: &AtomicBool,
+    ) -> bool {
+        let first_turn = Mutex::new(Some(turn));
+        let service = service_fn(|request| {
+            let (mut origin, busy) = (Origin::on(line), line.activity.start_request());
+            let first_turn = first_turn.lock().unwrap().take();
+            async move {
+                let _busy = busy;
+                match first_turn {
+                    Some(turn) => origin.turn = turn,
+                    None => origin.take_turn().await,
+                }
+                let response = self.service.http(request, origin, socket.gone()).await;
+                is_upgraded.store(response.status() == StatusCode::SWITCHING_PROTOCOLS, Relaxed);
+                // A pipelined request has been waiting for this one, and not for us.
+                line.arrival.advance_to(Instant::now());
+                let is_last = *line.stopping.borrow() && !is_upgraded.load(Relaxed);
+                Ok::<_, Infallible>(if is_last { http::closing(response) } else { response })
+            }
+            .boxed()
+        });
+        let mut connection = http1::Builder::new()
+            .half_close(true)
+            .auto_date_header(false)
+            .max_buf_size(READ_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        let is_idle = || line.activity.state() == State::Idle && !socket.is_backed_up();
+        let is_open = poll_fn(|cx| {
+            // Only in a second poll does hyper close a connection whose body was left unread.
+            for _ in 0..2 {
+                if connection.poll_unpin(cx).is_ready() {
+                    return Poll::Ready(false);
+                } else if !is_idle() {
+                    return Poll::Pending;
+                }
+            }
+            Poll::Ready(true)
+        });
+        let is_open = is_open.await;
+        if is_open {
+            socket.unread(&connection.into_parts().read_buf);
+        }
+        is_open
     }
 
     async fn converse_in_grpc(&self, socket: &mut impl Io, line: &Arc<Line>) {

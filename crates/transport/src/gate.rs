@@ -3,7 +3,7 @@
 //! All work shares one queue, which a request goes through four times: to be read, sent on, heard of
 //! and answered. Left to grow, that queue makes every answer late. Refusing does not cure that, since
 //! reading and refusing a small request costs most of what answering it does. So requests wait here
-//! instead, where waiting costs nothing, and only a millisecond's work is let in at a time.
+//! instead, where waiting costs nothing, and only two milliseconds' work is let in at a time.
 //!
 //! They go in order, until some have been waiting without a break for two deadlines. That is
 //! overload. Then the newest go first, since they can still be answered in time, and those that have
@@ -18,14 +18,15 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, oneshot};
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
-const ROUND: Duration = Duration::from_millis(1);
+const ROUND: Duration = Duration::from_millis(2);
 const TURNS: (f32, f32) = (8.0, 128.0);
 /// In overload, a request is stale once it has waited for one part in this many of its time.
 const STALE: u32 = 4;
-/// While fresh requests wait, stale ones get one round in this many.
-const STALE_EVERY: u32 = 8;
-/// With more than this waiting, more connections would only take memory.
-const CROWD: usize = 1024;
+/// While fresh requests wait, stale ones get one round in this many: more while their refusals would
+/// still come in time.
+const STALE_EVERY: (u32, u32) = (3, 12);
+/// With more than this waiting, accepting a connection is a waste of CPU.
+const CROWD: usize = 8192;
 
 /// Leave to go on.
 #[derive(Clone, Copy, Default)]
@@ -75,8 +76,7 @@ impl Gate {
     }
 
     pub(crate) fn is_crowded(&self) -> bool {
-        let queue = self.queue.lock().unwrap();
-        queue.round != Round::InOrder && queue.waiting.len() > CROWD
+        self.queue.lock().unwrap().waiting.len() > CROWD
     }
 
     /// Starts round after round. `catch_up` ends once the work that is queued now has been done.
@@ -164,13 +164,14 @@ impl<W> Queue<W> {
     /// `grant` returns whether the waiter was still there.
     fn start_round(&mut self, now: Instant, mut grant: impl FnMut(W, Turn) -> bool) {
         let is_overload = now - *self.behind_since.get_or_insert(now) > 2 * self.deadline;
-        let [has_stale, has_only_stale] =
-            [self.waiting.first_key_value(), self.waiting.last_key_value()]
-                .map(|end| end.is_some_and(|((arrived, _), _)| self.is_stale(*arrived, now)));
-        let is_owed = has_stale && self.rounds.is_multiple_of(STALE_EVERY);
+        let [oldest, newest] = [self.waiting.first_key_value(), self.waiting.last_key_value()]
+            .map(|end| end.map_or(now, |((arrived, _), _)| *arrived));
+        let has_stale = self.is_stale(oldest, now);
+        let every = if now - oldest < self.deadline { STALE_EVERY.0 } else { STALE_EVERY.1 };
+        let is_owed = has_stale && self.rounds.is_multiple_of(every);
         self.round = match is_overload {
             false => Round::InOrder,
-            true if is_owed || has_only_stale => Round::Stale,
+            true if is_owed || self.is_stale(newest, now) => Round::Stale,
             true => Round::Fresh,
         };
         // A backlog that is all fresh, as a client with a few hundred connections keeps, stays in order.

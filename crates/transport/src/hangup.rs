@@ -1,4 +1,5 @@
-//! Notices that an HTTP/1 client has gone while it waits for a response.
+//! An HTTP/1 socket that can be looked into before hyper reads it, and that notices when its client
+//! has gone while it waits for a response.
 //!
 //! A client that has closed its socket looks just like one that has only finished sending, as `nc`
 //! does, and the second must still get its response. Only a write tells them apart. Every response
@@ -6,16 +7,20 @@
 
 use std::future::{pending, poll_fn};
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::activity::Activity;
 
 const RESPONSE_START: &[u8] = b"HTTP/1.";
+/// All of a small request, so that it takes no second read.
+const PEEK_BYTES: usize = 4 << 10;
 
 /// A socket that hyper and [`gone`](Self::gone) share, within one task.
 pub struct SharedSocket<S>(Mutex<State<S>>);
@@ -23,8 +28,8 @@ pub struct SharedSocket<S>(Mutex<State<S>>);
 struct State<S> {
     socket: S,
     activity: Arc<Activity>,
-    /// The first byte of a pipelined request.
-    read_early: Option<u8>,
+    /// The start of the next request.
+    read_early: Bytes,
     /// How much of the next response has been sent.
     sent_early: usize,
     /// Whether hyper still holds part of an earlier response.
@@ -33,14 +38,34 @@ struct State<S> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
     pub fn new(socket: S, activity: Arc<Activity>) -> Self {
-        let state =
-            State { socket, activity, read_early: None, sent_early: 0, is_backed_up: false };
+        let state = State {
+            socket,
+            activity,
+            read_early: Bytes::new(),
+            sent_early: 0,
+            is_backed_up: false,
+        };
         Self(Mutex::new(state))
+    }
+
+    /// The start of the next request, which hyper will read again. It is empty if there is none.
+    pub async fn peek(&self) -> Bytes {
+        poll_fn(|cx| self.0.lock().unwrap().poll_peek(cx)).await
+    }
+
+    /// Gives back what hyper has read and not used.
+    pub fn unread(&self, bytes: &[u8]) {
+        let state = &mut *self.0.lock().unwrap();
+        state.read_early = [bytes, &state.read_early].concat().into();
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.0.lock().unwrap().is_backed_up
     }
 
     /// Ends once the client has gone. Poll it only between a request's last byte and its response.
     pub async fn gone(&self) {
-        if poll_fn(|cx| self.0.lock().unwrap().poll_end_of_input(cx)).await {
+        if self.peek().await.is_empty() {
             // A closed socket answers one write with a reset, which makes a later one fail.
             let mut pause = Duration::from_micros(500);
             while poll_fn(|cx| self.0.lock().unwrap().poll_send_early(cx)).await.is_ok() {
@@ -54,15 +79,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
-    /// False if another request comes first.
-    fn poll_end_of_input(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
-        if self.read_early.is_none() {
-            let mut byte = [0];
-            let mut buffer = ReadBuf::new(&mut byte);
+    fn poll_peek(&mut self, cx: &mut Context<'_>) -> Poll<Bytes> {
+        if self.read_early.is_empty() {
+            let mut bytes = [MaybeUninit::uninit(); PEEK_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut bytes);
             _ = ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer));
-            self.read_early = buffer.filled().first().copied();
+            self.read_early = Bytes::copy_from_slice(buffer.filled());
         }
-        Poll::Ready(self.read_early.is_none())
+        Poll::Ready(self.read_early.clone())
     }
 
     /// Sends one more byte. It never finishes once there are no more to send.
@@ -81,9 +105,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SharedSocket<S> {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock().unwrap();
-        match state.read_early.take() {
-            Some(byte) => buf.put_slice(&[byte]),
-            None => ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?,
+        match state.read_early.len().min(buf.remaining()) {
+            0 => ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?,
+            length => buf.put_slice(&state.read_early.split_to(length)),
         }
         state.activity.bytes_came();
         Poll::Ready(Ok(()))
@@ -120,10 +144,15 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &SharedSocket<S> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().unwrap().socket).poll_flush(cx)
+        let state = &mut *self.0.lock().unwrap();
+        let flushed = Pin::new(&mut state.socket).poll_flush(cx);
+        state.is_backed_up = flushed.is_pending();
+        flushed
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().unwrap().socket).poll_shutdown(cx)
+        let state = &mut *self.0.lock().unwrap();
+        state.is_backed_up = true;
+        Pin::new(&mut state.socket).poll_shutdown(cx)
     }
 }

@@ -1,8 +1,8 @@
-//! `--tenant-share`: keeps one tenant's flood from getting the others' queries refused.
-//!
-//! Frontends agree on nothing. Each holds a tenant to that share of its own part of the fleet.
+//! Two reasons to refuse a query before any server is asked: this frontend's [`Lag`], and its
+//! tenant's [`Shares`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -10,10 +10,60 @@ use super::api::{Refusal, Tenant};
 use super::servers::Room;
 use crate::Time;
 
+/// One pause is no lag. Only a wait that this many spells of this length have all had is.
+const SPELLS: usize = 3;
+const SPELL: Duration = Duration::from_millis(30);
+/// A query is shed unless it can spare the lag this many times, besides its model's usual time.
+const LAGS_TO_SPARE: f32 = 1.5;
+/// A lag under one part in this many of a query's time is never the reason for a refusal.
+const NEGLIGIBLE: u32 = 16;
+
+/// How long this frontend takes to notice anything, as its timers show.
+///
+/// On a machine that is out of CPU, a frontend has no queue of its own: it waits for a core, and
+/// then does all that there is to do. Each query costs its full price, and its output is heard too
+/// late. Refusing some frees the cores for the others.
+#[derive(Default)]
+pub struct Lag {
+    /// The longest wait in each of the last spells, newest first.
+    waits: [Duration; SPELLS],
+    spell_began: Time,
+}
+
+impl Lag {
+    pub fn timer_fired(&mut self, due: Time, now: Time) {
+        if now >= self.spell_began + SPELL {
+            self.waits.rotate_right(1);
+            (self.waits[0], self.spell_began) = (Duration::ZERO, now);
+        }
+        self.waits[0] = self.waits[0].max(now - due);
+    }
+
+    /// With no timers to go by, as when every query has been refused, it is soon forgotten.
+    pub fn get(&self, now: Time) -> Duration {
+        let is_known = now < self.spell_began + SPELL * SPELLS as u32;
+        self.waits.into_iter().min().filter(|_| is_known).unwrap_or_default()
+    }
+
+    /// Whether to refuse a query with this `deadline`, given what its model usually takes.
+    pub fn sheds(
+        &self,
+        deadline: Time,
+        service_time: impl FnOnce() -> Duration,
+        now: Time,
+    ) -> bool {
+        let (lag, left) = (self.get(now), deadline - now);
+        lag > left / NEGLIGIBLE && service_time() + lag.mul_f32(LAGS_TO_SPARE) > left
+    }
+}
+
 /// Beyond its share a tenant may use idle lanes, until this many of all are in use. The rest are
 /// left for the others' bursts, and for the redundancy that holds their deadlines.
 const LENT_UP_TO: f32 = 0.5;
 
+/// `--tenant-share`: keeps one tenant's flood from getting the others' queries refused.
+///
+/// Frontends agree on nothing. Each holds a tenant to that share of its own part of the fleet.
 #[derive(Default)]
 pub struct Shares(FxHashMap<Tenant, Share>);
 
@@ -70,8 +120,6 @@ impl Shares {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const ANN: Tenant = Tenant(1);
@@ -82,6 +130,28 @@ mod tests {
 
     fn room(lanes: f32, in_use: f32) -> Option<Room> {
         Some(Room { lanes, reached: lanes, in_use })
+    }
+
+    #[test]
+    fn only_a_lasting_lag_sheds_and_only_what_it_would_make_late() {
+        let sheds = |waits_ms: &[u64], idle_ms: u64, left_ms: u64| {
+            let (mut lag, mut now) = (Lag::default(), 0);
+            for &wait in waits_ms {
+                now += wait.max(30);
+                lag.timer_fired(at(now - wait), at(now));
+                lag.timer_fired(at(now), at(now));
+            }
+            lag.sheds(at(now + idle_ms + left_ms), || Duration::from_millis(32), at(now + idle_ms))
+        };
+        assert!(sheds(&[14; 3], 0, 50));
+        assert!(!sheds(&[14; 3], 0, 60), "this query is fresh enough");
+        assert!(!sheds(&[0, 400, 14], 0, 50), "it was a pause");
+        assert!(!sheds(&[14, 14, 14, 0], 0, 50), "it has cleared");
+        assert!(!sheds(&[14; 3], 100, 50), "it was long ago");
+        assert!(
+            !sheds(&[1; 3], 0, 20),
+            "a deadline that is too short is for the planner to refuse"
+        );
     }
 
     #[test]

@@ -23,7 +23,7 @@ mod versions;
 
 use std::time::Duration;
 
-pub use admission::{Admitted, Shares};
+pub use admission::{Admitted, Lag, Shares};
 pub use api::{Action, Answer, Cause, Event, Miss, Query, Reconstruction, Refusal, Tenant};
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Admitted, Answer, Cause, Config, Event, Frontend, LinkId, Miss, Query, Ring, ServerId,
-    Shares, Suspect,
+    Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LinkId, Miss, Query, Refusal,
+    Ring, ServerId, Shares, Suspect,
 };
 use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer};
 use tailcut_core::{Digest, Output, Time};
@@ -82,6 +82,7 @@ pub struct Driver {
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
+    lag: Lag,
     shares: Shares,
     encoder: Encoder,
     audit: Audit,
@@ -109,6 +110,7 @@ impl Driver {
             dialer,
             dials: JoinSet::new(),
             tracked: Vec::new(),
+            lag: Lag::default(),
             shares: Shares::default(),
             encoder: Encoder::default(),
             audit,
@@ -129,6 +131,7 @@ impl Driver {
         let readiness = runtime::watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
         while !self.is_done() && !stop() {
+            let alarm = self.core.next_tick().map(|tick| tick.max(now()));
             tokio::select! {
                 ready = readiness.readable() => {
                     ready?.clear_ready();
@@ -149,6 +152,9 @@ impl Driver {
                         self.connected(link, socket);
                     }
                 }
+            }
+            if let Some(alarm) = alarm.filter(|&alarm| alarm <= now()) {
+                self.lag.timer_fired(alarm, now());
             }
             self.end_turn()?;
         }
@@ -181,17 +187,23 @@ impl Driver {
 
     fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
         let bundle = query.code.digest();
-        let done_at = || now + self.core.service_time(bundle).unwrap_or_default();
-        let outlook = || (self.core.room(bundle, now), done_at());
-        match self.shares.admit(query.tenant, opens_batch, outlook, now) {
+        let service_time = || self.core.service_time(bundle).unwrap_or_default();
+        let admitted = if self.lag.sheds(query.deadline, service_time, now) {
+            Err(Refusal::Overloaded.because(Cause::OwnPause))
+        } else {
+            let outlook = || (self.core.room(bundle, now), now + service_time());
+            let admitted = self.shares.admit(query.tenant, opens_batch, outlook, now);
+            admitted.map_err(|refusal| refusal.because(Cause::Client))
+        };
+        match admitted {
             Ok(counted) => query.client.counted = counted,
-            Err(refusal) => {
-                return drop(query.client.reply.send((Err(refusal.because(Cause::Client)), None)));
-            }
+            Err(miss) => return drop(query.client.reply.send((Err(miss), None))),
         }
         if let Some(tracer) = &mut self.tracer {
             tracer.admitted(&mut query.client.ticket, now);
         }
+        // Its refusal, should it come to that, would be as late as any timer.
+        query.deadline = query.deadline - self.lag.get(now);
         self.handle(Event::Query(query), now);
     }
 

@@ -2,70 +2,75 @@
 //!
 //! On the edge's thread a query changes hands without a wake-up, which is what it mostly costs at
 //! ordinary rates. But one thread is one core. So while that thread is busy the task moves to one of
-//! its own, and takes over half of the work with it.
+//! its own, and takes over half of the work with it. That costs a third more CPU, and a query then
+//! needs both threads to be running, so it is done only while there are cores to spare.
 
-use std::io;
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use rustix::thread::sched_getaffinity;
-use rustix::time::{ClockId, clock_gettime};
-use tailcut_core::Time;
 use tailcut_transport::runtime::on_one_thread;
-use tailcut_wire::now;
 use tokio::runtime::Runtime;
 
 use super::driver::Driver;
 
-/// It leaves a thread that has been this busy for this long. Beyond a half, bursts begin to queue.
-const LEAVE: (f32, Duration) = (0.5, Duration::from_millis(100));
-/// It comes back once its own thread has been this quiet for this long.
-const RETURN: (f32, Duration) = (0.15, Duration::from_secs(1));
+const WINDOW: Duration = Duration::from_millis(200);
+/// It leaves a thread that has been this busy. Beyond a half, bursts begin to queue.
+const BUSY: f32 = 0.5;
+/// It comes back once its own thread has been this quiet.
+const QUIET: f32 = 0.15;
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
 
 pub async fn run(mut driver: Driver) -> io::Result<()> {
-    // The first knows of quotas but reads files, and the second follows `taskset`.
-    let may_use_two = available_parallelism().map_or(1, NonZeroUsize::get) > 1;
-    let has_two = move || may_use_two && sched_getaffinity(None).is_ok_and(|it| it.count() > 1);
-    while !driver.is_done() {
-        let mut busy = Busy::over(LEAVE.1);
-        driver.run_until(|| busy.share().is_some_and(|it| it > LEAVE.0 && has_two())).await?;
+    loop {
+        driver.run_until(when(|it| it.ran > BUSY && it.has_cores(0.25))).await?;
         if driver.is_done() {
-            break;
+            return Ok(());
         }
         tracing::debug!("this frontend is busy, and takes a second thread");
         let apart = APART.spawn(async move {
-            let mut busy = Busy::over(RETURN.1);
-            driver.run_until(|| busy.share().is_some_and(|it| it < RETURN.0)).await.map(|()| driver)
+            let is_in_vain = when(|it| it.ran < QUIET || !it.has_cores(0.5));
+            driver.run_until(is_in_vain).await.map(|()| driver)
         });
         driver = apart.await.map_err(io::Error::other)??;
     }
-    Ok(())
 }
 
-/// Measures how much of a core the calling thread uses.
-struct Busy {
-    window: Duration,
-    since: Time,
-    used_before: Duration,
+/// The shares of a window in which a thread ran, and in which it waited for a core.
+struct Usage {
+    ran: f32,
+    waited: f32,
 }
 
-impl Busy {
-    fn over(window: Duration) -> Self {
-        let used_before = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
-        Self { window, since: now(), used_before }
+impl Usage {
+    /// Whether there seems to be a core for each of two threads. Quotas and `taskset` can change.
+    fn has_cores(&self, waits_borne: f32) -> bool {
+        self.waited < waits_borne * self.ran
+            && available_parallelism().map_or(1, NonZeroUsize::get) > 1
     }
+}
 
-    /// `None` until a window has passed. Then the next begins.
-    fn share(&mut self) -> Option<f32> {
-        if now() < self.since + self.window {
-            return None;
+/// Applies `test` to the calling thread's usage once in each window, and is false in between.
+fn when(test: impl Fn(Usage) -> bool) -> impl FnMut() -> bool {
+    let (mut since, mut before) = (Instant::now(), seconds_so_far());
+    move || {
+        let window = since.elapsed();
+        if window < WINDOW {
+            return false;
         }
-        let last = std::mem::replace(self, Self::over(self.window));
-        let used = self.used_before.saturating_sub(last.used_before);
-        Some(used.div_duration_f32(self.since - last.since))
+        let now = seconds_so_far();
+        let [ran, waited] = [0, 1].map(|it| ((now[it] - before[it]) / window.as_secs_f64()) as f32);
+        (since, before) = (Instant::now(), now);
+        test(Usage { ran, waited })
     }
+}
+
+/// Running and waiting. On a kernel that does not say, they stay 0 and we keep to one thread.
+fn seconds_so_far() -> [f64; 2] {
+    let text = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
+    [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
 }
