@@ -1,7 +1,7 @@
 """Frontends at Kestrel's 600 queries a second share one core, whose host takes a quarter of it.
 
-Results are in journal/162. Each count is a run of `tailcut bench`, so every answer is checked. Needs
-`make build`, six cores, and root for the thief's priority:
+Results are in journal/162. Each count is a run of `tailcut bench`, so every answer is checked.
+Needs `make build`, six cores, and root for the thief's priority:
 
     .venv/bin/python benchmarks/starved_host.py FRONTENDS...
 """

@@ -34,8 +34,8 @@ def test_a_crowd_gets_a_response_each_and_costs_little_memory(
         if through_proxy:
             door = stack.enter_context(running_proxy([fleet.http]))
             pid = door.process.pid
-        crowd = [stack.enter_context(connect(door.http)) for _ in range(CONNECTIONS)]
         before = memory_kb(pid)
+        crowd = [stack.enter_context(connect(door.http)) for _ in range(CONNECTIONS)]
         with frozen(pid):
             for connection in crowd:
                 connection.sendall(post_head(len(body)) + body)
@@ -45,7 +45,7 @@ def test_a_crowd_gets_a_response_each_and_costs_little_memory(
                 oracle.check_exact(images[:1], response["outputs"][0]["data"])
             else:
                 assert response["reason"] in ("overloaded", "deadline", "unavailable")
-        assert memory_kb(pid) - before < 8 * CONNECTIONS
+        assert memory_kb(pid) - before < 10 * CONNECTIONS
         assert request(door, INFER, json_request(images[:1], {"timeout": 30_000_000}))[0] == 200
 
 
