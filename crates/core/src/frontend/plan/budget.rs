@@ -12,7 +12,6 @@ pub struct Budget {
     is_saturated: bool,
     overflow: Overflow,
     spent: f32,
-    unplaced: f32,
     allowance: f32,
     saved: f32,
     resends: f32,
@@ -34,7 +33,7 @@ pub struct Room {
     /// How many times its own time a parity query costs. It cannot share a batch with queries, so it
     /// takes the turn of a whole one.
     pub parity_weight: f32,
-    /// The recent share of parity queries that found no room.
+    /// The share of parity queries that are expected to find no room.
     pub unplaced: f32,
 }
 
@@ -46,7 +45,6 @@ impl Budget {
             is_saturated: false,
             overflow: Overflow::default(),
             spent: 0.0,
-            unplaced: 0.0,
             allowance: LEAST_SPARE,
             saved: MOST_SAVED,
             resends: MOST_RESENDS_SAVED,
@@ -65,9 +63,6 @@ impl Budget {
             batch_rows: blend(self.usage.batch_rows, usage.batch_rows),
         };
         self.is_saturated = usage.busy >= SATURATED;
-        // Where parity is rare, one bad moment would otherwise be remembered for minutes.
-        self.unplaced *= 0.97;
-
         self.overflow.review();
 
         let needed = self.needed();
@@ -96,7 +91,7 @@ impl Budget {
             price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
             crowding: crowding / (1.0 - crowding),
             parity_weight: self.usage.batch_rows.max(1.0),
-            unplaced: self.unplaced.max(UNPLACED_PER_ROW * (self.usage.batch_rows - 1.0)),
+            unplaced: UNPLACED_PER_ROW * (self.usage.batch_rows - 1.0).max(0.0),
         }
     }
 
@@ -124,10 +119,6 @@ impl Budget {
         if self.needed() < FULL {
             self.overflow.count(true);
         }
-    }
-
-    pub fn parity_ended(&mut self, found_room: bool) {
-        self.unplaced += (f32::from(!found_room) - self.unplaced) / 128.0;
     }
 
     /// Whether to begin a copy or a group. What a group costs is known only when it is sealed.

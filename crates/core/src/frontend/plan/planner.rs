@@ -304,3 +304,59 @@ impl<'a> Planner<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Latency, Policy, Sample};
+    use super::*;
+    use crate::{ParitySize, Role, Time};
+
+    const ROOMY: Room = Room {
+        allowance: 0.5,
+        spent: 0.0,
+        overflow: 0.0,
+        price: 1.0,
+        crowding: 0.0,
+        parity_weight: 1.0,
+        unplaced: 0.0,
+    };
+    const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
+
+    /// How many share a parity query within 60 ms, where that takes as long as a query.
+    fn members(query_ms: u64, arrivals: Arrivals, room: Room) -> Option<usize> {
+        let sizes = [1, 2, 3, 4].map(|members| ParitySize { members, time: 1.0, agreement: 0.9 });
+        let (mut latency, ran) = (Latency::new(&sizes), Duration::from_millis(query_ms));
+        for _ in 0..4096 {
+            latency.record(
+                Role::Model,
+                Sample { total: ran, queued: Duration::ZERO, ran, extra: false },
+            );
+        }
+        let allowed = Duration::from_millis(58);
+        let schedule =
+            Schedule::new(latency.timing(Role::Model, allowed), Time::ZERO, Time::ZERO + allowed);
+        let tools = Tools::new((&sizes, 1), &latency, 0.0, room.unplaced).unwrap();
+        let plan =
+            Planner::new(tools, &schedule, arrivals, room, 0.003, Policy::Auto.rules()).plan();
+        plan.seat.map(|seat| seat.members)
+    }
+
+    #[test]
+    fn a_stall_late_in_an_inference_needs_parity_though_an_average_one_leaves_time_to_ask_twice() {
+        assert_eq!(members(32, STEADY, ROOMY), Some(4));
+    }
+
+    #[test]
+    fn parity_stops_where_it_would_crowd_out_queries_or_take_a_whole_batchs_turn() {
+        assert_eq!(members(32, STEADY, Room { overflow: 0.002, ..ROOMY }), None);
+        assert_eq!(members(32, STEADY, Room { parity_weight: 8.0, allowance: 2.0, ..ROOMY }), None);
+    }
+
+    #[test]
+    fn an_album_fills_a_group_however_seldom_one_comes() {
+        let rare = |companions| {
+            members(32, Arrivals { rate: 1.0, companions }, Room { allowance: 2.0, ..ROOMY })
+        };
+        assert_eq!((rare(0.0).unwrap_or(1) > 1, rare(4.0)), (false, Some(4)));
+    }
+}

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::latency::{Curve, Latency};
 use super::tuning::WRONG_LABEL;
-use crate::{Code, Role, SizeId};
+use crate::{ParitySize, Role, SizeId};
 
 /// The ways to get a second answer for a version's query, as they run here and now.
 pub struct Tools<'a> {
@@ -36,7 +36,12 @@ impl Tool<'_> {
 
 impl<'a> Tools<'a> {
     /// Sizes whose agreement is below `floor` are left out. `None` until queries have been timed.
-    pub fn new(code: &impl Code, latency: &'a Latency, floor: f32, unplaced: f32) -> Option<Self> {
+    pub fn new(
+        (sizes, losses_covered): (&[ParitySize], usize),
+        latency: &'a Latency,
+        floor: f32,
+        unplaced: f32,
+    ) -> Option<Self> {
         let query = latency.curve(Role::Model)?;
         let copy = Tool {
             role: Role::Model,
@@ -46,7 +51,7 @@ impl<'a> Tools<'a> {
             unplaced: 0.0,
             cost: 1.0,
         };
-        let sizes = (0..=u8::MAX).map(SizeId).zip(code.sizes());
+        let sizes = (0..=u8::MAX).map(SizeId).zip(sizes);
         let sizes = sizes.filter(|(_, size)| size.agreement >= floor).filter_map(|(id, size)| {
             let (role, members, agreement) = (Role::Parity(id), size.members, size.agreement);
             Some(Tool {
@@ -59,7 +64,7 @@ impl<'a> Tools<'a> {
             })
         });
         let all = [copy].into_iter().chain(sizes).collect();
-        Some(Self { query, all, losses_covered: code.losses_covered() })
+        Some(Self { query, all, losses_covered })
     }
 
     pub fn sizes(&self) -> &[Tool<'a>] {

@@ -133,11 +133,6 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.remove(&id).expect("only a task that we have can end");
         let version = self.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
-            (outcome, Role::Parity(_)) => {
-                version.budget.parity_ended(
-                    !matches!(outcome, Err(miss) if miss.refusal == Refusal::Overloaded),
-                );
-            }
             (Ok(answer), Role::Model) => {
                 let for_want_of_room =
                     answer.reconstruction.is_some() && task.setback == Setback::CrowdedOut;
@@ -147,7 +142,7 @@ impl<C: Code, T> Tasks<C, T> {
             (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model) => {
                 version.budget.crowded_out();
             }
-            (Err(_), Role::Model) => {}
+            _ => {}
         }
         if task.waiting.is_some() {
             version.review(&mut outcome);

@@ -92,7 +92,6 @@ impl<C: Code, T> Tasks<C, T> {
             if let (Role::Parity(size), Cover::Alone(first)) = (flight.role, &mut task.cover) {
                 first.get_or_insert((size, output));
             }
-            self.versions.get_or_add(&task.code).budget.parity_ended(true);
             return self.give_up_if_hopeless(id, Refusal::Deadline, now);
         }
         // Now we know that the input was not what its other jobs failed on, or are held up by.
@@ -132,15 +131,7 @@ impl<C: Code, T> Tasks<C, T> {
         // If it was written off, it was replaced then.
         if self.rules.is_blind || flight.written_off && self.counted_on(id) > 0 {
             self.give_up_if_hopeless(id, refusal, now);
-        } else {
-            if self.is_needed(id) && self.next_job(id, Why::TurnedAway, now).is_ok() {
-                return;
-            }
-            if let (Role::Parity(_), Some(task)) = (flight.role, self.table.get(&id))
-                && task.role == Role::Model
-            {
-                self.versions.get_or_add(&task.code).budget.parity_ended(false);
-            }
+        } else if !self.is_needed(id) || self.next_job(id, Why::TurnedAway, now).is_err() {
             self.give_up_if_hopeless(id, refusal, now);
         }
     }

@@ -70,7 +70,12 @@ impl<C: Code> Version<C> {
     }
 
     fn tools(&self) -> Option<Tools<'_>> {
-        Tools::new(&*self.code, &self.latency, self.least_agreement, self.budget.room().unplaced)
+        Tools::new(
+            (self.code.sizes(), self.code.losses_covered()),
+            &self.latency,
+            self.least_agreement,
+            self.budget.room().unplaced,
+        )
     }
 
     /// The most faithful job for this many members that fits the time left. For one member, that
@@ -134,8 +139,13 @@ impl<C: Code> Version<C> {
             let room = self.budget.room();
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
-            let tools = Tools::new(&*self.code, &self.latency, floor, room.unplaced)
-                .expect("it has been timed");
+            let tools = Tools::new(
+                (self.code.sizes(), self.code.losses_covered()),
+                &self.latency,
+                floor,
+                room.unplaced,
+            )
+            .expect("it has been timed");
             Planner::new(tools, schedule, arrivals, room, stall_risk, rules).plan()
         })
     }
