@@ -97,7 +97,7 @@ def test_a_backend_gets_no_chance_to_batch_rows_that_affect_each_other(nodes, de
     assert status(nodes)[0] == 1
 
 
-def test_a_backend_that_crosses_responses_is_never_believed_or_let_back_in(nodes, deploy):
+def test_a_backend_that_crosses_responses_is_never_believed_or_let_straight_back(nodes, deploy):
     class Crossing(Pairing):
         def respond(self, name, request):
             response = super().respond(name, request)
@@ -159,6 +159,25 @@ def test_a_backend_that_gives_nan_for_everything_gets_no_input_blamed(nodes, dep
     wait_until(lambda: status(nodes)[0] == 1, "the sick server to withdraw")
     sick.error = 0
     wait_until(lambda: status(nodes)[0] == 2, "it to come back")
+
+
+@pytest.mark.parametrize(
+    "spoil", [lambda it: it * np.nan, lambda it: it[:, 1:]], ids=["nan", "short"]
+)
+def test_a_backend_that_fails_now_and_then_gets_no_input_blamed(nodes, deploy, spoil):
+    class Unsteady(StandIn):
+        victim = None
+
+        def scores(self, name, inputs):
+            scores = super().scores(name, inputs)
+            if name == "model" and np.array_equal(inputs["image"], self.victim):
+                self.victim = None
+                return spoil(scores)
+            return scores
+
+    start_behind(nodes, [backend := Unsteady(deploy(Odd()))])
+    backend.victim = row = random_pixels(1)
+    assert ask(nodes.frontend(), row)[0] in (200, 503)
 
 
 class Crashing(StandIn):
@@ -242,7 +261,7 @@ def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):
     flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(5)]
     assert all(server.ready() for server in servers)
-    fleet = nodes.frontend(policy="resend", deadline_ms=3000)
-    assert {ask(fleet, odd_pixels())[0] for _ in range(3)} <= {503, 504}
+    fleet = nodes.frontend(policy="auto", deadline_ms=3000)
+    assert {ask(fleet, odd_pixels(), exact_only=True)[0] for _ in range(3)} <= {503, 504}
     wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 3, "three exits")
     assert ask(fleet, random_pixels(8), timeout=20_000_000)[0] == 200

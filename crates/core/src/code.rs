@@ -83,6 +83,10 @@ impl Fingerprint {
         Self(self.0 | 1)
     }
 
+    pub(crate) fn place_among(self, places: usize) -> usize {
+        (self.0 % places as u64) as usize
+    }
+
     pub(crate) fn is_in_parity(self) -> bool {
         self == self.in_parity()
     }

@@ -102,7 +102,7 @@ impl<S: Into<Arc<[f32]>>> From<S> for Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// Chosen by the frontend, and never used twice on one connection.
+/// Chosen by the frontend, and never that of another job which the server still holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 

@@ -131,18 +131,12 @@ fn the_promises_hold_across_frontends() {
 
 #[test]
 fn the_promises_hold_when_inputs_repeat() {
-    (2 * SCHEDULES..2 * SCHEDULES + 100).into_par_iter().for_each(|seed| {
+    (0..SCHEDULES).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        // An input that was on three lost servers is refused for 10 s.
-        let text = text.replace(
-            &format!("duration_s = {DURATION_S}"),
-            &format!("duration_s = {}", DURATION_S + 10),
-        );
-        assert_eq!(
-            complaint(&text, &Settings { repeat_images: true, ..settings }),
-            None,
-            "seed {seed}"
-        );
+        for client in [Client::Stock, Client::Tailcut] {
+            let settings = Settings { repeat_images: true, client, ..settings.clone() };
+            assert_eq!(complaint(&text, &settings), None, "seed {seed}, {client:?}");
+        }
     });
 }
 
@@ -167,8 +161,7 @@ fn the_promises_hold_while_poison_is_sent() {
     (SCHEDULES..SCHEDULES + 60).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
         let poison = Some(Poison { harm: Harm::CrashesModel, every: Duration::from_secs(1) });
-        let report = simulate(&text.parse().unwrap(), &Settings { poison, ..settings });
-        assert_eq!(report.violation_examples, [""; 0], "seed {seed}");
+        assert_eq!(complaint(&text, &Settings { poison, ..settings }), None, "seed {seed}");
     });
 }
 

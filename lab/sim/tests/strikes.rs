@@ -66,6 +66,11 @@ fn an_input_that_is_sent_every_second_harms_four_servers_at_first_and_four_more(
         let poison = Some(Poison { harm, every: Duration::from_secs(1) });
         let traffic = format!("traffic = {{ qps = [[0, {qps:?}]] }}");
         let report = play(seed, fleet, &traffic, &Settings { poison, ..settings(policy) });
+        // Those that shared a server with it are answered, but for the moments when it is harmed.
+        let good = report.summary.counts.offered - 300;
+        let missed =
+            good.saturating_sub(report.summary.counts.exact + report.summary.counts.reconstructed);
+        assert!(missed <= good / 100 + 1, "{case:?}: {missed} of {good}");
         let harmed = report.poisonings;
         let at_first = harmed.iter().filter(|at| at.as_secs() < 10).count();
         assert!(
@@ -96,6 +101,7 @@ fn a_minute_after_any_fault_has_healed_every_good_input_is_answered() {
         again_and_again("pause", all, 5.0, 4.0),
         again_and_again("cut", all, 5.0, 4.0),
         again_and_again("cut", "target = 'frontend'\ncount = 2", 5.0, 4.0),
+        again_and_again("pause", "target = 'frontend'\ncount = 2", 5.0, 4.0),
         again_and_again("kill", all, 100.0, 100.0),
     ];
     let cases = faults.iter().flat_map(|faults| FLEETS.map(|fleet| (faults, fleet)));

@@ -141,6 +141,33 @@ fn an_answer_at_one_frontend_ends_the_quarantine_at_the_others() {
 }
 
 #[test]
+fn an_input_that_has_just_been_answered_is_not_struck_when_servers_fail() {
+    let h = &mut Harness::new(Policy::Auto, 10, 5);
+    send(h, POISON, Harness::complete);
+    send(h, POISON, crash);
+    send(h, POISON, Harness::complete);
+    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
+}
+
+#[test]
+fn long_after_its_wait_two_copies_of_an_input_are_both_let_through() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    send(h, POISON, crash);
+    wait_until(h, 21_000);
+    (1..3).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    assert_eq!(h.sent.len(), 2);
+}
+
+#[test]
+fn the_only_server_is_asked_again_before_an_input_is_blamed() {
+    let (h, mut failures) = (&mut Harness::new(Policy::Plain, 1, 1), 0..1);
+    send(h, 1, |h, sent| {
+        if failures.next().is_some() { end(h, sent, DropReason::Failed) } else { h.complete(sent) }
+    });
+    assert_eq!(last_outcome(h), &Outcome::Exact(1));
+}
+
+#[test]
 fn a_short_stall_is_not_worth_a_write_to_the_store() {
     let h = &mut Harness::new(Policy::Plain, 10, 5);
     h.query(1);
@@ -170,10 +197,13 @@ fn an_input_that_crashes_only_the_parity_model_loses_its_seat() {
 
 #[test]
 fn an_input_that_fails_is_never_rebuilt_and_nothing_is_held_against_it() {
-    for policy in [Policy::Coded, Policy::Plain] {
+    // Under `parm` the first answer wins, and that may be a reconstruction.
+    for policy in Policy::ALL.into_iter().filter(|&it| it != Policy::Parm) {
         let h = &mut Harness::new(policy, 12, 6);
+        let mut failures = 0;
         [1, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
         while let Some(sent) = h.sent.pop() {
+            failures += usize::from(sent.job.input == 100);
             if sent.job.input == 100 {
                 end(h, &sent, DropReason::Failed)
             } else {
@@ -182,6 +212,7 @@ fn an_input_that_fails_is_never_rebuilt_and_nothing_is_held_against_it() {
         }
         h.run_until(DEADLINE_MS, &[]);
         assert_eq!(h.outcome(100), Some(&Outcome::Refused(Refusal::ModelFailed)));
+        assert!((2..=3).contains(&failures), "{policy}: {failures}");
 
         h.outcomes.clear();
         send(h, 100, Harness::complete);

@@ -20,15 +20,18 @@ impl Rebuilt {
     }
 
     pub fn has_room(&self) -> bool {
-        self.most >= 1.0 || self.saved >= 1.0
+        self.most >= 1.0 || self.most > 0.0 && self.saved >= 1.0
     }
 
-    pub fn count(&mut self, for_want_of_room: bool) {
+    /// As the job is sent, or all those of one busy moment would be let through.
+    pub fn spend(&mut self) {
+        self.saved = (self.saved - 1.0).max(0.0);
+    }
+
+    pub fn answered(&mut self) {
         self.answers += 1.0;
         let most_saved = ((1.0 - STEADY) * self.most * self.answers).max(1.0);
-        // Jobs that were sent while there was room can take it below zero.
-        let spent = f32::from(for_want_of_room && self.most < 1.0);
-        self.saved = (self.saved + STEADY * self.most).min(most_saved) - spent;
+        self.saved = (self.saved + STEADY * self.most).min(most_saved);
     }
 
     pub fn review(&mut self) {

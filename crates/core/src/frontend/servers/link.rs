@@ -248,12 +248,6 @@ impl Link {
         })
     }
 
-    pub fn excuse(&mut self, job: JobId, role: Role) {
-        for flight in self.flights.iter_mut().filter(|flight| flight.job == job) {
-            flight.inputs.retain(|input| input.is_in_parity() != role.is_parity());
-        }
-    }
-
     pub fn flights(&self) -> &[Flight] {
         &self.flights
     }

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use super::trust::Held;
 use crate::backoff::retry_after;
 use crate::protocol::{JobId, LinkId, Load};
-use crate::{Digest, Role, Time};
+use crate::{Digest, Time};
 
 /// Enough for a group to find different racks, and a free lane on each.
 const SMALLEST: usize = 16;
@@ -295,13 +295,6 @@ impl Servers {
     /// The inputs of the jobs that have gone overdue since the last call.
     pub fn take_overdue_inputs(&mut self, now: Time) -> Vec<Held> {
         self.links.iter_mut().flat_map(|link| link.take_overdue_inputs(now)).collect()
-    }
-
-    /// Another server has run this job's input in this role, so it is not to blame for what follows.
-    pub fn excuse(&mut self, id: LinkId, job: JobId, role: Role) {
-        if let Some(link) = self.link_mut(id) {
-            link.excuse(job, role);
-        }
     }
 }
 

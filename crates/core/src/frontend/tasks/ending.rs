@@ -118,8 +118,7 @@ impl<C: Code, T> Tasks<C, T> {
         let servers = self.servers.holding(task.code.digest());
         let is_in_quarantine = || self.strikes.is_in_quarantine(task.fingerprints[0]);
         let refusal = match refusal {
-            // One server's word on an input is taken only if there is no other to ask.
-            _ if task.failed_on.len() >= servers.clamp(1, 2) => Refusal::ModelFailed,
+            _ if task.failed_on.len() >= 2 => Refusal::ModelFailed,
             // A client with time left would take an `unavailable` input to the next frontend.
             Refusal::Unavailable if servers > 0 && is_in_quarantine() => Refusal::Quarantined,
             refusal => refusal,
@@ -136,7 +135,7 @@ impl<C: Code, T> Tasks<C, T> {
             (Ok(answer), Role::Model) => {
                 let for_want_of_room =
                     answer.reconstruction.is_some() && task.setback == Setback::CrowdedOut;
-                version.rebuilt.count(for_want_of_room);
+                version.rebuilt.answered();
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
             (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model) => {

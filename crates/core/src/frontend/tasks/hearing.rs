@@ -94,14 +94,11 @@ impl<C: Code, T> Tasks<C, T> {
             }
             return self.give_up_if_hopeless(id, Refusal::Deadline, now);
         }
-        // Now we know that the input was not what its other jobs failed on, or are held up by.
+        // Now we know that the input was not what its other jobs failed on.
         for failed in std::mem::take(&mut task.failed_on) {
             if self.rules.resends {
                 self.servers.failed_job(failed);
             }
-        }
-        for &other in task.tried.iter().filter(|&&other| other != link) {
-            self.servers.excuse(other, id, flight.role);
         }
         self.spot_check(id, link, &output, now);
         self.take_output(id, output, now);
@@ -117,10 +114,13 @@ impl<C: Code, T> Tasks<C, T> {
         self.spot_checks.ended(id, link, None);
         let Some(task) = self.table.get_mut(&id) else { return };
         let refusal = match why {
-            // Only another server can say whether the input is to blame, so every policy asks one.
+            // One failure may be the server's fault, so every policy asks again.
             DropReason::Failed if flight.role == Role::Model => {
                 task.failed_on.push(link);
                 task.tenant = None;
+                if self.servers.holding(flight.bundle) == 1 {
+                    task.tried.retain(|tried| *tried != link);
+                }
                 return self.try_again(id, Why::Trouble, Refusal::Deadline, now);
             }
             DropReason::Failed => return self.job_in_trouble(id, false, now),

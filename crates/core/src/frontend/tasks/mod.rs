@@ -65,7 +65,7 @@ impl<C: Code, T> Tasks<C, T> {
         Self {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(&config),
-            strikes: Strikes::default(),
+            strikes: Strikes::new(),
             actions: VecDeque::new(),
             rules,
             table: FxHashMap::default(),

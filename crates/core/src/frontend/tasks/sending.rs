@@ -111,7 +111,7 @@ impl<C: Code, T> Tasks<C, T> {
         // If nothing is wrong, it would run in place of the query's own, for want of room. A batch
         // has as much room for a query as for that.
         let may_replace = self.rules.parity == Use::AsPlanned
-            && version.rebuilt.has_room()
+            && (version.rebuilt.has_room() || task.setback == Setback::CrowdedOut)
             && !route.is_batch
             && !task.schedule.slack.is_zero();
         let may_be_alone = task.tenant.is_some() && task.group().is_none();
@@ -149,7 +149,8 @@ impl<C: Code, T> Tasks<C, T> {
         let mut input = task.input.clone();
         if let (Role::Model, Role::Parity(size)) = (task.role, role) {
             input = task.code.encode(size, &[input]);
-            if is_alone {
+            if is_alone && task.setback < Setback::CrowdedOut {
+                self.versions.get_or_add(&task.code).rebuilt.spend();
                 task.suffer(Setback::CrowdedOut);
             }
             if let Cover::None = task.cover {

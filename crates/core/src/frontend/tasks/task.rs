@@ -10,7 +10,7 @@ use crate::frontend::plan::{Plan, Schedule};
 use crate::protocol::{Keep, LinkId, Tag};
 use crate::{Code, Fingerprint, Role, SizeId, Time};
 
-/// A query's prediction, or a group's parity. Its jobs share its id, as no two go to one server.
+/// A query's prediction, or a group's parity. Its jobs share its id, as no server holds two.
 pub struct Task<C: Code, T> {
     pub code: Arc<C>,
     pub role: Role,

@@ -35,6 +35,8 @@ const SHARE_AFTER: Duration = Duration::from_millis(300);
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 32;
 const MOST_REMEMBERED: usize = 4096;
+/// An input that was answered this lately is taken to be harmless, if it is among so many.
+const ANSWERED_LATELY: (Duration, usize) = (Duration::from_secs(10), 4093);
 /// Counted from the last strike, or from the end of its wait.
 const MEMORY: Duration = Duration::from_secs(300);
 
@@ -62,8 +64,9 @@ impl Held {
     }
 }
 
-#[derive(Default)]
 pub struct Strikes {
+    /// Each answer takes the place of whichever was there.
+    answers: Vec<Option<(Fingerprint, Time)>>,
     records: FxHashMap<Fingerprint, Record>,
     shared: Vec<Suspect>,
     review_at: Option<Time>,
@@ -115,12 +118,26 @@ impl Record {
 }
 
 impl Strikes {
+    pub fn new() -> Self {
+        let answers = vec![None; ANSWERED_LATELY.1];
+        Self { answers, records: FxHashMap::default(), shared: Vec::new(), review_at: None }
+    }
+
+    fn was_answered_lately(&self, input: Fingerprint, at: Time) -> bool {
+        let answer = self.answers[input.place_among(ANSWERED_LATELY.1)];
+        answer.is_some_and(|(answered, then)| answered == input && at < then + ANSWERED_LATELY.0)
+    }
+
     /// How many servers a new query of this input may reach. With none, it is to be refused.
     pub fn allowance(&mut self, input: Fingerprint, now: Time) -> usize {
-        let Some(record) = self.records.get_mut(&input) else { return STRIKES };
+        if !self.has_any(input) || self.was_answered_lately(input, now) {
+            return STRIKES;
+        }
+        let record = self.records.get_mut(&input).expect("it has strikes");
         match record.quarantine() {
-            None if record.strikes() == 0 => STRIKES,
             None => 1,
+            // Nobody has been waiting to send it again.
+            Some(Quarantine { began, wait, .. }) if now > began + wait + FIRST_WAIT => 1,
             Some(quarantine) if now < quarantine.next_try => 0,
             Some(quarantine) => {
                 record.quarantine =
@@ -146,6 +163,9 @@ impl Strikes {
     /// The server has let this job go overdue, or has been lost with it. The jobs that it held
     /// together earn one strike between them.
     pub fn strike(&mut self, held: Held, now: Time) {
+        if self.was_answered_lately(held.input, held.sent_at) {
+            return;
+        }
         let own = &mut self.records.entry(held.input).or_default().own;
         if !own.iter().any(|strike| held.earned(strike)) {
             own.push((held.link, now));
@@ -164,6 +184,7 @@ impl Strikes {
 
     /// The input has been answered.
     pub fn clear(&mut self, input: Fingerprint, now: Time) {
+        self.answers[input.place_among(ANSWERED_LATELY.1)] = Some((input, now));
         if let Some(record) = self.records.get_mut(&input).filter(|it| it.strikes() > 0) {
             record.is_acquitted |= record.strikes() >= STRIKES;
             record.clear();
