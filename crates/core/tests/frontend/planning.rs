@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailcut_core::Role;
 use tailcut_core::frontend::{Event, LinkId, Policy};
-use tailcut_core::protocol::Load;
+use tailcut_core::protocol::{Load, Opening};
 
 use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent, sizes};
 
@@ -115,6 +115,14 @@ fn where_servers_are_nearly_idle_every_query_gets_a_copy_at_once() {
         Stream::new(32.0, ACCELERATOR, Load { busy_percent: 3, ..Load::default() }).settled();
     h.query(0);
     assert_eq!(h.jobs(0).len(), 2);
+}
+
+#[test]
+fn where_servers_run_one_batch_at_a_time_there_is_no_parity() {
+    let opening = Some(Opening { wait: Duration::ZERO, room: 10, is_batch: true });
+    let mut stream = Stream::new(32.0, ACCELERATOR, Load { opening, ..half_busy() });
+    stream.play(1000);
+    assert!(stream.started.iter().all(|sent| sent.job.role == Role::Model));
 }
 
 #[test]

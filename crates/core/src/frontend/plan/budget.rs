@@ -30,11 +30,6 @@ pub struct Room {
     pub price: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
-    /// How many times its own time a parity query costs. It cannot share a batch with queries, so it
-    /// takes the turn of a whole one.
-    pub parity_weight: f32,
-    /// The share of parity queries that are expected to find no room.
-    pub unplaced: f32,
 }
 
 impl Budget {
@@ -90,9 +85,11 @@ impl Budget {
             overflow: self.overflow.share(),
             price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
             crowding: crowding / (1.0 - crowding),
-            parity_weight: self.usage.batch_rows.max(1.0),
-            unplaced: UNPLACED_PER_ROW * (self.usage.batch_rows - 1.0).max(0.0),
         }
+    }
+
+    pub fn runs_batches(&self) -> bool {
+        self.usage.batch_rows > 0.0
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -145,16 +142,6 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn parity_is_not_counted_on_to_find_room_where_batches_are_large() {
-        let unplaced = |batch_rows| {
-            let mut budget = Budget::new(0.25);
-            budget.review(Usage { busy: 0.5, batch_rows, ..Usage::default() });
-            budget.room().unplaced
-        };
-        assert!(unplaced(0.0) == 0.0 && unplaced(4.0) > 0.05);
-    }
 
     #[test]
     fn probes_leave_resends_for_the_queries() {

@@ -215,9 +215,7 @@ impl<'a> Planner<'a> {
     /// Extra inferences for each query.
     fn cost(&self, cover: Cover) -> f32 {
         let cost = |members, age| {
-            self.tools.best(members, self.left(age, 1.0)).map_or(0.0, |tool| {
-                tool.cost * if tool.role.is_parity() { self.room.parity_weight } else { 1.0 }
-            })
+            self.tools.best(members, self.left(age, 1.0)).map_or(0.0, |tool| tool.cost)
         };
         match cover {
             Cover::Bare => 0.0,
@@ -311,15 +309,8 @@ mod tests {
     use super::*;
     use crate::{ParitySize, Role, Time};
 
-    const ROOMY: Room = Room {
-        allowance: 0.5,
-        spent: 0.0,
-        overflow: 0.0,
-        price: 1.0,
-        crowding: 0.0,
-        parity_weight: 1.0,
-        unplaced: 0.0,
-    };
+    const ROOMY: Room =
+        Room { allowance: 0.5, spent: 0.0, overflow: 0.0, price: 1.0, crowding: 0.0 };
     const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
 
     /// How many share a parity query within 60 ms, where that takes as long as a query.
@@ -335,7 +326,7 @@ mod tests {
         let allowed = Duration::from_millis(58);
         let schedule =
             Schedule::new(latency.timing(Role::Model, allowed), Time::ZERO, Time::ZERO + allowed);
-        let tools = Tools::new((&sizes, 1), &latency, 0.0, room.unplaced).unwrap();
+        let tools = Tools::new((&sizes, 1), &latency, 0.0).unwrap();
         let plan =
             Planner::new(tools, &schedule, arrivals, room, 0.003, Policy::Auto.rules()).plan();
         plan.seat.map(|seat| seat.members)
@@ -347,9 +338,8 @@ mod tests {
     }
 
     #[test]
-    fn parity_stops_where_it_would_crowd_out_queries_or_take_a_whole_batchs_turn() {
+    fn parity_stops_where_it_would_crowd_out_queries() {
         assert_eq!(members(32, STEADY, Room { overflow: 0.002, ..ROOMY }), None);
-        assert_eq!(members(32, STEADY, Room { parity_weight: 8.0, allowance: 2.0, ..ROOMY }), None);
     }
 
     #[test]

@@ -20,8 +20,6 @@ pub struct Tool<'a> {
     pub members: usize,
     pub curve: Curve<'a>,
     agreement: f32,
-    /// The chance that it finds no room.
-    unplaced: f32,
     /// In inferences.
     pub cost: f32,
 }
@@ -29,7 +27,7 @@ pub struct Tool<'a> {
 impl Tool<'_> {
     /// How much of a miss is left if it is sent with `left` to go.
     pub fn failure(&self, left: f32) -> f32 {
-        let late = (self.curve.unfinished(left) + self.unplaced).min(1.0);
+        let late = self.curve.unfinished(left);
         late + (1.0 - late) * (1.0 - self.agreement) * WRONG_LABEL
     }
 }
@@ -40,17 +38,9 @@ impl<'a> Tools<'a> {
         (sizes, losses_covered): (&[ParitySize], usize),
         latency: &'a Latency,
         floor: f32,
-        unplaced: f32,
     ) -> Option<Self> {
         let query = latency.curve(Role::Model)?;
-        let copy = Tool {
-            role: Role::Model,
-            members: 1,
-            curve: query,
-            agreement: 1.0,
-            unplaced: 0.0,
-            cost: 1.0,
-        };
+        let copy = Tool { role: Role::Model, members: 1, curve: query, agreement: 1.0, cost: 1.0 };
         let sizes = (0..=u8::MAX).map(SizeId).zip(sizes);
         let sizes = sizes.filter(|(_, size)| size.agreement >= floor).filter_map(|(id, size)| {
             let (role, members, agreement) = (Role::Parity(id), size.members, size.agreement);
@@ -59,7 +49,6 @@ impl<'a> Tools<'a> {
                 members,
                 curve: latency.curve(role)?,
                 agreement,
-                unplaced,
                 cost: latency.cost(role),
             })
         });

@@ -46,9 +46,6 @@ pub const MOST_RESENDS_SAVED: f32 = 100.0;
 pub const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
 /// The extra work that times were measured under is averaged over this many queries, as they are.
 pub const SPENT_WINDOW: f32 = 512.0;
-/// A parity query waits for a batch of its own, and in a hurry it often finds none. That is too rare
-/// to measure, so this share is expected to fail for each further job in a usual batch.
-pub const UNPLACED_PER_ROW: f32 = 0.02;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,
 /// unless it has doubled.
 pub const SMOOTHING: f32 = 0.3;

@@ -89,11 +89,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             Route {
                 place: link.place(),
                 wait: wait.unwrap_or_default(),
-                wait_if_first: wait.unwrap_or_default().min(if link.runs_batches() {
-                    turn
-                } else {
-                    turn / link.lanes.into()
-                }),
+                wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
                 is_batch: link.runs_batches(),
             },
         )

@@ -87,11 +87,13 @@ impl<C: Code, T> Tasks<C, T> {
         let version = self.versions.get_or_add(&code);
         let timing = version.latency.timing(Role::Model, expires - now);
         let schedule = Schedule::new(timing, now, expires);
+        let rules = version.rules(self.config.policy);
         let exact_only = query.exact_only
+            || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
             || self.strikes.allowance(fingerprint.in_parity(), now) == 0;
         let plan = version.admit(&Occasion {
-            rules: self.rules,
+            rules,
             tenant,
             exact_only,
             most_rebuilt: query.most_rebuilt,

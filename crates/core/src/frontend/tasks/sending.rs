@@ -77,7 +77,7 @@ impl<C: Code, T> Tasks<C, T> {
             start_by: schedule.last_start,
         };
         let has_other = self.counted_on(id) > 0;
-        if !self.may_shrink(task, version, route, has_other) {
+        if !self.may_shrink(task, version, has_other) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
@@ -101,18 +101,10 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Whether the task may have a smaller job than its own.
-    fn may_shrink(
-        &self,
-        task: &Task<C, T>,
-        version: &Version<C>,
-        route: &Route,
-        has_other: bool,
-    ) -> bool {
-        // If nothing is wrong, it would run in place of the query's own, for want of room. A batch
-        // has as much room for a query as for that.
+    fn may_shrink(&self, task: &Task<C, T>, version: &Version<C>, has_other: bool) -> bool {
+        // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
             && (version.rebuilt.has_room() || task.setback == Setback::CrowdedOut)
-            && !route.is_batch
             && !task.schedule.slack.is_zero();
         let may_be_alone = task.tenant.is_some() && task.group().is_none();
         may_be_alone

@@ -10,7 +10,7 @@ use tenants::Tenants;
 use super::api::{Answer, Cause, Miss, Tenant};
 use super::config::Config;
 use super::groups::{Agreement, Group, Stance};
-use super::plan::{Budget, Latency, Plan, Planner, Rebuilt, Rules, Schedule, Tools, Use};
+use super::plan::{Budget, Latency, Plan, Planner, Policy, Rebuilt, Rules, Schedule, Tools, Use};
 use super::servers::Usage;
 use super::status::VersionStatus;
 use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
@@ -47,6 +47,13 @@ pub struct Occasion<'a> {
 }
 
 impl<C: Code> Version<C> {
+    /// Where servers run one batch at a time, a parity query takes the turn of a whole one. That
+    /// costs more queries than it saves, so only a policy that insists gets any.
+    pub fn rules(&self, policy: Policy) -> Rules {
+        if policy == Policy::Auto && self.budget.runs_batches() { Policy::Resend } else { policy }
+            .rules()
+    }
+
     /// Whether the tenant's queries may have parity at present.
     pub fn allows_parity(&self, tenant: Tenant, now: Time) -> bool {
         let stance = self.tenants.agreement_of(tenant).stance(now);
@@ -74,7 +81,6 @@ impl<C: Code> Version<C> {
             (self.code.sizes(), self.code.losses_covered()),
             &self.latency,
             self.least_agreement,
-            self.budget.room().unplaced,
         )
     }
 
@@ -139,13 +145,9 @@ impl<C: Code> Version<C> {
             let room = self.budget.room();
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
-            let tools = Tools::new(
-                (self.code.sizes(), self.code.losses_covered()),
-                &self.latency,
-                floor,
-                room.unplaced,
-            )
-            .expect("it has been timed");
+            let tools =
+                Tools::new((self.code.sizes(), self.code.losses_covered()), &self.latency, floor)
+                    .expect("it has been timed");
             Planner::new(tools, schedule, arrivals, room, stall_risk, rules).plan()
         })
     }
