@@ -129,9 +129,9 @@ impl<C: Code, T> Tasks<C, T> {
         };
         task.servers_left += 1;
         // If it was written off, it was replaced then.
-        if self.rules.is_blind || flight.written_off && self.counted_on(id) > 0 {
-            self.give_up_if_hopeless(id, refusal, now);
-        } else if !self.is_needed(id) || self.next_job(id, Why::TurnedAway, now).is_err() {
+        let is_replaced = flight.written_off && self.counted_on(id) > 0;
+        let goes_on = !self.rules.is_blind && !is_replaced && self.is_needed(id);
+        if !goes_on || self.next_job(id, Why::TurnedAway, now).is_err() {
             self.give_up_if_hopeless(id, refusal, now);
         }
     }
