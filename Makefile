@@ -55,6 +55,7 @@ test: lint build $(if $(filter previous,$(WITHOUT)),,previous) $(if $(filter bac
 	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS)
 
 audit: build previous .venv/test.installed ## Check the promises from outside: 10 million queries, 500 faults
+	$(BIN)/python -m audit.drills
 	$(BIN)/python -m audit
 
 lint: .venv/test.installed ## Run only the formatting checks and lints

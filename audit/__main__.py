@@ -1,22 +1,23 @@
 """Audits tailcut's promises from outside. audit/promises.md lists them."""
 
 import argparse
-import os
 import random
-import shutil
 import sys
 import time
 from dataclasses import replace
 from pathlib import Path
 
-from .plan import FULL, SHORT
+from .plan import FULL, MEDIUM, SHORT
+from .processes import TAILCUT
 from .run import play
 from .verdict import describe, judge
 
 
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
-    parser.add_argument("--short", action="store_true", help="two minutes, in place of fifteen")
+    size = parser.add_mutually_exclusive_group()
+    size.add_argument("--medium", action="store_true", help="every scene, on 16 cores")
+    size.add_argument("--short", action="store_true", help="two minutes, in place of fifteen")
     parser.add_argument(
         "--timed", action="store_true", help="hold the short form to the full one's deadlines"
     )
@@ -37,13 +38,10 @@ def main() -> bool:
         if folder.exists():
             parser.error(f"{folder} exists; pass another --out, or --check to check it again")
         print(f"seed {arguments.seed}, recording in {folder}", flush=True)
-        tailcut = Path(
-            os.environ.get("TAILCUT") or shutil.which("tailcut", path=f"{sys.prefix}/bin")
-        )
-        plan = SHORT if arguments.short else FULL
+        plan = SHORT if arguments.short else MEDIUM if arguments.medium else FULL
         if arguments.timed:
             plan = replace(plan, late_ms=FULL.late_ms, grace_s=FULL.grace_s)
-        play(plan, tailcut, folder.resolve(), arguments.seed, arguments.also)
+        play(plan, TAILCUT, folder.resolve(), arguments.seed, arguments.also)
     found = judge(folder)
     print(describe(found))
     return not found.breaches

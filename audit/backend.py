@@ -29,6 +29,14 @@ class Backend:
         self.sessions, self.waiting = {}, defaultdict(list)
         self.vice, self.last = "none", {}
 
+    def application(self) -> web.Application:
+        app = web.Application(client_max_size=1 << 24)
+        for path in ("", "/health/{state}", "/models/{model}", "/models/{model}/ready"):
+            app.router.add_get(f"/v2{path}", self.about)
+        app.router.add_post("/v2/models/{model}/infer", self.infer)
+        app.router.add_post("/misbehave/{vice}", self.misbehave)
+        return app
+
     def session(self, name: str):
         if name not in self.sessions:
             digest = name.removesuffix("-parity")[-16:]
@@ -128,12 +136,7 @@ def main():
     parser.add_argument("bundles", type=Path)
     parser.add_argument("--batches", action="store_true")
     arguments = parser.parse_args()
-    backend = Backend(arguments.bundles, arguments.batches)
-    app = web.Application(client_max_size=1 << 24)
-    for path in ("", "/health/ready", "/health/live", "/models/{model}", "/models/{model}/ready"):
-        app.router.add_get(f"/v2{path}", backend.about)
-    app.router.add_post("/v2/models/{model}/infer", backend.infer)
-    app.router.add_post("/misbehave/{vice}", backend.misbehave)
+    app = Backend(arguments.bundles, arguments.batches).application()
     host, port = arguments.address.split(":")
     quiet = {"access_log": None, "print": lambda _: print("ready", flush=True)}
     web.run_app(app, host=host, port=int(port), backlog=1024, **quiet)

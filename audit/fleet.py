@@ -46,13 +46,13 @@ class Node:
         self.output = self.log.with_suffix(".out")
         self.cable = Cable()
         self.process = None
-        # Flags that the release before this one lacks, and whether that is the one to run.
-        self.new_flags, self.is_old = [], False
+        # Whether to run the release before this one.
+        self.is_old = False
         self.certificates = self.backend = None
 
     def start(self, *more):
         program, *words = self.command
-        command = [f"{program}-previous", *words] if self.is_old else self.command + self.new_flags
+        command = [f"{program}-previous", *words] if self.is_old else self.command
         with self.output.open("w") as output, self.log.open("a") as log:
             streams = {"stdin": subprocess.PIPE, "stdout": output, "stderr": log}
             self.process = spawn([*command, *more], bufsize=0, cwd=HERE.parent, **streams)
@@ -139,10 +139,6 @@ class Frontend(Proxy):
         flags = _flags(policy=policy, margin_ms=margin_ms, audit_log=log)
         super().start(*flags, margin_s=margin_ms / 1e3)
 
-    def stalls_noticed(self) -> int:
-        with urllib.request.urlopen(f"http://{self.metrics}/metrics") as page:
-            return int(re.search(rb"\ntailcut_suspicions_total (\d+)", page.read())[1])
-
     def read_metrics(self):
         """Shows that the faults were hard enough."""
         with suppress(OSError), urllib.request.urlopen(f"http://{self.metrics}/metrics") as page:
@@ -153,8 +149,6 @@ class Frontend(Proxy):
                 counts["multiple losses"] += int(groups) * (int(losses) > 1)
             for queries in re.findall(r"collected_total (\d+)", text):
                 counts["collected by receipt"] += int(queries)
-            if re.search(r'cross_checks_total\{result="convicted"\} [1-9]', text):
-                self.history.breaches.append(("spares the honest", f"{self.name} ejected a server"))
 
 
 class Fleet:
@@ -181,8 +175,12 @@ class Fleet:
 
     def __enter__(self):
         self._relays = [in_process(relay.serve, routes) for routes in self._routes.values()]
-        doors, self._over = [n.door for n in self.frontends + self.proxies], CONTEXT.RawValue("b")
-        self._tap = in_process(tap.serve, doors, self.folder / "passages", self._over)
+        self._over = CONTEXT.RawValue("b")
+        self._taps = [
+            in_process(tap.serve, node.door, is_grpc, self.folder / "passages", self._over)
+            for node in self.frontends + self.proxies
+            for is_grpc in (False, True)
+        ]
         watcher, pauses = [sys.executable, "-IS", HERE / "pauses.py"], self.folder / "pauses"
         self._watchers = [spawn([*watcher, pauses / "threads"], stdin=subprocess.PIPE, bufsize=0)]
         for core in os.sched_getaffinity(0):
@@ -194,7 +192,8 @@ class Fleet:
             if node.process:
                 node.kill()
         self._over.value = True
-        self._tap.join()
+        for process in self._taps:
+            process.join()
         for process in self._relays:
             process.kill()
             process.join()
@@ -327,9 +326,9 @@ class Fleet:
             lanes=plan.lanes,
             inject_median_ms=MEDIAN_MS,
             inject_sigma=0.1,
+            inject_fixed_share=FIXED_SHARE,
             seed=random.getrandbits(32),
         )
-        server.new_flags = _flags(inject_fixed_share=FIXED_SHARE)
         if index < plan.backends:
             address, batches = _text(self._address()), index % 2
             command = [sys.executable, "-m", "audit.backend", address, self.folder / "bundles"]
@@ -338,7 +337,7 @@ class Fleet:
             )
             server.backend.url = f"http://{address}"
             server.command += _flags(backend=server.backend.url)
-            server.new_flags += ["--label=backend"] + ["--backend-never-batches"] * (not batches)
+            server.command += ["--label=backend"] + ["--backend-never-batches"] * (not batches)
         return server
 
     def _door(self, name: str, with_tls=False) -> Door:
@@ -367,6 +366,12 @@ class Fleet:
             urls.append("https://" * bool(frontend.door.certificate) + _text(address))
         flags = _flags(frontends=",".join(urls), frontends_ca=self.keys.folder / "ca.crt")
         return Proxy(self._door(f"proxy-{index}"), self, [self.tailcut, "proxy", *flags])
+
+    def note_false_alarms(self):
+        """Only backends are made to misbehave here."""
+        for server in self.servers:
+            if not server.backend and "out of service" in server.log.read_text():
+                self.history.breaches.append(("spares the honest", f"{server.name} withdrew"))
 
     def note_crashes(self, nodes):
         for node in nodes:

@@ -33,7 +33,7 @@ def check(found: Findings, log: list[dict], versions: dict, each=map) -> list[tu
                 breaches.append(("one version", f"{request} is not of group {group}'s version"))
                 continue
             images = [found.requests[member].images[at] for member, at in members]
-            key = line["digest"], _size(line), line["slot"]
+            key = line["digest"], line["size"], line["slot"]
             alike[key].append((group, images, confidence, scores))
 
     shares = [
@@ -59,19 +59,14 @@ def _check_share(share) -> tuple[list, Counter]:
     return list(_compute_again(reference.versions(folder)[digest], *rest, counts)), counts
 
 
-def _size(line) -> int:
-    """Release 0.1 logs none, and has one for each count of members."""
-    return line.get("size", 4 - len(line["members"]))
-
-
 def _check_line(line, requests, versions, seats):
     version, members = versions.get(line["digest"]), line["members"]
     if not version or version.name != line["version"] or not version.code:
         yield "one version", f"digest {line['digest']} is not version {line['version']}'s"
         return
     sizes = dict(enumerate(size["members"] for size in version.sizes))
-    if not line["slot"] < len(members) == sizes.get(_size(line)):
-        yield "own group", f"has slot {line['slot']} of {len(members)}, at size {_size(line)}"
+    if not line["slot"] < len(members) == sizes.get(line["size"]):
+        yield "own group", f"has slot {line['slot']} of {len(members)}, at size {line['size']}"
     lost = {slot for slot, member in enumerate(members) if not member["arrived"]} | {line["slot"]}
     if len(lost) > version.code["losses_covered"]:
         yield "never a guess", f"was decoded with {len(lost)} members lost"
@@ -111,7 +106,7 @@ def _compute_again(version, size, slot, claims, counts):
     errors = np.abs(confidences - version.confidence(right, size))
     for name in names[~(errors <= 10 * TOLERANCE)]:
         yield "confidence", f"group {name} of {version.model}: its confidence is not the manifest's"
-    agreeing = version.agree(probabilities, version.scores[images[:, slot]])
+    agreeing = version.agree(probabilities, version.scores(images[:, slot]))
     counts["reconstructions computed again"] += len(names)
     counts[f"reconstructions computed again: {version.model}"] += len(names)
     counts[f"reconstructions computed again: groups of {size['members']}"] += len(names)

@@ -23,6 +23,10 @@ from .record import Exchange
 
 INFER = "/v2/models/fashion/infer"
 CLASSIFY = "/v2/models/fashion/classify"
+# Longer than any freeze.
+PATIENT = "timeout=60000000"
+# Only decoding shows its flaw, and a door need not decode what a freeze has left no time for.
+FOUND_BY_DECODING = "hostile: cut photo"
 GZIP = {"Content-Encoding": "gzip"}
 
 
@@ -67,6 +71,7 @@ def _http_cases() -> dict:
         "head past the end": ("bad_input", INFER, _body(), long_head),
         "not gzip": ("bad_input", INFER, _body(), GZIP),
         "cut photo": ("bad_input", CLASSIFY, photo[: len(photo) // 2], {}),
+        "patient cut photo": ("bad_input", f"{CLASSIFY}?{PATIENT}", photo[: len(photo) // 2], {}),
         "not a photo": ("bad_input", CLASSIFY, b"GIF89a" * 50, {}),
         "photo's flag": ("bad_input", f"{CLASSIFY}?colour=blue", photo, {}),
         "huge photo": ("too_large", CLASSIFY, _png_claiming(9_000, 9_000), {}),

@@ -30,10 +30,12 @@ from . import tap, wire
 from .models import SHADES
 from .plan import DEADLINE_MS, TENANTS
 from .record import Exchange
-from .reference import any_version
+from .reference import STAMP_BITS, any_version, pixels_of
 
 GIVE_UP_S = 60
 TIMEOUTS_MS = [None] * 12 + [DEADLINE_MS] * 4 + [230, 450, 2000, 60, 5]
+# The share of requests whose images have been sent before. All others are new.
+REPEATS = 0.02
 TRANSPORTS = ["http"] * 4 + ["grpc"] * 2 + ["grpc deadline", "stock http", "stock grpc"]
 HEAD_LENGTH = "inference-header-content-length"
 INFER = "/inference.GRPCInferenceService/ModelInfer"
@@ -104,6 +106,13 @@ class Client:
     def _choose_model(self) -> str:
         return "fashion"
 
+    def _choose_images(self, in_album: int, rows: int) -> list[int]:
+        draw = self.random
+        images = draw.choices(range(len(SHADES), in_album), k=rows)
+        if draw.random() < REPEATS:
+            return images
+        return [each + in_album * draw.getrandbits(STAMP_BITS) for each in images]
+
     def _compose(self, request_id, door) -> Exchange:
         draw, model = self.random, self._choose_model()
         rows, timeout_ms = draw.choice(self.rows), draw.choice(TIMEOUTS_MS)
@@ -121,7 +130,7 @@ class Client:
             id=request_id,
             door=door.name,
             transport=draw.choice(TRANSPORTS + as_text),
-            images=draw.choices(range(len(SHADES), len(version.images)), k=rows),
+            images=self._choose_images(len(version.images), rows),
             pinned=str(draw.choice(pins)) if draw.random() < 0.1 else "",
             timeout_us=timeout_ms and timeout_ms * 1000,
             options=options,
@@ -148,7 +157,7 @@ class Client:
         version = any_version(self.venue.folder, exchange.model)
         triton = grpc if "grpc" in exchange.transport else http
         as_json = {"binary_data": False} if exchange.transport == "json" else {}
-        array = version.tensor(version.images[exchange.images])
+        array = version.tensor(pixels_of(version.images, exchange.images))
         tensor = triton.InferInput(version.input["name"], array.shape, version.input["datatype"])
         tensor.set_data_from_numpy(array, **as_json)
         names = [version.output["name"], *version.other_names * exchange.wants_others]

@@ -12,14 +12,15 @@ from PIL import ExifTags, Image, ImageOps
 from .load import Client
 from .models import SHADES
 from .record import Exchange
-from .reference import album
+from .reference import album, pixels_of
 
 # Already the model's size, so its pixels are known and any group that it joins can be computed
 # again. The documents give the others' only to a grey level, so those are sent `exact_only`.
 LOSSLESS = "png of the model's size"
-# For each form: its share in a hundred uploads, how many images come in it, and how it is saved.
+# For each form: its share in a hundred uploads, how many images come in it (0 if each is new), and
+# how it is saved.
 FORMS = {
-    LOSSLESS: (48, 250, None, None, {"format": "PNG", "compress_level": 1}),
+    LOSSLESS: (48, 0, None, None, {"format": "PNG", "compress_level": 1}),
     "small png": (10, 10, "RGBA", (200, 150), {"format": "PNG"}),
     "small jpeg": (30, 10, "RGB", (640, 480), {"format": "JPEG"}),
     "sideways jpeg": (10, 10, "RGB", (375, 500), {"format": "JPEG", "progressive": True}),
@@ -29,10 +30,10 @@ FORMS = {
 TOP = 10
 
 
-@cache
 def photo(folder: Path, model: str, form: str, image: int) -> bytes:
     *_, mode, size, options = FORMS[form]
-    picture = Image.fromarray(album(folder, model)[image].transpose(1, 2, 0).squeeze())
+    [planes] = pixels_of(album(folder, model), [image])
+    picture = Image.fromarray(planes.transpose(1, 2, 0).squeeze())
     if form != LOSSLESS:
         if picture.mode == "L":
             # In colour, so that a wrong way to make it grey shows.
@@ -43,6 +44,10 @@ def photo(folder: Path, model: str, form: str, image: int) -> bytes:
         picture, exif[ExifTags.Base.Orientation] = picture.rotate(90, expand=True), 6
     picture.save(file, exif=exif, **options)
     return file.getvalue()
+
+
+# The others take too long to make while they are being sent.
+prepared = cache(photo)
 
 
 @cache
@@ -66,7 +71,7 @@ class Photographer(Client):
         for model in ("fashion", *self.venue.models):
             for form in FORMS:
                 for image in _images_in(form):
-                    photo(self.venue.folder, model, form, image)
+                    prepared(self.venue.folder, model, form, image)
         await super().run(*arguments)
 
     def _choose_model(self) -> str:
@@ -75,9 +80,9 @@ class Photographer(Client):
     def _compose(self, request_id, door) -> Exchange:
         exchange = super()._compose(request_id, door)
         [form] = self.random.choices(list(FORMS), [share for share, *_ in FORMS.values()])
-        exchange.transport, exchange.images = form, [self.random.choice(_images_in(form))]
-        exchange.wants_others = False
+        exchange.transport, exchange.wants_others = form, False
         if form != LOSSLESS:
+            exchange.images = [self.random.choice(_images_in(form))]
             exchange.options["exact_only"] = True
         return exchange
 
@@ -86,7 +91,8 @@ class Photographer(Client):
         query = urlencode(
             {key: str(each).lower() for key, each in flags.items() if each is not None}
         )
-        file = photo(self.venue.folder, exchange.model, exchange.transport, *exchange.images)
+        make = photo if exchange.transport == LOSSLESS else prepared
+        file = make(self.venue.folder, exchange.model, exchange.transport, *exchange.images)
         _, body = await self._post(exchange, door, f"classify?{query}", {}, file)
         exchange.marks = answer = json.loads(body)
         exchange.echoed_id, exchange.version = answer.get("id"), answer.get("model_version")

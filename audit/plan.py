@@ -1,7 +1,7 @@
 """How large an audit is, and the limits that it holds the fleet to."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 # Kestrel's 32 ms model and 60 ms deadline, five times slower, so that a busy machine keeps up.
 MEDIAN_MS = 160
@@ -75,6 +75,21 @@ FULL = Plan(
     late_ms=5,
     grace_s=1,
     thorough=True,
+)
+
+# Every scene and limit of the full one, under a third of its load.
+MEDIUM = replace(
+    FULL,
+    servers=18,
+    clients=4,
+    queries_per_s=7_000,
+    photos_per_s=70,
+    other_queries_per_s=200,
+    queries=1_000_000,
+    faults=150,
+    reconstructions=1_000,
+    multiple_losses=100,
+    of_each_kind=30,
 )
 
 SHORT = Plan(

@@ -2,13 +2,17 @@
 
 import ctypes
 import multiprocessing
+import os
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from .plan import PATIENCE_S
 
+TAILCUT = Path(os.environ.get("TAILCUT") or f"{sys.prefix}/bin/tailcut")
 CONTEXT = multiprocessing.get_context("spawn")
 PIPES = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
 PR_SET_PDEATHSIG = 1

@@ -145,8 +145,8 @@ def read_pickles(path: Path):
 
 def read_exchanges(path: Path):
     """One client's, with the tap's times."""
-    tapped = path.parent.with_name("passages") / path.name
-    passages = {each.id: each for each in read_pickles(tapped)} if tapped.exists() else {}
+    tapped = path.parent.with_name("passages").glob(f"*/{path.name}")
+    passages = {each.id: each for file in tapped for each in read_pickles(file)}
     for exchange in read_pickles(path):
         if passage := passages.get(exchange.id):
             waits = [(max(start, exchange.sent), end) for start, end in passage.waits]

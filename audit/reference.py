@@ -9,6 +9,7 @@ import numpy as np
 import onnxruntime
 
 LEAST_PROBABILITY = 1e-6
+STAMP_BITS = 48
 
 
 def softmax(logits):
@@ -28,9 +29,17 @@ def album(folder: Path, model: str) -> np.ndarray:
     return np.load(folder / f"albums/{model}.npy")
 
 
+def pixels_of(album: np.ndarray, numbers) -> np.ndarray:
+    """A number beyond the album's end is one of its images, stamped so that it is new."""
+    stamps, places = np.divmod(np.asarray(numbers, np.int64), len(album))
+    pixels, shifts = album[places], np.arange(0, STAMP_BITS, 4)
+    pixels[:, 0, pixels.shape[2] // 2, : len(shifts)] ^= np.uint8(stamps[:, None] >> shifts & 15)
+    return pixels
+
+
 class Version:
-    # Versions with the same weights share their outputs.
-    _outputs = {}
+    # Versions with the same weights share these.
+    _near = {}
 
     def __init__(self, bundle: Path):
         self.bundle = bundle
@@ -60,17 +69,12 @@ class Version:
         rows = [session.run(names, {self.input["name"]: self.tensor(row[None])}) for row in pixels]
         return [np.concatenate(output) for output in zip(*rows, strict=True)]
 
-    @cached_property
-    def outputs(self) -> list[np.ndarray]:
-        key = self.model, self._weights
-        if key not in self._outputs:
-            self._outputs[key] = self.run(self.images)
-        return self._outputs[key]
+    def outputs(self, numbers) -> list[np.ndarray]:
+        """The exact outputs for these images."""
+        return self.run(pixels_of(self.images, numbers))
 
-    @property
-    def scores(self) -> np.ndarray:
-        """The exact output for each image."""
-        return self.outputs[0]
+    def scores(self, numbers) -> np.ndarray:
+        return self.outputs(numbers)[0]
 
     def probabilities(self, scores: np.ndarray) -> np.ndarray:
         return scores if self.is_tagger else softmax(scores)
@@ -85,33 +89,29 @@ class Version:
     def near(self, pixels: np.ndarray) -> tuple[np.ndarray, float]:
         """An image's log probabilities, and how far one grey level in every pixel moves them."""
         key = self.model, self._weights, pixels.tobytes()
-        if key not in self._outputs:
+        if key not in self._near:
             nudges = np.random.default_rng(0).choice((-1, 1), (64, *pixels.shape))
             nudges[0], nudges[1], nudges[2] = 0, -1, 1
             [scores, *_] = self.run(np.clip(pixels + nudges, 0, 255).astype(np.uint8))
             logs = np.log(self.probabilities(scores))
-            self._outputs[key] = logs[0], np.abs(logs - logs[0]).max()
-        return self._outputs[key]
+            self._near[key] = logs[0], np.abs(logs - logs[0]).max()
+        return self._near[key]
 
     @cached_property
     def _weights(self) -> bytes:
         return (self.bundle / "model.onnx").read_bytes()
 
-    @cached_property
+    @property
     def sizes(self) -> list[dict]:
-        """A bundle of format 1 has one for each count of members, the fullest first."""
-        if "sizes" in self.code:
-            return self.code["sizes"]
-        curves = list(enumerate(self.code["confidence"], 1))[::-1]
-        return [{"members": count, "confidence": curve} for count, curve in curves]
+        return self.code["sizes"]
 
     def rebuild(self, groups: np.ndarray, slot: int, size: dict) -> np.ndarray:
         """The probabilities of the member in `slot`, for each row of image numbers."""
-        tiles = np.uint8(self._tiles(self.images[groups.ravel()], size))
+        tiles = np.uint8(self.tiles(pixels_of(self.images, groups.ravel()), size))
         pairs = self._run_parity(tiles.reshape(*groups.shape, *tiles.shape[1:]))
         known, classes = np.zeros_like(pairs), self.output["classes"]
         for member in set(range(groups.shape[1])) - {slot}:
-            theirs = self.probabilities(self.scores[groups[:, member]])
+            theirs = self.probabilities(self.scores(groups[:, member]))
             known[:, _values_of(member, classes)] += theirs
         rest = ((pairs - known) / (1 + size.get("discount", 0) * known))[
             :, _values_of(slot, classes)
@@ -131,7 +131,7 @@ class Version:
             return np.full(len(gap), size["agreement"])
         return np.interp(gap, *np.transpose(size["confidence"]))
 
-    def _tiles(self, images: np.ndarray, size: dict) -> np.ndarray:
+    def tiles(self, images: np.ndarray, size: dict) -> np.ndarray:
         images = images.astype(np.int64)
         if "window" not in size:
             weights = np.reshape(self.code["filter"]["weights"], (4, 4))
@@ -147,13 +147,7 @@ class Version:
 
     def _run_parity(self, tiles: np.ndarray) -> np.ndarray:
         session = _session((self.bundle / "parity.onnx").read_bytes())
-        if self.manifest["format"] > 1:
-            return np.concatenate([session.run(None, {"parity": each[None]})[0] for each in tiles])
-        count, members = tiles.shape[:2]
-        grid, present = np.zeros((count, 4, 14, 14), np.uint8), np.zeros((count, 4), np.uint8)
-        grid[:, :members], present[:, :members] = tiles[:, :, 0], 1
-        mosaic = grid.reshape(count, 2, 2, 14, 14).swapaxes(2, 3).reshape(count, 1, 28, 28)
-        return session.run(["pairs"], {"parity": mosaic, "present": present})[0]
+        return np.concatenate([session.run(None, {"parity": each[None]})[0] for each in tiles])
 
 
 def _shrink(images: np.ndarray, start: int, length: int, count: int) -> np.ndarray:

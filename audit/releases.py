@@ -13,9 +13,6 @@ from .models import DEFAULT_MIN_CONFIDENCE, DEMO
 from .processes import CONTEXT, wait_for
 from .record import Absence, Sighting
 
-# Release 0.1, whose demo bundle is of the only format that it can load.
-PREVIOUS = "bc3ff6e"
-
 
 class Operator:
     def __init__(self, fleet: Fleet, seed: int):
@@ -155,21 +152,16 @@ class Operator:
         wait_for(lambda: self.fleet.run(*words)[0], f"tailcut {words[0]} {words[1]}")
 
     def digest(self, bundle: str) -> str:
-        return _sha256(self.bundles / bundle / "manifest.json")
+        return sha256(self.bundles / bundle / "manifest.json")
 
     def reuse_name(self, version: str):
         """Gives a name that the store has lost to other weights."""
         folder = f"{version}-again"
         mine = self.bundles / version / "model.onnx"
         demos = (DEMO / "bundles" / each for each in "12")
-        other = next(each for each in demos if _sha256(each / "model.onnx") != _sha256(mine))
+        other = next(each for each in demos if sha256(each / "model.onnx") != sha256(mine))
         _copy_as(other, self.bundles / folder, version)
         self.insist("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
-
-    def begin_with_the_old_format(self):
-        for file in ("manifest.json", "model.onnx", "parity.onnx"):
-            command = ["git", "show", f"{PREVIOUS}:demo/bundles/1/{file}"]
-            (self.bundles / "1" / file).write_bytes(subprocess.check_output(command, cwd=DEMO))
 
     def learn_bare_manifest(self):
         """`deploy` writes a bare model's manifest, so it is asked for one in a store of its own."""
@@ -237,7 +229,7 @@ class Operator:
             if model["versions"].get(version, {}).get("digest") != digest:
                 self.breach("nothing lost", f"the store has lost version {version}")
             elif not stored or any(
-                _sha256(stored / name) != _sha256(self.bundles / version / name)
+                sha256(stored / name) != sha256(self.bundles / version / name)
                 for name in ("model.onnx", "parity.onnx")
             ):
                 self.breach("nothing lost", f"the files of version {version} are not whole")
@@ -248,7 +240,7 @@ class Operator:
     def _stored(self, version):
         manifests = self.bundle_store.rglob("manifest.json")
         digest = self.history.confirmed[version]
-        whole = (each.parent for each in manifests if _sha256(each) == digest)
+        whole = (each.parent for each in manifests if sha256(each) == digest)
         return next((folder for folder in whole if folder.name == digest), None)
 
     def _write_version(self) -> str:
@@ -266,7 +258,7 @@ class Operator:
 
 
 def bare_model(weights: int) -> list:
-    return [DEMO / f"bundles/{weights}/model.onnx", "--name", "bare", "--form", "logits"]
+    return [DEMO / f"bundles/{weights}/model.onnx", "--name=bare", "--version=1", "--form=logits"]
 
 
 def _copy_as(source, folder, version):
@@ -277,5 +269,5 @@ def _copy_as(source, folder, version):
     (folder / "manifest.new").replace(folder / "manifest.json")
 
 
-def _sha256(file) -> str:
+def sha256(file) -> str:
     return hashlib.sha256(file.read_bytes()).hexdigest()

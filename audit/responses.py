@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from . import photos
+from .hostile import FOUND_BY_DECODING
 from .models import DEFAULT_MIN_CONFIDENCE, GIVES_NAN, SHADES
 from .plan import Plan
 from .record import Exchange, History, Life
@@ -24,7 +25,6 @@ STATUSES = {
     "quarantined": ("503", "UNAVAILABLE"),
     "deadline": ("504", "DEADLINE_EXCEEDED"),
     "model_failed": ("422", "FAILED_PRECONDITION"),
-    "poison": ("422", "FAILED_PRECONDITION"),
     "unauthenticated": ("401", "UNAUTHENTICATED"),
     "bad_input": ("400", "INVALID_ARGUMENT"),
     "too_large": ("413", "OUT_OF_RANGE"),
@@ -82,7 +82,6 @@ class Checker:
             name: [span for span in history.spans if span.door == name] for name in history.lives
         }
         self.maybe_live = _when_maybe_live(history.sightings)
-        self.first = next(v for v in self.versions.values() if v.bundle.name == "1")
 
     def breaches(self, exchange: Exchange):
         rows = len(exchange.images)
@@ -139,7 +138,9 @@ class Checker:
                 "unavailable",
                 "deadline",
             )
-            if reason != exchange.deserves and not catching_up:
+            was_frozen = any(span.state == "frozen" for span in spans)
+            timed_out = reason == "deadline" and was_frozen and exchange.id == FOUND_BY_DECODING
+            if reason != exchange.deserves and not (catching_up or timed_out):
                 yield "clear errors", f"deserved {exchange.deserves}, and got {exchange.error}"
         elif reason == "unknown_version" and exchange.pinned and exchange.model == "fashion":
             if self._served_throughout(exchange):
@@ -154,8 +155,8 @@ class Checker:
             self.counts[f"good input refused as the documents allow: {reason}"] += 1
 
     def _its_own_reasons(self, exchange) -> tuple[str, ...]:
-        if exchange.model == "tagger" and exchange.images[0] in SHADES:
-            return ("model_failed",) if exchange.images[0] == GIVES_NAN else ("poison",)
+        if exchange.model == "tagger" and exchange.images[0] == GIVES_NAN:
+            return ("model_failed",)
         return tuple(
             reason
             for each in self.history.allowances
@@ -170,8 +171,7 @@ class Checker:
         is_photo = exchange.transport in photos.FORMS
         if exchange.echoed_id != exchange.id:
             yield "one response", f"got the response to {exchange.echoed_id}"
-        # Release 0.1 gives no digest, and serves only the first version.
-        digest = self.first.digest if self._life(exchange).is_old else marks.get("digest")
+        digest = marks.get("digest")
         version = self.versions.get(digest)
         if (
             not version
@@ -221,7 +221,7 @@ class Checker:
             claim = exchange.id, 0, version.digest, marks["group"], marks["confidence"], got
             self.found.reconstructions.append(claim)
         elif form == photos.LOSSLESS:
-            right = version.probabilities(version.scores[image])
+            right = version.probabilities(version.scores([image])[0])
             # Logits that are each within the tolerance give logarithms within twice that.
             scale = (lambda each: 2 * np.array(each)) if version.is_tagger else np.log
             error = np.abs(scale(ranked) - scale(right[classes])).max()
@@ -254,14 +254,20 @@ class Checker:
             yield from self._refused_rows(exchange, np.flatnonzero(kinds == "refused"))
 
     def _exact_rows(self, exchange, version, rows):
-        got, right = exchange.scores[rows], version.scores[exchange.images][rows]
+        if not rows.any():
+            return
+        got, [right, *others] = (
+            exchange.scores[rows],
+            version.outputs(np.array(exchange.images)[rows]),
+        )
         self.counts["queries exact"] += len(got)
         self.counts[f"queries exact: {version.model}"] += len(got)
         if not (np.abs(got - right) <= TOLERANCE).all() or not version.agree(got, right).all():
             yield "exact", f"is off by {np.abs(got - right).max()} from version {exchange.version}"
         if exchange.wants_others:
-            got, right = exchange.others, version.outputs[1][exchange.images]
-            if np.shape(got) != right.shape or not (np.abs(got - right)[rows] <= TOLERANCE).all():
+            got, right = exchange.others, others[0]
+            is_whole = np.shape(got) == (len(rows), *right.shape[1:])
+            if not is_whole or not (np.abs(got[rows] - right) <= TOLERANCE).all():
                 yield "exact", "its other output is missing or wrong"
 
     def _reconstructed_rows(self, exchange, version, rows):

@@ -4,7 +4,6 @@ import os
 import pickle
 import random
 import shutil
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from .fleet import Fleet
 from .photos import Photographer
 from .plan import PATIENCE_S, Plan
 from .processes import CONTEXT, Unmet, in_process, wait_for
-from .record import History, Span
+from .record import History
 from .releases import Operator
 from .scenes import Scenes
 
@@ -29,15 +28,10 @@ def play(plan: Plan, tailcut: Path, folder: Path, seed: int, own: tuple[Path, Pa
     with Fleet(plan, tailcut, folder, history) as fleet:
         operator = Operator(fleet, seed)
         operator.learn_bare_manifest()
-        if plan.thorough:
-            operator.begin_with_the_old_format()
         _start(fleet, operator)
         faults, venue = Faults(fleet, plan, seed), _venue(fleet, operator)
         scenes = Scenes(fleet, faults, operator, venue)
         scenes.wait_until_well()
-        # Proxies start after the upgrade, since release 0.1 takes no gRPC from them.
-        unborn = [Span(proxy.name, "down", 0) for proxy in fleet.proxies]
-        history.spans += unborn
         sent = [CONTEXT.RawValue("q") for _ in range(plan.clients)]
         clients = _start_clients(plan, fleet, venue, sent)
 
@@ -50,10 +44,6 @@ def play(plan: Plan, tailcut: Path, folder: Path, seed: int, own: tuple[Path, Pa
             wait_for(lambda: all(each.value for each in sent), "the clients to start")
             if plan.thorough:
                 scenes.go_back_a_release_and_upgrade()
-            for proxy, span in zip(fleet.proxies, unborn, strict=True):
-                proxy.start()
-                proxy.wait_ready()
-                span.end = time.monotonic()
             scenes.add_the_other_models()
             with ThreadPoolExecutor(1) as thread:
                 releases = thread.submit(operator.run_until, enough)
@@ -68,7 +58,8 @@ def play(plan: Plan, tailcut: Path, folder: Path, seed: int, own: tuple[Path, Pa
                 client.join(PATIENCE_S)
             (folder / "history").write_bytes(pickle.dumps((plan, history)))
         assert all(client.exitcode == 0 for client in clients), "a client failed"
-        fleet.note_crashes(fleet.nodes + [proxy for proxy in fleet.proxies if proxy.process])
+        fleet.note_crashes(fleet.nodes + fleet.proxies)
+        fleet.note_false_alarms()
         for frontend in fleet.frontends:
             frontend.read_metrics()
     (folder / "history").write_bytes(pickle.dumps((plan, history)))
@@ -87,6 +78,9 @@ def _start(fleet, operator):
         node.start()
     for node in fleet.backends + fleet.servers + fleet.frontends:
         node.wait_ready()
+    for proxy in fleet.proxies:
+        proxy.start()
+        proxy.wait_ready()
 
 
 def _venue(fleet, operator) -> load.Venue:

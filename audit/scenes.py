@@ -1,12 +1,14 @@
 """What happens once, in order, and still under load. Random faults would blur what each proves."""
 
 import asyncio
+import io
 import itertools
 import random
 import secrets
 import socket
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from .faults import LONGER_THAN_A_LEASE_S, Faults
@@ -19,8 +21,10 @@ from .releases import Operator, bare_model
 
 # The documents say about 4 s from reaching the store, and a node must first reconnect.
 CATCH_UP_S = 15
-# Good images that are sent along with a poison, so that some share its backends.
+# Good images that are sent along with a harmful one, so that some share its backends.
 BYSTANDERS = 12
+# When its waits of 10, 20 and 40 s end, at the earliest.
+LET_THROUGH_AT_S = (10, 30, 70)
 
 
 class Scenes:
@@ -34,7 +38,7 @@ class Scenes:
         self.wait_until_well()
         self.send_nan()
         for image in (CRASHES, HANGS) if thorough else (CRASHES,):
-            self.send_poison(image)
+            self.send_harm(image)
         self.try_as_a_stranger()
         with self.faults.stalls():
             self.revoke_a_token()
@@ -76,45 +80,38 @@ class Scenes:
                 if said != "model_failed" and not (may_be_rebuilt and "reconstructed" in said):
                     self.breach("model failed", f"{frontend.name} gave {said} for a NaN")
 
-    def send_poison(self, image: int):
-        """Again and again through one frontend, while a supervisor restarts what it harms."""
-        self.faults.note("poison: tagger")
-        door, harmed, before = self.doors[0], [], self.fleet.frontends[0].stalls_noticed()
+    def send_harm(self, image: int):
+        """Once a second to each frontend in turn, while a supervisor restarts what it harms.
+
+        The drills keep this up for five minutes. Here strikes must pass through etcd's roles.
+        """
+        self.faults.note("harmful input: tagger")
+        began, doors, harmed, reasons = time.monotonic(), itertools.cycle(self.doors), [], []
         bystanders = range(BYSTANDERS * image, BYSTANDERS * (image + 1))
 
-        def reason() -> str:
-            return (self.ask(door, "tagger", image).error or "an answer").partition(":")[0]
-
-        def insist(beside=()) -> str:
-            for turn in range(8):
-                self.ask(door, "tagger", image, 5, () if turn else beside, timeout_us=None)
-                time.sleep(1 if image == HANGS else 0.2)
-            return reason()
-
-        def restart_victims():
+        def is_refused_everywhere() -> bool:
+            beside = () if reasons else bystanders
+            exchange = self.ask(next(doors), "tagger", image, beside, timeout_us=None)
+            reasons.append((exchange.error or "an answer").partition(":")[0])
+            time.sleep(1)
             victims = [it for it in self.fleet.backends if "poisoned" in it.output.read_text()]
             harmed.extend(victim.name for victim in victims)
             self.faults.kill(victims, 0)
-            self.wait_until_well()
+            return reasons[-len(self.doors) :] == ["quarantined"] * len(self.doors)
 
-        first = insist(bystanders)
-        restart_victims()
-        wait_for(lambda: reason() == "poison", "a poison's trial")
-        restart_victims()
-        last = insist()
-        restart_victims()
-        self.history.counts["backends lost to poison"] += len(set(harmed))
-        silences = self.fleet.frontends[0].stalls_noticed() - before
-        # Its trial may harm one of the two again.
-        if len(set(harmed)) > 2 or len(harmed) > 3:
-            self.breach("poison", f"it cost {harmed}, with {silences} stalls noticed")
-        if first not in ("quarantined", "poison") or last != "poison":
-            self.breach("poison", f"it got {first} at first, and {last} after its trial")
-        for each in bystanders:
-            wait_for(
-                lambda each=each: self.ask(door, "tagger", each).marks,
-                f"image {each}, which was beside a poison, to be answered",
-            )
+        wait_for(is_refused_everywhere, "a harmful input to be quarantined")
+        self.history.counts["backends lost to harmful inputs"] += len(harmed)
+        took_s = time.monotonic() - began
+        if len(harmed) > 4 + sum(at_s < took_s for at_s in LET_THROUGH_AT_S):
+            self.breach("strikes", f"in {took_s:.0f} s it harmed {harmed}, and got {reasons}")
+        self.wait_until_well()
+        healed = time.monotonic()
+        self._at_every_door(
+            lambda door: self.ask(door, "tagger", images=list(bystanders)).marks,
+            "answer the images that were beside a harmful one",
+        )
+        if (took_s := time.monotonic() - healed) > 60:
+            self.breach("strikes", f"the images beside it were answered after {took_s:.0f} s")
 
     def try_as_a_stranger(self):
         keys = self.fleet.keys
@@ -239,29 +236,38 @@ class Scenes:
 
         serving = self.operator.settle()
         wait_for(all_registered, "every node to be registered")
-        for door in self.doors:
-            wait_for(lambda door=door: self.ask(door).version == serving, f"{door.name} to serve")
+        self._at_every_door(lambda door: self.ask(door).version == serving, "serve")
         self._wait_for(self.venue.models * self.venue.models_open.value)
         return serving
 
     def _wait_for(self, models):
-        for door, model in itertools.product(self.doors, models):
-            wait_for(
-                lambda door=door, model=model: (
-                    self.ask(door, model, keep=False, timeout_us=2_000_000).marks
-                ),
-                f"{door.name} to serve {model}",
+        for model in models:
+            self._at_every_door(
+                lambda door, it=model: self.ask(door, it, keep=False, timeout_us=2_000_000).marks,
+                f"serve {model}",
             )
 
-    def ask(self, door, model="fashion", image=None, times=1, beside=(), keep=True, **changes):
-        """Sends a query so many times at once, with any images `beside` it, and returns its last
-        exchange. Those kept are checked too.
+    def _at_every_door(self, condition, what: str):
+        def wait(door):
+            wait_for(lambda: condition(door), f"{door.name} to {what}")
+
+        with ThreadPoolExecutor(len(self.doors)) as threads:
+            list(threads.map(wait, self.doors))
+
+    def ask(self, door, model="fashion", image=None, beside=(), keep=True, **changes):
+        """Sends a query, with any images `beside` it, and returns its exchange. Those that are
+        kept are checked too.
         """
-        images = [*beside, *[len(SHADES) if image is None else image] * times]
+        images = [*beside, len(SHADES) if image is None else image]
         options = {} if image is not None else {"exact_only": True}
         fields = {"pinned": "", "timeout_us": 10_000_000, "model": model, "options": options}
         exchanges = [
-            Exchange(f"scene-{next(self.numbers)}", door.name, "http", [each], **fields | changes)
+            Exchange(
+                f"scene-{next(self.numbers)}",
+                door.name,
+                "http",
+                **fields | {"images": [each]} | changes,
+            )
             for each in images
         ]
 
@@ -270,8 +276,10 @@ class Scenes:
             await client.close()
 
         path = self.fleet.folder / ("exchanges/scenes" if keep else "logs/unchecked")
-        with path.open("ab") as file:
-            asyncio.run(send(Client("scene", self.venue, 0, file)))
+        asyncio.run(send(Client("scene", self.venue, 0, record := io.BytesIO())))
+        # In one write, since several threads ask at once.
+        with path.open("ab", buffering=0) as file:
+            file.write(record.getvalue())
         return exchanges[-1]
 
 

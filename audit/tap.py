@@ -2,6 +2,7 @@
 
 Those connections come here, and each is carried on unchanged over a line to its door. The times
 are that line's, so a client that stalls before it writes or reads moves neither of them.
+Each port has a process of its own, since one for all of them could not keep up.
 """
 
 import asyncio
@@ -21,6 +22,8 @@ from .record import Passage
 
 # The header that says which exchange a request is.
 ID = "audit-id"
+# The file in which a tap leaves the share of a core that it used in its busiest second.
+BUSIEST = "busiest"
 FRAME_HEAD = 9
 PREFACE = len(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
 # A stream's number, and what happened to it: it began with this id, or else it ended.
@@ -177,22 +180,25 @@ class Tap(asyncio.Protocol):
         self.line.socket.close()
 
 
-def serve(doors: list, folder: Path, stop):
-    """Leaves a file for each client. They are written last, so that no disk can stall the tap."""
+def serve(door, is_grpc: bool, folder: Path, stop):
+    """One port of one door. Its files are written last, so that no disk can stall the tap."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     record: dict[str, bytearray] = defaultdict(bytearray)
 
-    async def listen():
-        for door in doors:
-            for address, is_grpc in ((door.tapped_http, False), (door.tapped_grpc, True)):
-                tap = partial(Tap, door, is_grpc, record)
-                await asyncio.get_running_loop().create_server(
-                    tap, *address.split(":"), backlog=4096
-                )
+    async def listen() -> float:
+        address = door.tapped_grpc if is_grpc else door.tapped_http
+        tap = partial(Tap, door, is_grpc, record)
+        await asyncio.get_running_loop().create_server(tap, *address.split(":"), backlog=4096)
+        busiest = 0.0
         while not stop.value:
-            await asyncio.sleep(0.1)
+            began, used = time.monotonic(), time.process_time()
+            await asyncio.sleep(1)
+            busiest = max(busiest, (time.process_time() - used) / (time.monotonic() - began))
+        return busiest
 
-    asyncio.run(listen())
+    busiest = asyncio.run(listen())
+    (folder := folder / f"{door.name}-{'grpc' if is_grpc else 'http'}").mkdir()
+    (folder / BUSIEST).write_text(str(busiest))
     for client, passages in record.items():
         (folder / client).write_bytes(passages)

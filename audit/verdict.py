@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import groups, photos, responses
+from . import groups, photos, responses, tap
 from .processes import CONTEXT, die_with_parent
 from .record import read_audit_logs, read_exchanges
 from .reference import versions
@@ -38,6 +38,8 @@ def judge(folder: Path) -> Findings:
 
     counts = found.counts
     counts["faults"] = len(history.faults)
+    busiest = max(float(file.read_text()) for file in folder.glob(f"passages/*/{tap.BUSIEST}"))
+    counts["percent of a core for the busiest tap, in its busiest second"] = round(100 * busiest)
     counts["deployments confirmed"] = len(history.confirmed)
     counts.update(Counter(f"faults on {kind.split(': ')[1]}" for _, kind, _ in history.faults))
     # A fleet that refused everything would break no other promise.

@@ -131,6 +131,8 @@ If you read only three, take 01, 72 and 81.
 - [116](116-judging-lateness-to-5-ms.md) Judging lateness to 5 ms, on a machine that is not quiet
 - [117](117-were-the-changed-tests-as-strict.md) Were the changed fault tests as strict?
 - [118](118-the-audit-again.md) The audit again, with proxies, backends, tenants and photos
+- [190](190-the-changed-tests-of-0.3.md) Were the tests that changed after release 0.2 as strict?
+- [191](191-drills.md) Drills, and the audit for release 0.3
 - [119](119-as-an-outsider.md) Trying to break a promise as an outsider would
 - [61](061-as-a-new-user.md) Following the README as a new user
 - [62](062-reading-it-all.md) Reading it all: four states that never recovered

@@ -12,17 +12,23 @@ import onnxruntime
 from audit import groups, responses
 from audit.plan import FULL, SHORT, Plan
 from audit.record import Absence, Exchange, History, Sighting, Span, read_audit_logs, read_exchanges
-from audit.reference import versions
+from audit.reference import pixels_of, versions
+
+
+def run(*words):
+    command = [sys.executable, "-m", *words]
+    ran = subprocess.run(command, cwd=Path(__file__).parent.parent, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+def test_the_shortest_drill_passes(tmp_path):
+    run("audit.drills", "frozen_streams", "--out", tmp_path / "drills")
 
 
 def test_the_promises_hold_and_a_breach_would_show(tmp_path):
     # One test, since parallel test processes would each play the audit again for a fixture.
     folder = tmp_path / "audit"
-    command = [sys.executable, "-m", "audit", "--short", "--out", folder]
-    audit = subprocess.run(
-        command, cwd=Path(__file__).parent.parent, capture_output=True, text=True
-    )
-    assert audit.returncode == 0, audit.stdout + audit.stderr
+    run("audit", "--short", "--out", folder)
 
     for promise, plant in BREACHES:
         record = Record.read(folder)
@@ -194,7 +200,7 @@ def the_digest_of_another_bundle(record):
 def a_quantised_row_that_shared_its_scale(record):
     answer = record.answer("exact", "quantised")
     version = versions(record.folder)[answer.marks["digest"]]
-    batch = version.tensor(version.images[answer.images + list(range(256))])
+    batch = version.tensor(pixels_of(version.images, answer.images + list(range(256))))
     session = onnxruntime.InferenceSession(version.bundle / "model.onnx")
     answer.scores = session.run(None, {"image": batch})[0][: len(answer.images)]
 
@@ -205,9 +211,9 @@ def another_output_left_out(record):
 
 
 @breaks("one response")
-def a_good_input_called_poison(record):
+def a_good_input_that_is_blamed(record):
     answer = record.answer("exact")
-    answer.marks, answer.status, answer.error = None, "422", "poison: do not retry"
+    answer.marks, answer.status, answer.error = None, "422", "model_failed: check the input"
 
 
 @breaks("undeploys")
@@ -273,3 +279,23 @@ def an_exact_only_query_in_a_group(record):
 def the_wrong_error(record):
     turned_away = (each for each in record.exchanges if each.status == "400")
     next(turned_away).deserves = "too_large"
+
+
+def _cut_photo_refused_for_its_deadline(record, name) -> Exchange:
+    record.history.spans.clear()
+    refusal = {"status": "504", "error": "deadline: ", "sent": 1, "ended": 2}
+    record.exchanges = [
+        Exchange(name, "frontend-0", "http", [], "", None, {}, "bad_input", **refusal)
+    ]
+    return record.exchanges[0]
+
+
+@breaks("clear errors")
+def a_damaged_photo_that_an_awake_frontend_did_not_look_at(record):
+    _cut_photo_refused_for_its_deadline(record, "hostile: cut photo")
+
+
+@breaks("clear errors")
+def a_damaged_photo_that_had_time_to_outlast_a_freeze(record):
+    refusal = _cut_photo_refused_for_its_deadline(record, "hostile: patient cut photo")
+    record.history.spans.append(Span(refusal.door, "frozen", refusal.sent, refusal.ended))

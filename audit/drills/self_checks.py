@@ -1,0 +1,92 @@
+"""docs/trust.md: a server finds out that it is wrong, and nothing else takes it out of service."""
+
+import asyncio
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import onnx
+from aiohttp import web
+
+from .fleet import Fleet, tally
+
+# The longest period of checks, and a second for the answers that are on their way.
+WRONG_FOR_S = 4 + 1
+
+
+async def flipped_bit(fleet: Fleet):
+    """A bit of the last bias flips in one server after another: a large one, then smaller ones."""
+    await fleet.start(servers=5, frontends=2)
+    traffic = fleet.meanwhile(fleet.traffic(200, fleet.frontends, fleet.new_image))
+    flips = []
+    for server, bit in zip(fleet.servers, (30, 22, 18), strict=False):
+        await asyncio.to_thread(_flip, server.process.pid, fleet.bundle, bit)
+        flips.append(time.monotonic())
+        await asyncio.sleep(3 * WRONG_FOR_S)
+        await fleet.until(lambda: fleet.has_in_service(5), f"{server.name} to serve again")
+        warnings = " ".join((await fleet.status())["warnings"])
+        is_named = server.name in warnings
+        fleet.expect(is_named, f"status {'named' if is_named else 'left out'} {server.name}")
+    traffic.cancel()
+    wrong = fleet.wrong_answers()
+    # Some copies are wrong a moment before the flip has ended.
+    lasted = [it.ended - max(at for at in flips if at < it.ended + 1) for it in wrong]
+    last_s = max(lasted, default=0)
+    fleet.expect(
+        wrong and last_s <= WRONG_FOR_S,
+        f"{len(wrong)} answers were wrong, the last {last_s:.1f} s after a flip",
+    )
+
+
+def _flip(pid: int, bundle: Path, bit: int):
+    graph = onnx.load(bundle / "model.onnx").graph
+    name = next(node.input[2] for node in reversed(graph.node) if len(node.input) == 3)
+    [bias] = (onnx.numpy_helper.to_array(it) for it in graph.initializer if it.name == name)
+    flipped = (bias[:1].view("u4") ^ 1 << bit).tobytes()
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        places = []
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            span, mode, *_ = line.split()
+            start, end = (int(address, 16) for address in span.split("-"))
+            with suppress(OSError, OverflowError):
+                memory.seek(start)
+                data, at = memory.read(end - start) if mode == "rw-p" else b"", -1
+                while (at := data.find(bias.tobytes(), at + 1)) >= 0:
+                    places.append(start + at)
+        for place in places:
+            memory.seek(place)
+            memory.write(flipped)
+
+
+async def touchy_backends(fleet: Fleet):
+    """Requests that draw an empty output or a 503 come twice a second, and are new each time."""
+    await fleet.start(backends=True)
+
+    async def flaw(_, pixels, outputs):
+        mark = pixels[0, 0, -1].tobytes() if pixels.ndim == 4 else None
+        if mark == bytes([251] * 28):
+            raise web.HTTPServiceUnavailable
+        return [each[:, :0] for each in outputs] if mark == bytes([247] * 28) else outputs
+
+    for backend in fleet.backends:
+        backend.flaw = flaw
+    traffic = fleet.meanwhile(fleet.traffic(40, fleet.frontends, fleet.new_image))
+    for shade, draws in ((247, "an empty output"), (251, "a 503")):
+        asks = []
+        for _ in range(40):
+            image, door = fleet.new_image(), fleet.random.choice(fleet.frontends)
+            image[0, -1] = shade
+            asks.append(fleet.meanwhile(fleet.ask(door, image, keep=False)))
+            await asyncio.sleep(0.5)
+        outcomes = await asyncio.gather(*asks)
+        said = f"requests that draw {draws} got {tally(outcomes)}"
+        fleet.expect(all(each.kind != "exact" for each in outcomes), said)
+    traffic.cancel()
+    out = [it.name for it in fleet.servers if it.exits or "out of service" in it.log.read_text()]
+    fleet.expect(not out, f"{len(out)} servers were taken out of service")
+    blamed = {"quarantined", "model_failed", "unavailable"} & {it.kind for it in fleet.outcomes}
+    fleet.expect(not blamed, f"good inputs were refused for {len(blamed)} reasons but time")
+    fleet.check_answers()
+
+
+DRILLS = [flipped_bit, touchy_backends]
