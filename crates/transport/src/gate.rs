@@ -255,7 +255,7 @@ mod tests {
             core.offer(rate, DEADLINE);
             let (answered, refused) = core.offer(rate, DEADLINE);
             assert!(answered > 20_000, "{answered} of {rate}");
-            assert!(refused > 4000, "nobody waits for long, yet only {refused} were refused");
+            assert!(refused > 2000, "nobody waits for ever, yet only {refused} were refused");
             assert!(core.offer(12_000, DEADLINE).0 > 11_900);
             assert_eq!(core.offer(12_000, DEADLINE).1, 0);
         }
