@@ -56,7 +56,7 @@ def page():
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(options, webdriver.ChromeService(driver, env=env)) as browser:
-        view = {"width": 1360, "height": 870, "deviceScaleFactor": 1.5, "mobile": False}
+        view = {"width": 1360, "height": 960, "deviceScaleFactor": 1.5, "mobile": False}
         browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", view)
         yield Page(browser)
 

@@ -22,19 +22,21 @@ impl Traffic {
                 "Check {unheard}: no frontend answers, so they are frozen, or their `--metrics` \
                  ports cannot be reached from here."
             )
-        } else if let Some((cause, share)) = self.worst() {
+        } else if let Some((cause, share)) = self.our_worst() {
             self.remedy(cause, &percent(share), warnings)
         } else if !unheard.is_empty() {
             format!(
                 "Check {unheard}: frozen, gone, or with a `--metrics` port that is out of reach."
             )
         } else if !self.lost_servers.is_empty() {
-            format!(
-                "Restart or replace {}, though the others are coping.",
-                names(&self.lost_servers)
-            )
+            format!("Restart or replace {}, though the others are coping.", self.lost())
         } else if let Some((name, _)) = self.busy_frontend() {
             format!("Add frontends, or spread clients more evenly, as {name} is nearly full.")
+        } else if let Some(cause) = [Cause::Input, Cause::Client]
+            .into_iter()
+            .find(|&it| self.missed_by(it) > MOST_OTHERWISE)
+        {
+            self.remedy(cause, &percent(self.missed_by(cause)), warnings)
         } else if !warnings.is_empty() {
             "Deadlines are being met, but see to the warnings.".into()
         } else if self.per_second.queries == 0.0 {
@@ -45,8 +47,8 @@ impl Traffic {
         }
     }
 
-    /// What matters most, if anything does, and its share. Causes with one remedy count as one.
-    fn worst(&self) -> Option<(Cause, f64)> {
+    /// The fleet's own worst failing, if it matters, and its share. Causes with one remedy count as one.
+    fn our_worst(&self) -> Option<(Cause, f64)> {
         let of = |cause| (cause, self.missed_by(cause));
         let both = |one, other| (one, self.missed_by(one) + self.missed_by(other));
         let ours = [
@@ -56,12 +58,10 @@ impl Traffic {
             of(Cause::SlowModel),
             of(Cause::StalledServer),
         ];
-        let others = [(Cause::NoRoom, self.unmet()), of(Cause::Input), of(Cause::Client)];
-        let largest = |all: &[(Cause, f64)]| all.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1));
         if ours.iter().map(|(_, share)| share).sum::<f64>() > MOST_MISSED {
-            largest(&ours)
+            ours.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))
         } else {
-            largest(&others).filter(|&(_, share)| share > MOST_OTHERWISE)
+            Some((Cause::NoRoom, self.unmet())).filter(|&(_, share)| share > MOST_OTHERWISE)
         }
     }
 
@@ -70,7 +70,7 @@ impl Traffic {
     }
 
     fn remedy(&self, cause: Cause, share: &str, warnings: &[String]) -> String {
-        let (lost, unmet) = (names(&self.lost_servers), percent(self.unmet()));
+        let (lost, unmet) = (self.lost(), percent(self.unmet()));
         match cause {
             Cause::Socket | Cause::OwnPause => match self.busy_frontend() {
                 Some((name, _)) => format!(
@@ -128,7 +128,8 @@ impl Traffic {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::status::{Load, Rates};
+    use crate::metrics::{FrontendSnapshot, Minute, Minutes, ServerHealth};
+    use crate::status::{Health, Load, Rates};
 
     /// Of 1,000 queries a second.
     fn traffic(missed_by: &[(&str, f64)], rebuilt_for_room: f64) -> Traffic {
@@ -154,5 +155,27 @@ mod tests {
         let mixed = [("input", 500.0), ("socket", 2.0), ("frontend_pause", 2.0), ("no_room", 3.0)];
         assert!(traffic(&mixed, 0.0).advice(&[]).contains("frontends' machines: 0.40% of"));
         assert!(traffic(&mixed[..1], 0.0).advice(&[]).starts_with("Have clients read"));
+    }
+
+    #[test]
+    fn a_lost_rack_is_named_but_not_a_server_that_stalls_for_a_moment() {
+        let server = |(name, rack, health): (&str, &str, _)| ServerHealth {
+            name: name.into(),
+            rack: rack.into(),
+            health,
+        };
+        let servers = [
+            ("s-10", "a", Health::Silent),
+            ("s-9", "a", Health::Out),
+            ("s-1", "b", Health::Silent),
+        ];
+        let now = FrontendSnapshot {
+            uptime_s: 60.0,
+            servers: servers.map(server).into(),
+            ..Default::default()
+        };
+        let frontends = Minutes::from([("f".into(), Minute { now, ..Minute::default() })]);
+        let traffic = Traffic::new(&[], &frontends, &[("s-1".into(), Minute::default())].into());
+        assert!(traffic.advice(&[]).starts_with("Restart or replace s-9, s-10 (all of a),"));
     }
 }

@@ -29,6 +29,8 @@ pub struct Traffic {
     frontends: Load,
     /// Those that most of their frontends have given up on.
     lost_servers: Vec<String>,
+    /// Those with several servers, all of them lost.
+    lost_racks: Vec<String>,
     /// Those whose metrics port did not answer, and whose queries are therefore left out.
     unheard_frontends: Vec<String>,
 }
@@ -67,10 +69,14 @@ impl Traffic {
                 // In a large fleet, some server is always silent for a moment.
                 let is_lost = server.health == Health::Out
                     || server.health == Health::Silent && !servers.contains_key(&server.name);
-                *votes.entry(&server.name).or_insert(0) += if is_lost { 1 } else { -1 };
+                *votes.entry((&server.rack, &server.name)).or_insert(0) +=
+                    if is_lost { 1 } else { -1 };
             }
         }
-        let lost = votes.into_iter().filter(|&(_, votes)| votes > 0);
+        let votes = Vec::from_iter(votes);
+        let lost = votes.iter().filter(|(_, votes)| *votes > 0);
+        let racks = votes.chunk_by(|((a, _), _), ((b, _), _)| a == b);
+        let lost_racks = racks.filter(|it| it.len() > 1 && it.iter().all(|(_, votes)| *votes > 0));
         let unheard = (members.iter())
             .filter(|it| it.kind == Kind::Frontend && !frontends.contains_key(&it.name));
         Self {
@@ -78,7 +84,8 @@ impl Traffic {
             per_second,
             servers: Load::of(servers, |it| (it.demand_s, it.uptime_s)),
             frontends: Load::of(frontends, |it| (it.demand_s, it.uptime_s)),
-            lost_servers: lost.map(|(name, _)| name.clone()).collect(),
+            lost_servers: lost.map(|&((_, name), _)| name.clone()).collect(),
+            lost_racks: lost_racks.map(|rack| rack[0].0).map(|(rack, _)| rack.clone()).collect(),
             unheard_frontends: unheard.map(|member| member.name.clone()).collect(),
         }
     }
@@ -96,6 +103,13 @@ impl Traffic {
         self.missed_by(Cause::NoRoom)
             + self.missed_by(Cause::ServerQueue)
             + self.share(self.per_second.rebuilt_for_room)
+    }
+
+    fn lost(&self) -> String {
+        match (names(&self.lost_servers), names(&self.lost_racks)) {
+            (servers, racks) if racks.is_empty() => servers,
+            (servers, racks) => format!("{servers} (all of {racks})"),
+        }
     }
 
     /// Each cause's name, share and meaning, with the commonest first.
@@ -150,7 +164,7 @@ impl fmt::Display for Traffic {
             writeln!(f)?;
         }
         if !self.lost_servers.is_empty() {
-            writeln!(f, "  lost       {}", names(&self.lost_servers))?;
+            writeln!(f, "  lost       {}", self.lost())?;
         }
         if !self.unheard_frontends.is_empty() {
             writeln!(f, "  left out   {}, for no answer", names(&self.unheard_frontends))?;
@@ -166,6 +180,9 @@ fn percent(share: f64) -> String {
 }
 
 fn names(all: &[String]) -> String {
+    let mut all = all.to_vec();
+    // So that server-9 comes before server-10.
+    all.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
     match all.split_at_checked(EXAMPLES) {
         Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
         _ => all.join(", "),

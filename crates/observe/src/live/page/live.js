@@ -61,6 +61,7 @@ function drawFigures({ traffic, causes, advice, history }) {
   const rows = causes.map(([name, share, meaning]) => row("missed", share, name, meaning));
   const forRoom = rates.rebuilt_for_room / rates.queries;
   if (forRoom > 0) rows.push(row("reconstructed", forRoom, "rebuilt", "for want of room"));
+  if (rows.length === 0) rows.push(element("li", "", "No query was missed in the last minute."));
   byId("causes").replaceChildren(...rows);
 }
 
