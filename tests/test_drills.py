@@ -7,7 +7,7 @@ import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from threading import Event
 
 import pytest
@@ -15,7 +15,7 @@ from PIL import Image
 
 from clients import INFER, Triton, connect, json_request, post_head, request
 from fleets import TAILCUT, frozen, wait_until
-from monitoring import metric
+from monitoring import metric, metrics_addresses
 
 MISSES = 60
 
@@ -160,3 +160,15 @@ def test_a_request_is_counted_once_whatever_becomes_of_it(start_fleet, images, q
         call.cancel()
     wait_until(lambda: missed(cause="client") == 10, "each row to be counted")
     assert missed() == 12
+
+
+def test_a_connection_that_finds_no_room_is_counted(start_fleet):
+    fleet = start_fleet(max_connections=4)
+    [frontend] = metrics_addresses(fleet, "frontend")
+    with ExitStack() as held:
+
+        def is_counted() -> bool:
+            held.enter_context(connect(fleet.http)).sendall(post_head(100))
+            return metric(frontend, "tailcut_queries_total", cause="socket") > 0
+
+        wait_until(is_counted, "a connection to be turned away")

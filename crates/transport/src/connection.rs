@@ -82,6 +82,9 @@ pub trait Service: Send + Sync + 'static {
         async {}
     }
 
+    /// There was no room for a connection, and so for the request that it was opened for.
+    fn turned_away(&self, _error: &Error) {}
+
     /// Ends once all requests so far have been sent on their way.
     fn catch_up(&self) -> impl Future<Output = ()> + Send;
 }
@@ -189,12 +192,13 @@ impl<S: Service> Door<S> {
 
     /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
     fn turn_away(&self, mut socket: Socket, port: &Port) {
-        let turn = self.turning_away.clone().try_acquire_owned();
-        let (Protocol::Http, None, Ok(turn)) = (port.protocol, &port.tls, turn) else { return };
         let error = Error::overloaded(
             "there is no room for another connection; reuse connections, or raise \
              `--max-connections`",
         );
+        self.service.turned_away(&error);
+        let turn = self.turning_away.clone().try_acquire_owned();
+        let (Protocol::Http, None, Ok(turn)) = (port.protocol, &port.tls, turn) else { return };
         tokio::spawn(async move {
             send_error(&mut socket, &error).await;
             let _ = timeout(LINGER, linger(socket)).await;

@@ -170,6 +170,10 @@ impl Service for Edge {
         relay::serve(self, socket, stop).await;
     }
 
+    fn turned_away(&self, error: &Error) {
+        Entry::new(&self.dispatcher.meter, Instant::now(), true).fail(error);
+    }
+
     async fn catch_up(&self) {
         self.dispatcher.catch_up().await;
     }
