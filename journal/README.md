@@ -84,6 +84,7 @@ If you read only three, take 01, 72 and 81.
 ## Running it safely
 - [51](051-watching-off-the-query-path.md) Metrics and traces, off the query's path
 - [52](052-the-live-page.md) The live page is its own process
+- [167](167-every-miss-has-a-cause.md) Every miss has a cause, and `status` says what to do
 - [53](053-who-may-do-what.md) Who may do what, and what TLS costs
 - [54](054-hostile-neighbours.md) How far a hostile neighbour can push a reconstruction
 - [98](098-a-tenants-share.md) A tenant's share

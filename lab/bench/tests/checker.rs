@@ -162,16 +162,17 @@ fn a_sound_run_passes_and_lateness_is_only_counted() {
 
 #[test]
 fn a_miss_has_its_frontends_cause_unless_its_client_was_paused() {
-    let missed_by = |pause_ms| {
+    let missed_by = |pause_ms, after_ms| {
         let verdict = expect(&[], |run| {
-            run.replies[5].after = Duration::from_millis(61);
+            run.replies[5].after = Duration::from_millis(after_ms);
             run.pause = Duration::from_millis(pause_ms);
         });
         Vec::from_iter(verdict.tally.summary(Default::default(), 5).missed_by)
     };
-    assert_eq!(missed_by(0), [("no_room", 1), ("socket", 1)]);
-    assert_eq!(missed_by(5), [("client", 1), ("no_room", 1)]);
-    assert_eq!(missed_by(20), [("client", 2)]);
+    assert_eq!(missed_by(0, 61), [("no_room", 1), ("socket", 1)]);
+    assert_eq!(missed_by(5, 61), [("client", 1), ("no_room", 1)]);
+    assert_eq!(missed_by(20, 61), [("client", 2)]);
+    assert_eq!(missed_by(20, 900), [("client", 1), ("socket", 1)]);
 }
 
 #[test]

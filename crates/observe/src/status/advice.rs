@@ -78,8 +78,8 @@ impl Traffic {
                      for: {share} of queries waited too long for one."
                 ),
                 None => format!(
-                    "Look for CPU limits, busy neighbours or restarts on the frontends' machines: \
-                     {share} of queries waited too long for a frontend that was not full."
+                    "Check the frontends for CPU limits, busy neighbours and restarts, or add some \
+                     if traffic comes in bursts: {share} of queries waited too long for one."
                 ),
             },
             Cause::Decoding if self.busy_frontend().is_some() => format!(
@@ -93,9 +93,10 @@ impl Traffic {
             Cause::NoRoom | Cause::ServerQueue if !lost.is_empty() => format!(
                 "Restart or replace {lost}: the other servers had no room for {unmet} of queries."
             ),
-            Cause::NoRoom | Cause::ServerQueue if self.servers.busy < BUSY / 2.0 => format!(
+            Cause::NoRoom | Cause::ServerQueue if self.servers.busy < BUSY => format!(
                 "Add servers, or have clients spread their bursts: {unmet} of queries found no \
-                 room, though the servers are mostly idle."
+                 room, though on average the servers are only {:.0}% busy.",
+                100.0 * self.servers.busy
             ),
             Cause::NoRoom | Cause::ServerQueue => {
                 format!("Add servers: they had no room for {unmet} of queries.")
@@ -153,7 +154,9 @@ mod tests {
     #[test]
     fn our_own_misses_come_before_clients_mistakes_and_add_up_by_remedy() {
         let mixed = [("input", 500.0), ("socket", 2.0), ("frontend_pause", 2.0), ("no_room", 3.0)];
-        assert!(traffic(&mixed, 0.0).advice(&[]).contains("frontends' machines: 0.40% of"));
+        assert!(
+            traffic(&mixed, 0.0).advice(&[]).ends_with("0.40% of queries waited too long for one.")
+        );
         assert!(traffic(&mixed[..1], 0.0).advice(&[]).starts_with("Have clients read"));
     }
 

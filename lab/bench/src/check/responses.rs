@@ -114,9 +114,10 @@ impl<'a> Checker<'a> {
     /// client or on the way.
     fn blame(&self, query: Query, at: Duration, response: Response) -> Cause {
         let paused = self.pauses.within(query.due..at);
+        let was_late_anyway = at > query.due + self.deadline + paused;
         match response.cause.and_then(Cause::named) {
-            Some(cause) if paused < self.deadline / 4 => cause,
-            None if paused.is_zero() => Cause::Socket,
+            Some(cause) if was_late_anyway || paused < self.deadline / 4 => cause,
+            None if was_late_anyway => Cause::Socket,
             _ => Cause::Client,
         }
     }
