@@ -44,6 +44,8 @@ on. Plain CPU use falls when a frontend is starved, so an autoscaler would take 
 ## What we got wrong
 - **A model that never ends in time was called too few servers.** Its time is never learned, its jobs fill the lanes, and 52% of the misses
   were `no_room` or `server_queue`. Now, after four overruns with no exact answer between them, want of room is put down to the model.
+- **A hiccup of a few milliseconds took the blame for every query in flight,** even those of a model twice too slow for a 500 ms deadline. A drill showed
+  it on a crowded machine. Pauses now count only once they add up to an eighth of a query's time. The table's runs were made before this.
 - **`bench` blamed its own client for 39% of a starved frontend's misses** (seed 11321), since a refusal that takes seconds overlaps many small
   pauses. The pauses must now account for the lateness.
 - **The advice was about a client's bad photos while three servers of five were frozen.** The fleet's own troubles now come first.

@@ -88,7 +88,8 @@ impl<C: Code, T> Action<C, T> {
         now: Time,
     ) -> Self {
         // If we were paused ourselves, an output may be waiting that is no longer wanted.
-        let too_late = Miss { refusal: Refusal::Deadline, cause: Cause::OwnPause };
+        let cause = outcome.as_ref().err().map_or(Cause::OwnPause, |miss| miss.cause);
+        let too_late = Refusal::Deadline.because(cause);
         Self::Respond { client, outcome: if now > deadline { Err(too_late) } else { outcome } }
     }
 }

@@ -132,3 +132,17 @@ fn a_saturated_model_takes_no_parity_from_one_on_other_servers() {
         Vec::from_iter(h.sent.iter().filter(|it| it.job.role.is_parity()).map(|it| it.job.bundle));
     assert_eq!(parity, [h.versions[1].digest()]);
 }
+
+#[test]
+fn only_a_long_pause_of_our_own_takes_the_blame_for_a_miss() {
+    let is_blamed = |pause_ms| {
+        let mut h = Harness::new(Policy::Plain, 4, 4);
+        let start = h.warm_up(32);
+        h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(1));
+        h.run_until(start + 1025, &[]);
+        h.pause(pause_ms);
+        h.run_until(start + 2000, &[]);
+        h.causes[&1] == Cause::OwnPause
+    };
+    assert_eq!([15, 500].map(is_blamed), [false, true]);
+}

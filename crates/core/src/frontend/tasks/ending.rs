@@ -123,7 +123,7 @@ impl<C: Code, T> Tasks<C, T> {
             Refusal::Unavailable if servers > 0 && is_in_quarantine() => Refusal::Quarantined,
             refusal => refusal,
         };
-        self.finish(id, Err(Miss { refusal, cause: task.cause(refusal, self.woke_at) }), now);
+        self.finish(id, Err(Miss { refusal, cause: task.cause(refusal, self.paused) }), now);
     }
 
     /// Ends a task, and responds to its client.

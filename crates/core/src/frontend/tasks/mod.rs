@@ -55,6 +55,8 @@ pub struct Tasks<C: Code, T> {
     timers: Timers,
     /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
     woke_at: Time,
+    /// All such pauses together.
+    paused: Duration,
     last_event: Time,
     rng: Pcg32,
 }
@@ -75,6 +77,7 @@ impl<C: Code, T> Tasks<C, T> {
             timers: Timers::default(),
             stats: Stats::default(),
             woke_at: Time::ZERO,
+            paused: Duration::ZERO,
             last_event: Time::ZERO,
             rng: Pcg32::seed_from_u64(config.seed),
             config,
@@ -125,7 +128,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn add(&mut self, task: Task<C, T>) -> JobId {
         let id = self.fresh_id();
         self.timers.set(task.schedule.expires, Timer::Expire(id));
-        self.table.insert(id, task);
+        self.table.insert(id, Task { paused_before: self.paused, ..task });
         id
     }
 
@@ -171,8 +174,9 @@ impl<C: Code, T> Tasks<C, T> {
         let last_event = std::mem::replace(&mut self.last_event, now);
         let timer = self.timers.first().map(|(due, _)| due);
         let due = if now - last_event > PAUSE { self.next_tick() } else { timer };
-        if due.is_some_and(|due| now > due + PAUSE) {
+        if let Some(due) = due.filter(|&due| now > due + PAUSE) {
             self.woke_at = now;
+            self.paused += now - due.max(last_event);
         }
     }
 

@@ -1,6 +1,7 @@
 //! One output that we want, and the client that waits for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -30,6 +31,8 @@ pub struct Task<C: Code, T> {
     pub failed_on: Vec<LinkId>,
     /// The worst that has befallen its jobs so far.
     pub setback: Setback,
+    /// For how long in all we had been paused when it began.
+    pub paused_before: Duration,
     /// `None` for a parity query, and once its client has gone.
     pub waiting: Option<Waiting<T>>,
 }
@@ -70,6 +73,7 @@ impl<C: Code, T> Task<C, T> {
             servers_left: 1,
             failed_on: Vec::new(),
             setback: Setback::None,
+            paused_before: Duration::ZERO,
             waiting: None,
         }
     }
@@ -86,13 +90,13 @@ impl<C: Code, T> Task<C, T> {
         self.setback >= Setback::Overdue
     }
 
-    /// Where the time went, for a query that has no answer. We last woke from a pause at `woke_at`.
-    pub fn cause(&self, refusal: Refusal, woke_at: Time) -> Cause {
+    /// Where the time went, for a query that has no answer. We have been `paused` this long in all.
+    pub fn cause(&self, refusal: Refusal, paused: Duration) -> Cause {
         let Schedule { began, expires, timing, .. } = self.schedule;
         match (refusal, self.setback) {
             (Refusal::Quarantined, Setback::None) | (Refusal::ModelFailed, _) => Cause::Input,
             _ if !self.failed_on.is_empty() => Cause::Input,
-            _ if woke_at > began => Cause::OwnPause,
+            _ if paused - self.paused_before > (expires - began) / 8 => Cause::OwnPause,
             _ if timing.measured && expires - began < timing.median => Cause::SlowModel,
             (Refusal::Unavailable | Refusal::Quarantined, _) | (_, Setback::Stalled) => {
                 Cause::StalledServer
