@@ -12,7 +12,7 @@ use crate::planning::{ACCELERATOR, CPU, Stream, half_busy};
 /// Every server says that a query would wait this long.
 fn fill(h: &mut Harness, wait_ms: u64) {
     let opening = Some(Opening { wait: Duration::from_millis(wait_ms), room: 1, is_batch: false });
-    h.load = Load { others: 2 * LANES, opening, ..half_busy() };
+    h.load = Load { others: 2 * LANES, opening, ..h.load };
     h.run_until(h.now_ms() + 1, &[]);
 }
 
@@ -90,6 +90,30 @@ fn a_query_leaves_a_queue_while_a_smaller_job_can_still_be_in_time() {
     h.run_until(h.now_ms() + 25, &[]);
     h.turn_away(&own);
     assert!(h.sent[0].job.role.is_parity());
+}
+
+#[test]
+fn a_smaller_job_is_sent_from_a_queue_that_is_barely_short_enough_to_one_that_is_far_too_long() {
+    let h = &mut full(CPU);
+    for (wait_ms, is_smaller) in [(18, false), (23, true), (100, true)] {
+        fill(h, wait_ms);
+        assert_eq!(
+            ask(h, wait_ms as i64, |_| {})[0].job.role.is_parity(),
+            is_smaller,
+            "{wait_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn a_long_queue_is_worth_a_gamble_in_a_burst_and_not_in_lasting_overload() {
+    for (busy_percent, is_sent) in [(50, true), (99, false)] {
+        let h =
+            &mut Stream::new(32.0, ACCELERATOR, Load { busy_percent, ..Load::default() }).settled();
+        fill(h, 18);
+        h.query(1);
+        assert_eq!(h.jobs(1).is_empty(), !is_sent);
+    }
 }
 
 #[test]
