@@ -111,7 +111,7 @@ fn a_long_queue_is_worth_a_gamble_in_a_burst_and_not_in_lasting_overload() {
         let h =
             &mut Stream::new(32.0, ACCELERATOR, Load { busy_percent, ..Load::default() }).settled();
         fill(h, 18);
-        h.query(1);
+        h.query_with(1, |query| query.exact_only = true);
         assert_eq!(h.jobs(1).is_empty(), !is_sent);
     }
 }
