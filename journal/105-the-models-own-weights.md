@@ -1,5 +1,7 @@
 # A parity model made of the model's own weights
 
+*Entries [171](171-a-better-quantiser.md) and [172](172-learning-where-it-pays.md) replace its quantiser, its cap on bytes and its fine-tuning.*
+
 **Problem.** On EfficientNet-Lite0 (224x224, 1,000 classes) with 4,000 photos, the network that we
 trained from scratch agreed with the model on 3% of them. It memorised the photos. What it lacked
 was in the user's file all along: weights that have seen a million.

@@ -1,5 +1,7 @@
 # Choosing a tile on a busy machine
 
+*Since [entry 172](172-learning-where-it-pays.md) a parity model holds one copy of its weights.*
+
 **Problem.** A stopwatch chooses the tiles, and a busy machine chose others than a quiet one. For Lite0 in floats, 112 pixels
 fit the limit of 1.2 and 104 lose three to seven points. In int8, no size for a lone member was both good enough and quick enough.
 [Entry 110](110-real-photos-measured-again.md) has the results. The timings here are on a virtual AMD EPYC whose 32 cores were all busy.

@@ -39,6 +39,9 @@ If you read only three, take 01, 72 and 81.
 - [108](108-a-cost-that-follows-the-members.md) A parity query's cost follows its members
 - [109](109-choosing-a-tile-on-a-busy-machine.md) Choosing a tile on a busy machine
 - [110](110-real-photos-measured-again.md) Real photos, measured again
+- [170](170-rare-classes.md) Rare classes: keep them, or rebuild nothing
+- [171](171-a-better-quantiser.md) A better quantiser
+- [172](172-learning-where-it-pays.md) Serving int8, and learning only where it pays
 - [50](050-catching-a-shift.md) Catching a shift in the inputs
 - [90](090-taggers.md) Taggers: what it means to agree, and why their logits need a level
 - [91](091-outputs-that-cannot-be-rebuilt.md) Outputs that cannot be rebuilt, and models with no parity

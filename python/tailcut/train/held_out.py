@@ -49,7 +49,7 @@ def hold_out(
     wanted = (ENOUGH_OF_A_RARE_CLASS - counts) * (RARE * (counts + 1) < counts.max())
     more: list[int] = []
     if (wanted > 0).any():
-        for _, found, exact in _classify(model, images, rest[:MOST_SEARCHED], threads, seconds):
+        for _, found, exact in _classify(model, images, rest[:MOST_SEARCHED], threads, 4 * seconds):
             for index, given in zip(found, Classes(model.form, exact).given, strict=True):
                 if (wanted[given] > 0).any() and len(more) < len(sample) // 4:
                     wanted -= given

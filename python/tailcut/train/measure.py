@@ -62,13 +62,17 @@ class Rebuilt:
         return AGREEMENT_FLOOR <= self.agreement > self.uncommon_kept / UNCOMMON_FLOOR
 
     @property
+    def is_good(self) -> bool:
+        return self.agreement >= AGREEMENT_FLOOR and not self.erases
+
+    @property
     def curve(self) -> Curve:
         return calibrate(self.gap, self.agrees, self.classes.weights)
 
     def is_worth_offering_after(self, better: "Rebuilt") -> bool:
         """By work and not by time, so that every run comes to the same choice."""
         is_cheaper = self.size.multiply_adds < 0.95 * better.size.multiply_adds
-        return is_cheaper and self.agreement >= AGREEMENT_FLOOR and not self.erases
+        return is_cheaper and self.is_good
 
 
 @dataclass(frozen=True)
@@ -95,7 +99,7 @@ class Measured:
     @property
     def merit(self) -> tuple:
         """A slow parity model is of some use, and one that is never served is of none."""
-        is_served = self.full.agreement >= AGREEMENT_FLOOR and not self.erasing
+        is_served = self.full.is_good and not self.erasing
         return is_served, self.is_in_time and not self.full.size.is_last_resort, self.full.worth
 
     def spec(self) -> dict:
@@ -135,11 +139,14 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
 
     sizes = rebuild([size for size in candidate.sizes if not size.is_last_resort])
     quickest = min(rebuilt.time for rebuilt in sizes if rebuilt.size.members == job.code.k)
-    covered = {rebuilt.size.members for rebuilt in sizes if not rebuilt.erases}
-    sizes += rebuild([x for x in candidate.sizes if x.is_last_resort and x.members not in covered])
+    lacking = {x.size.members for x in sizes if x.erases}
+    lacking -= {x.size.members for x in sizes if x.is_good}
+    sizes += rebuild([x for x in candidate.sizes if x.is_last_resort and x.members in lacking])
 
     offered = []
-    sizes.sort(key=lambda x: (-x.size.members, x.erases, -x.worth, x.size.multiply_adds))
+    sizes.sort(
+        key=lambda x: (-x.size.members, -x.is_good, -x.erases, -x.worth, x.size.multiply_adds)
+    )
     for rebuilt in sizes:
         last = offered[-1] if offered else None
         is_best = last is None or last.size.members != rebuilt.size.members

@@ -142,6 +142,8 @@ def train(
     if weights != "own":
         contest.try_new_weights()
     winner = contest.winner()
+    if winner.full.size.is_last_resort and not winner.erasing:
+        contest.notes.append("smaller tiles erase rare classes, so a full group is sent whole")
     if winner.full.size.is_last_resort or not winner.is_in_time:
         doubts.append(
             f"warning: nothing useful fits a full group in {parity_cost} times the model's time\n"

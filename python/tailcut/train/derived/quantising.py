@@ -4,6 +4,7 @@ import logging
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -15,11 +16,12 @@ from ..graphs import OPSET, Graph, attributes, walk
 from ..job import Job
 from ..model import open_session
 from .equalising import equalised
-from .layers import PRODUCTS
+from .layers import PRODUCTS, Layer
 from .network import NORMALISED, finish, run
 from .rounding import round_again
 
 PHOTOS = 128
+NARROW = 32
 
 _BETWEEN = {"Relu", "Clip", "Add", "Concat", "MaxPool", "AveragePool", "GlobalAveragePool"}
 _BETWEEN |= {"Reshape", "Flatten", "Transpose"}
@@ -77,12 +79,16 @@ def quantised(
     even = equalised(network, tiles, each)
     before, after = (run(x, tiles[:2]) for x in (network, even))
     graph = Graph(even if np.allclose(before, after, 0, 1e-3 * np.ptp(before)) else network)
-    _fourth_channel(graph)
+    if skipped := _narrow_first_layers(graph):
+        _take_in_scale(graph)
+    else:
+        _fourth_channel(graph)
     network = finish(graph)
     for number, node in enumerate(network.graph.node):
         node.name = f"node/{number}"
     # What comes before the first product only normalises pixels, which are 8 bits already.
-    first = next((n for n, x in enumerate(network.graph.node) if x.op_type in PRODUCTS), 0)
+    products = [n for n, x in enumerate(network.graph.node) if x.op_type in PRODUCTS]
+    first = products[skipped] if products else 0
 
     is_7_bit = saturates()
     with tempfile.TemporaryDirectory() as folder, _quiet():
@@ -125,6 +131,21 @@ def saturates() -> bool:
         None, {"pixels": np.full((4, 64), 255, np.uint8)}
     )
     return bool((found != 64 * 255 * 127).any())
+
+
+def _narrow_first_layers(graph: Graph) -> int:
+    """How many to leave in floats. On so few channels int8 is no quicker, and errs the most."""
+    layers = [Layer.of(graph, node) for node in graph.nodes if node.op_type in PRODUCTS]
+    convolutions = takewhile(lambda x: x and x.node.op_type == "Conv", layers[:4])
+    return next((n for n, layer in enumerate(convolutions) if layer.shape[0] > NARROW), 0)
+
+
+def _take_in_scale(graph: Graph) -> None:
+    """The first layer divides by `std` in its weights, which saves a pass over the pixels."""
+    first = next(node for node in graph.nodes if node.op_type == "Conv")
+    if first.input[0] == NORMALISED and attributes(first).get("group", 1) == 1:
+        centred, scale = graph.maker(NORMALISED).input
+        first.input[:2] = centred, graph.constant(graph.value(first.input[1]) * graph.value(scale))
 
 
 def _fourth_channel(graph: Graph) -> None:
