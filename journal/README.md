@@ -67,6 +67,9 @@ If you read only three, take 01, 72 and 81.
 - [44](044-a-core-for-each-photo-worker.md) A cheaper encoder, and a core for each photo worker
 - [48](048-fewer-wake-ups.md) Fewer wake-ups, and why they did not decide `kestrel-quarter`
 - [130](130-a-hot-frontend.md) A hot frontend: refuse in time, and take a second core
+- [160](160-one-door.md) One door for frontends and proxies
+- [161](161-overload.md) Overload: leave requests unread, and serve the newest
+- [162](162-a-frontend-that-loses-cpu.md) A frontend that loses CPU
 - [131](131-where-the-extra-cpu-went.md) Where the CPU went since release 0.1
 - [132](132-starting-a-fleet.md) What starting a fleet costs etcd
 - [133](133-what-a-query-cost-in-release-0.1.md) What a query and a photo cost in release 0.1

@@ -24,18 +24,18 @@ pub struct Origin {
     /// When its last byte did, or would have if we had kept none of its body waiting.
     pub uploaded: Instant,
     pub turn: Turn,
-    /// `None` if it came by a relay, which has seen to its turn.
+    /// `None` if it came by a relay.
     connection: Option<(Arc<Line>, Busy)>,
 }
 
 impl Origin {
     pub(crate) fn on(line: &Arc<Line>) -> Self {
         let connection = Some((line.clone(), line.activity.start_request()));
-        Self { connection, ..Self::relayed(line.arrival.get(), Turn::default()) }
+        Self { connection, ..Self::relayed(line.arrival.get()) }
     }
 
-    pub fn relayed(arrived: Instant, turn: Turn) -> Self {
-        Self { arrived, uploaded: arrived, turn, connection: None }
+    pub fn relayed(arrived: Instant) -> Self {
+        Self { arrived, uploaded: arrived, turn: Turn::default(), connection: None }
     }
 
     /// When the last bytes came that have been read from its connection.
@@ -54,7 +54,7 @@ impl Origin {
     /// For one message of the stream that this is the origin of.
     pub(crate) fn of_message(&self, arrived: Instant) -> Self {
         let connection = self.connection.as_ref().and_then(|(line, _)| Self::on(line).connection);
-        Self { connection, ..Self::relayed(arrived, self.turn) }
+        Self { connection, ..Self::relayed(arrived) }
     }
 
     /// Ends once the process takes no more requests.

@@ -10,50 +10,52 @@ use super::api::{Refusal, Tenant};
 use super::servers::Room;
 use crate::Time;
 
-/// One pause is no lag. Only a wait that this many spells of this length have all had is.
-const SPELLS: usize = 3;
-const SPELL: Duration = Duration::from_millis(30);
-/// A query is shed unless it can spare the lag this many times, besides its model's usual time.
-const LAGS_TO_SPARE: f32 = 1.5;
-/// A lag under one part in this many of a query's time is never the reason for a refusal.
-const NEGLIGIBLE: u32 = 16;
+/// A pause makes one round slow, and is over. Only a wait that this many in a row have is a queue.
+const ROUNDS: usize = 3;
+/// A query is shed unless it can spare this many waits. That is the three that it has ahead of it,
+/// and as much again for a model that is slower than usual.
+const WAITS_TO_SPARE: u32 = 6;
+/// A wait shorter than one part in this many of a query's time is never the reason for a refusal.
+const NEGLIGIBLE: u32 = 64;
 
-/// How long this frontend takes to notice anything, as its timers show.
+/// Notices that the frontend's own thread has more work than it can do, and sheds some.
 ///
-/// On a machine that is out of CPU, a frontend has no queue of its own: it waits for a core, and
-/// then does all that there is to do. Each query costs its full price, and its output is heard too
-/// late. Refusing some frees the cores for the others.
+/// A query goes through that thread's queue four times: to be read, sent, heard of and answered. A
+/// proxy's calls cannot be left unread to keep the queue short, but they are cheap to refuse.
 #[derive(Default)]
 pub struct Lag {
-    /// The longest wait in each of the last spells, newest first.
-    waits: [Duration; SPELLS],
-    spell_began: Time,
+    /// The longest that a query waited for the dispatch task in each of the last rounds, newest first.
+    waits: [Duration; ROUNDS],
+    is_in_round: bool,
 }
 
 impl Lag {
-    pub fn timer_fired(&mut self, due: Time, now: Time) {
-        if now >= self.spell_began + SPELL {
+    pub fn record(&mut self, waited: Duration) {
+        if !std::mem::replace(&mut self.is_in_round, true) {
             self.waits.rotate_right(1);
-            (self.waits[0], self.spell_began) = (Duration::ZERO, now);
+            self.waits[0] = waited;
         }
-        self.waits[0] = self.waits[0].max(now - due);
+        self.waits[0] = self.waits[0].max(waited);
     }
 
-    /// With no timers to go by, as when every query has been refused, it is soon forgotten.
-    pub fn get(&self, now: Time) -> Duration {
-        let is_known = now < self.spell_began + SPELL * SPELLS as u32;
-        self.waits.into_iter().min().filter(|_| is_known).unwrap_or_default()
+    /// No more queries are waiting.
+    pub fn end_round(&mut self) {
+        self.is_in_round = false;
     }
 
-    /// Whether to refuse a query with this `deadline`, given what its model usually takes.
-    pub fn sheds(
-        &self,
-        deadline: Time,
-        service_time: impl FnOnce() -> Duration,
-        now: Time,
-    ) -> bool {
-        let (lag, left) = (self.get(now), deadline - now);
-        lag > left / NEGLIGIBLE && service_time() + lag.mul_f32(LAGS_TO_SPARE) > left
+    fn standing(&self) -> Duration {
+        self.waits.into_iter().min().unwrap_or_default()
+    }
+
+    /// How long an output or a refusal will wait on its way to the client.
+    pub fn way_back(&self) -> Duration {
+        2 * self.standing()
+    }
+
+    /// Whether to refuse a query that has this long `left`, given what its model usually takes.
+    pub fn sheds(&self, left: Duration, service_time: impl FnOnce() -> Duration) -> bool {
+        let wait = self.standing();
+        wait > left / NEGLIGIBLE && service_time() + wait * WAITS_TO_SPARE > left
     }
 }
 
@@ -132,26 +134,24 @@ mod tests {
         Some(Room { lanes, reached: lanes, in_use })
     }
 
+    fn sheds(waits_us: &[u64], left_ms: u64) -> bool {
+        let mut lag = Lag::default();
+        for &wait in waits_us {
+            lag.record(Duration::from_micros(wait));
+            lag.record(Duration::ZERO);
+            lag.end_round();
+        }
+        lag.sheds(Duration::from_millis(left_ms), || Duration::from_millis(32))
+    }
+
     #[test]
-    fn only_a_lasting_lag_sheds_and_only_what_it_would_make_late() {
-        let sheds = |waits_ms: &[u64], idle_ms: u64, left_ms: u64| {
-            let (mut lag, mut now) = (Lag::default(), 0);
-            for &wait in waits_ms {
-                now += wait.max(30);
-                lag.timer_fired(at(now - wait), at(now));
-                lag.timer_fired(at(now), at(now));
-            }
-            lag.sheds(at(now + idle_ms + left_ms), || Duration::from_millis(32), at(now + idle_ms))
-        };
-        assert!(sheds(&[14; 3], 0, 50));
-        assert!(!sheds(&[14; 3], 0, 60), "this query is fresh enough");
-        assert!(!sheds(&[0, 400, 14], 0, 50), "it was a pause");
-        assert!(!sheds(&[14, 14, 14, 0], 0, 50), "it has cleared");
-        assert!(!sheds(&[14; 3], 100, 50), "it was long ago");
-        assert!(
-            !sheds(&[1; 3], 0, 20),
-            "a deadline that is too short is for the planner to refuse"
-        );
+    fn only_a_standing_queue_sheds_and_only_what_it_would_make_late() {
+        assert!(sheds(&[6000; 3], 60));
+        assert!(!sheds(&[6000; 3], 1000), "this query has time");
+        assert!(!sheds(&[2000; 3], 60), "the queue is short");
+        assert!(!sheds(&[50, 40_000, 9000], 60), "it was a pause");
+        assert!(!sheds(&[6000, 6000, 6000, 50], 60), "it has cleared");
+        assert!(!sheds(&[50; 3], 20), "a deadline that is too short is the core's business");
     }
 
     #[test]

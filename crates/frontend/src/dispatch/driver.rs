@@ -33,8 +33,8 @@ const CATCH_UP_ROUNDS: usize = 3;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is a query")]
 pub enum Command {
-    /// And, for a request's first row, how many it has.
-    Query(Query<Bundle, Client>, Option<usize>),
+    /// For a request's first row, how many it has, and when it was submitted.
+    Query(Query<Bundle, Client>, Option<usize>, Time),
     Echo(oneshot::Sender<()>),
     /// Some client has closed its end of [`Client::reply`].
     ClientGone,
@@ -131,7 +131,6 @@ impl Driver {
         let readiness = runtime::watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
         while !self.is_done() && !stop() {
-            let alarm = self.core.next_tick().map(|tick| tick.max(now()));
             tokio::select! {
                 ready = readiness.readable() => {
                     ready?.clear_ready();
@@ -141,6 +140,9 @@ impl Driver {
                 count = self.inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if self.is_open => {
                     self.is_open = count > 0;
                     commands.drain(..).try_for_each(|command| self.execute(command))?;
+                    if count < COMMANDS_PER_TURN {
+                        self.lag.end_round();
+                    }
                 }
                 Some(encoded) = self.encoder.release() => {
                     let (link, messages) = encoded?;
@@ -153,9 +155,6 @@ impl Driver {
                     }
                 }
             }
-            if let Some(alarm) = alarm.filter(|&alarm| alarm <= now()) {
-                self.lag.timer_fired(alarm, now());
-            }
             self.end_turn()?;
         }
         Ok(())
@@ -163,9 +162,10 @@ impl Driver {
 
     fn execute(&mut self, command: Command) -> io::Result<()> {
         match command {
-            Command::Query(query, _) if query.client.reply.is_closed() => {}
-            Command::Query(query, opens_batch) => {
+            Command::Query(query, ..) if query.client.reply.is_closed() => {}
+            Command::Query(query, opens_batch, submitted) => {
                 let now = self.catch_up()?;
+                self.lag.record(now - submitted);
                 self.admit(query, opens_batch, now);
             }
             Command::Echo(reply) => _ = reply.send(()),
@@ -188,8 +188,8 @@ impl Driver {
     fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
         let bundle = query.code.digest();
         let service_time = || self.core.service_time(bundle).unwrap_or_default();
-        let admitted = if self.lag.sheds(query.deadline, service_time, now) {
-            Err(Refusal::Overloaded.because(Cause::OwnPause))
+        let admitted = if self.lag.sheds(query.deadline - now, service_time) {
+            Err(Refusal::Overloaded.because(Cause::Socket))
         } else {
             let outlook = || (self.core.room(bundle, now), now + service_time());
             let admitted = self.shares.admit(query.tenant, opens_batch, outlook, now);
@@ -202,8 +202,7 @@ impl Driver {
         if let Some(tracer) = &mut self.tracer {
             tracer.admitted(&mut query.client.ticket, now);
         }
-        // Its refusal, should it come to that, would be as late as any timer.
-        query.deadline = query.deadline - self.lag.get(now);
+        query.deadline = query.deadline - self.lag.way_back();
         self.handle(Event::Query(query), now);
     }
 

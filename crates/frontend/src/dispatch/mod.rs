@@ -142,7 +142,7 @@ impl Dispatcher {
             most_rebuilt,
             claim,
         };
-        self.send(Command::Query(query, opens_batch));
+        self.send(Command::Query(query, opens_batch, tailcut_wire::now()));
         let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {
             let (outcome, written) = awaited.response().await?;

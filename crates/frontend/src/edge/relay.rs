@@ -18,7 +18,6 @@ use hyper::StatusCode;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
 use tailcut_core::{PeerClock, Time};
-use tailcut_transport::gate::Turn;
 use tailcut_transport::relay::{
     FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed, write_all,
 };
@@ -103,12 +102,14 @@ impl Session<'_> {
                 FromProxy::Call { id, arrived, sent_at, receipt, request } => {
                     // The time in our socket counts, so we run nothing stale when we wake.
                     let (sent_at, now) = (Time::from_nanos(sent_at), tailcut_wire::now());
-                    let came = Instant::now() - (now - clock.prompt_arrival(sent_at, now));
-                    let arrived = came.checked_sub(sent_at - Time::from_nanos(arrived));
+                    let age = (now - clock.prompt_arrival(sent_at, now))
+                        + (sent_at - Time::from_nanos(arrived));
+                    let arrived = Instant::now().checked_sub(age);
                     let arrived = arrived.ok_or_else(|| malformed("a call is impossibly old"))?;
                     let proxy_call =
                         ProxyCall::new(id, arrived, receipt.as_deref(), self.outbox.clone());
-                    let origin = Origin::relayed(arrived, self.turn(came).await);
+                    // It takes no turn. A steady wait in the socket would pass for a change of clocks.
+                    let origin = Origin::relayed(arrived);
                     self.take_call(id, request, origin, proxy_call, &mut reader).await?;
                     if self.edge.draining.load(Relaxed) {
                         self.pinged.notify_one();
@@ -116,14 +117,6 @@ impl Session<'_> {
                 }
             }
         }
-    }
-
-    /// The calls behind this one wait unread. So do pings, and the proxy must not take us for frozen.
-    async fn turn(&self, came: Instant) -> Turn {
-        if came.elapsed() >= PROGRESS_EVERY {
-            self.pinged.notify_one();
-        }
-        self.edge.gate.turn(came).await
     }
 
     /// The body is passed on as it comes, so that the usual bounds and checks apply to it.
