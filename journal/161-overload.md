@@ -39,8 +39,9 @@ which the old code held. The jobs ran, and their answers came too late. We infer
 So those calls take no turns, and the old shedding is back. The proxy's row above is from before that change.
 Three more things did not help there, and were dropped: a shorter wait for such calls, staying in overload for longer, and having the proxy allow for its own lag.
 
-**Still weak:** a proxy and its frontend that are both full, with a model that takes half of the deadline. On a shared machine they answered 4,000 to 12,000 a second of 13,000 to 30,000,
-with hundreds of late answers each second. The old code held 16,000 there, and answered almost none of 30,000.
+**Still weak:** a proxy and its frontend that are both full, with a model that takes half of the deadline. One run each on a shared machine: at 14,000 a second the final code and the old both answered nearly all.
+At 18,000 it answered 7,600 to 13,500 with 415 late answers, and the old 1,900 to 17,900 with 2,449 (seeds 10581375 and 8698354). A build without link-time optimisation answered only 4,000 to 12,000
+of 13,000 to 30,000, with hundreds of late answers each second. The old code answered almost none of 30,000.
 
 ## The load generator
 With half of its files in use it held queries back, and then every one was late whatever the fleet did. They now fail at once, as in a client whose pool is used up.
