@@ -44,3 +44,8 @@ The audit kept its check, and [met the case in its first run](191-drills.md#what
 | `test_gone_clients.py` | Stricter: it runs through a proxy too. |
 | `test_bench.py`, clients that are short of files | It follows a change to the load generator, which now counts such a query as missed where it sent it late. That flatters no figure. |
 | The photo and training tests | They follow WebP, format 3 and the new quantiser. The bound on a group's pixels went on purpose. None is a fault test. |
+
+## Afterwards
+
+`d935308` mended the rule and brought back the first of the two removed tests unchanged. It also restored each loss above but the spot check of labels, and was read in turn. Two of its tests differ from the old ones, and rightly:
+`parm` is left out where the first answer wins, and the test under `auto` asks for `exact_only`.

@@ -38,6 +38,17 @@ All on four shared cores, with a model of 160 ms and a deadline of 300 ms. The f
 
 A run of every scene at a small size (`ff789e6`, seed 465125902) had 447,300 queries and 158 faults. One response from a proxy was 10 ms late, on cores that were full. Nothing else broke.
 
+## After the mends
+
+`d935308` asks a lone server twice, charges the limit as a job is sent, and strikes no input that has just been answered. Fifteen drills were then run once more, on `cb7628f` (seeds 1456409626 and 1190073687), and **all passed.**
+
+- Six kinds of harm each cost three servers at first and four more.
+- Under `resets`, 597 queries were `quarantined` where 6,095 had been. After any fault, the last such refusal came at 13 s.
+- The worst five seconds had 3.9% rebuilt for want of room.
+
+Another small run of every scene (seed 890013156) had 325,140 queries and 108 faults. It failed as the first did: one response from a proxy was 13 ms late, of which pauses explain 6.5.
+Both times it was a proxy, as in [earlier audits](118-the-audit-again.md#the-systems), and only a quiet machine can say whose fault that is.
+
 ## Checks that were changed after they failed
 
 | Check | Why it was wrong | Now |
@@ -47,4 +58,4 @@ A run of every scene at a small size (`ff789e6`, seed 465125902) had 447,300 que
 | A bare model's name may not be reused | `deploy` now takes a version from the file's folder, so the audit had deployed a new name. | It passes `--version`. |
 
 ## What we guessed wrong
-We expected the limit on harm to give way to real timing, as the old one did. It held in all nine runs.
+We expected the limit on harm to give way to real timing, as the old one did. It held in all fifteen runs.
