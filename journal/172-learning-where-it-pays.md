@@ -49,9 +49,11 @@ Lite0 served in int8, by `tailcut eval` on the 2,000 test photos. These had ten 
 |---|---|--:|--:|--:|--:|---|
 | 1 | mostly the stem, then on a crop | 12.5 | 73.9 | 73.3 | 1.17 | 66.2, 71.7 |
 | 2 | mostly fine-tuning, on a wider window, beside a build and tests | 12.6 | 73.6 | 73.4 | 1.18 | 62.6, 71.1 |
+| 3 | the same, with tiles of 152, beside other work | 13.2 | 73.7 | 74.4 | 1.25 | 61.9, 74.8 |
 
-**We aimed at 77% and did not reach it.** Learning adds five to nine points, but from a lower start than before, as the served model is itself quicker. Fine-tuning saw
-about 100,000 altered photos. We have not measured what 32 cores would add.
+**We aimed at 77% and did not reach it.** Learning adds five to thirteen points, but from a lower start than before, as the served model is itself quicker. Fine-tuning saw
+about 100,000 altered photos. We have not measured what 32 cores would add. The third run overran its 13 minutes by 11 s, so more time is now kept for the last search.
+Its calibration error was over 0.03 for three sizes of ten, at up to 0.041.
 
 On a fleet of four servers with no redundancy, the int8 model took 0.47, 0.47 and 0.52 of the float model's CPU for each query, in alternating runs on a shared machine.
 On another machine, where `train` measured int8 at 0.65 of the model's time, a fleet of fifteen spent 0.63 to 0.70 as much for the same work.

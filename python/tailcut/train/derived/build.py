@@ -170,7 +170,7 @@ class Derived:
 
     def learned(self, seconds: float) -> Candidate | None:
         """With a learned stem if that pays, and then fine-tuned. It takes about `seconds`."""
-        job, end = self.job, time.monotonic() + seconds - 0.7 * self._search_seconds
+        job, end = self.job, time.monotonic() + seconds - self._search_seconds
         if self.plan[0][1].view == self.views.whole:
             return None
         if end < time.monotonic() + self._search_seconds:
