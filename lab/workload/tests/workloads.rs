@@ -229,6 +229,7 @@ fn a_missed_query_is_infinitely_slow() {
     assert_eq!(summary.as_object_mut().unwrap().remove("seconds").unwrap()[1]["offered"], 4);
     let expected = serde_json::json!({
         "offered": 1000, "exact": 995, "reconstructed": 1, "refused": 1, "late": 2, "broken": 1,
+        "late_answers": 1,
         "violations": 0, "missed": 0.004, "good": 0.995, "worst_second_missed": 1.0,
         "worst_frontend_missed": 0.8, "p50_ms": 2.0, "p99_ms": 2.0, "p999_ms": null,
         "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "cost": 1.0625,

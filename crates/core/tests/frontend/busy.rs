@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailcut_core::frontend::{Cause, Claim, Policy, Query, Refusal};
-use tailcut_core::protocol::{Load, Opening, Tag, Update};
+use tailcut_core::protocol::{DropReason, Load, Opening, Tag, Update};
 use tailcut_core::{Code, Role};
 
 use crate::harness::{Harness, LANES, Multiply, Outcome, Sent};
@@ -59,6 +59,30 @@ fn nothing_takes_its_place_where_that_is_no_quicker_or_the_client_has_said_no() 
     assert!(ask(h, 1, |query| query.exact_only = true).is_empty());
     ask(h, 2, |query| query.min_confidence = 0.95);
     assert!((1..=2).all(|input| matches!(h.outcome(input), Some(Outcome::Refused(_)))));
+}
+
+#[test]
+fn a_smaller_job_that_cannot_answer_does_not_keep_the_query_from_its_own() {
+    let h = &mut full(CPU);
+    h.query_with(1, |query| query.min_confidence = 0.95);
+    let smaller = h.sent.remove(0);
+    fill(h, 0);
+    h.complete(&smaller);
+    h.answer(1);
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+
+    // Its own job fails while a precaution runs, so that it may not be rebuilt.
+    let h = &mut Stream::new(32.0, CPU, half_busy()).settled();
+    h.query_with(1, |query| query.deadline = query.deadline - Duration::from_millis(40));
+    h.run_until(h.now_ms() + 1, &[]);
+    while h.sent.len() < 2 {
+        h.run_until(h.now_ms() + 1, &[]);
+    }
+    let [own, smaller] = &h.jobs(1)[..] else { panic!("expected two jobs") };
+    assert!(smaller.job.role.is_parity());
+    h.tell(own.link, Update::Dropped { job: own.job.id, why: DropReason::Failed });
+    h.complete(smaller);
+    assert!(!matches!(h.outcome(1), Some(Outcome::Rebuilt(_))));
 }
 
 #[test]

@@ -1,9 +1,10 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Health, LinkId, Policy, Refusal};
 use tailcut_core::protocol::{DropReason, Update};
 
-use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome, Sent};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, Sent};
 
 fn count(h: &Harness, health: Health) -> usize {
     h.frontend.status().servers.iter().filter(|(_, seen)| *seen == health).count()
@@ -150,6 +151,17 @@ fn a_job_that_is_turned_away_moves_on_as_ordinary_work() {
     h.turn_away(&h.jobs(1)[0]);
     let [first, second] = &h.jobs(1)[..] else { panic!("expected two jobs") };
     assert!(first.link != second.link && !second.job.extra);
+}
+
+#[test]
+fn a_version_that_is_loaded_again_is_not_forgotten_under_its_queries() {
+    let mut h = Harness::new(Policy::Auto, 3, 3);
+    h.warm_up(10);
+    h.versions[0] = Arc::new(Multiply::new(1));
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(9));
+    h.run_until(h.now_ms() + 300, &[]);
+    h.handle(Event::LinkDown(h.jobs(1)[0].link));
+    assert!(h.frontend.status().versions[0].service_time.is_some());
 }
 
 #[test]

@@ -31,21 +31,23 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Answers the query with a reconstruction, if there is one and it is time.
     pub(super) fn release(&mut self, id: JobId, now: Time) {
-        let Some(task) = self.table.get(&id).filter(|_| now >= self.hold_until(id)) else { return };
-        let (Some(tenant), Some(waiting)) = (task.tenant, &task.waiting) else { return };
-        let min_confidence = waiting.min_confidence;
-        if self.versions.get_or_add(&task.code).tenants.agreement_of(tenant).is_too_low() {
-            return;
-        }
-        let alone = self.group_of_one(id);
-        let rebuilt =
-            alone.as_ref().or(self.group_of(id)).and_then(|group| group.rebuild_member(id));
-        let is_sure =
-            |it: &Answer<C>| it.reconstruction.iter().all(|it| it.confidence >= min_confidence);
-        if let Some(answer) = rebuilt.filter(is_sure) {
-            alone.into_iter().for_each(|alone| self.group_ended(alone, now));
+        let is_time = self.table.contains_key(&id) && now >= self.hold_until(id);
+        if is_time && let Some(answer) = self.reconstruction(id) {
+            self.group_of_one(id).into_iter().for_each(|alone| self.group_ended(alone, now));
             self.finish(id, Ok(answer), now);
         }
+    }
+
+    /// What the query could be answered with now, that its client would take.
+    pub(super) fn reconstruction(&mut self, id: JobId) -> Option<Answer<C>> {
+        let task = &self.table[&id];
+        let (tenant, least) = (task.tenant?, task.waiting.as_ref()?.min_confidence);
+        if self.versions.get_or_add(&task.code).tenants.agreement_of(tenant).is_too_low() {
+            return None;
+        }
+        let alone = self.group_of_one(id);
+        let answer = alone.as_ref().or(self.group_of(id))?.rebuild_member(id)?;
+        (answer.reconstruction.as_ref()?.confidence >= least).then_some(answer)
     }
 
     /// A reconstruction waits for the exact output for as long as that is likely to come.

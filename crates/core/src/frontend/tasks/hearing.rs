@@ -92,7 +92,11 @@ impl<C: Code, T> Tasks<C, T> {
             if let (Role::Parity(size), Cover::Alone(first)) = (flight.role, &mut task.cover) {
                 first.get_or_insert((size, output));
             }
-            return self.give_up_if_hopeless(id, Refusal::Deadline, now);
+            let why = if task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
+            if self.reconstruction(id).is_none() {
+                self.table.entry(id).and_modify(|task| task.tenant = None);
+            }
+            return self.try_again(id, why, Refusal::Deadline, now);
         }
         // Now we know that the input was not what its other jobs failed on.
         for failed in std::mem::take(&mut task.failed_on) {
@@ -147,11 +151,14 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Sends another job, unless the task has one that we count on.
+    /// Sends another job, unless the task has one that we count on to answer it.
     pub(super) fn try_again(&mut self, id: JobId, why: Why, or_else: Refusal, now: Time) {
         let task = &self.table[&id];
-        let has_backup = task.tenant.is_some() && matches!(task.cover, Cover::Alone(Some(_)));
-        if self.counted_on(id) == 0 && self.is_needed(id) && !has_backup {
+        let may_rebuild = task.tenant.is_some();
+        let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
+        let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
+            || may_rebuild && matches!(task.cover, Cover::Alone(Some(_)));
+        if !has_hope && self.is_needed(id) {
             _ = self.next_job(id, why, now);
         }
         self.give_up_if_hopeless(id, or_else, now);

@@ -50,6 +50,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Sends one more job for the task, or says why there is none.
     pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
         let route = self.route(id, why, now)?;
+        self.versions.get_or_add(&self.table[&id].code);
         let attempt = self.most_faithful(id, &route, now);
         if now >= attempt.start_by {
             return Err(Refusal::Deadline);
@@ -65,7 +66,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// own: the parity model's, on a group of one.
     fn most_faithful(&self, id: JobId, route: &Route, now: Time) -> Attempt {
         let task @ Task { schedule, .. } = &self.table[&id];
-        let version = self.versions.get(task.code.digest()).expect("its task holds its code");
+        let version = self.versions.get(task.code.digest()).expect("`next_job` has added it");
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
         let is_hopeless = version.budget.is_saturated() && !task.had_trouble();

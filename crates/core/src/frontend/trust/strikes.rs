@@ -32,6 +32,8 @@ const LONGEST_WAIT_IN_AN_OUTAGE: Duration = Duration::from_secs(40);
 const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 /// Most strikes are for a short stall, and are cleared too soon to be worth a write to the store.
 const SHARE_AFTER: Duration = Duration::from_millis(300);
+/// Older strikes begin no wait at a frontend that only now hears of them.
+const NEWS_FOR: Duration = Duration::from_millis(1500);
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 32;
 const MOST_REMEMBERED: usize = 4096;
@@ -268,7 +270,10 @@ impl Strikes {
             self.review_at = due.clone().filter(|&at| at > now).chain(self.review_at).min();
             let strikes = due.filter(|&at| at <= now).count().try_into().unwrap_or(u8::MAX);
             if strikes > 0 && suspects.len() < MOST_SHARED {
-                let is_news = record.own.iter().any(|&(_, since)| now < since + FIRST_WAIT / 2);
+                let news_until = record.own.iter().map(|&(_, since)| since + NEWS_FOR).max();
+                let news_until = news_until.filter(|&until| until > now);
+                self.review_at = news_until.into_iter().chain(self.review_at).min();
+                let is_news = news_until.is_some();
                 suspects.push(Suspect { input, strikes, is_news });
             }
         }

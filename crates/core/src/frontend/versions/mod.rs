@@ -222,7 +222,12 @@ impl<C: Code> Versions<C> {
             });
             self.list.len() - 1
         });
-        &mut self.list[index]
+        let version = &mut self.list[index];
+        // A bundle that is loaded again is another `Arc`, and ours must be one that is in use.
+        if !Arc::ptr_eq(&version.code, code) {
+            version.code = code.clone();
+        }
+        version
     }
 
     /// Each has a budget of its own, since models may be placed on different servers.
