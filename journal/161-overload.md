@@ -9,7 +9,8 @@ and requests were read oldest first.
 - **A gate before HTTP/1 requests are parsed, and after gRPC calls are read.** It lets in 2 ms of CPU at a time. With 1 ms, a frontend with 50 servers answered 7,400 a second where 3 ms gave
   5,700 to 11,000 (two runs each, on a shared machine), since fewer writes were shared.
 - **In order until it has been behind for two deadlines.** Always taking the newest would lose part of the backlog of every short pause.
-- **Those passed over get one round in three while their refusals would be in time, and one in twelve after that.** Only their own `timeout` sheds them.
+- **Those passed over get one round in three while their refusals would be in time, and one in eight after that.** The figures here were measured with one in twelve, which
+  a test of how many are refused did not allow. One in eight takes about 4% more of the rounds from answers, and has not been measured. Only their own `timeout` sheds them.
 - **Hyper holds a connection only during a request.** With its buffers kept, 10,000 connections took 185 MB. They now take 60.
 - **Accepting slows only at 8,192 waiting.** We began with 1,024. But a client whose handshake is dropped sends its request a second later, and it then looks fresh.
 

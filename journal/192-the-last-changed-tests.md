@@ -28,3 +28,7 @@ Those, and every test change up to `4adabc0`, were read apart from the work that
 | `busy.rs`, a gamble on a long queue | The test was one commit old. It asks for `exact_only`, since a smaller job may rightly be sent where the query's own is not. |
 | `lab/bench/tests/checker.rs` | Stricter. It keeps its three cases and adds one. |
 | `test_audit.py`, `test_drills.py`, `test_live_page.py` | A planted `poison` became `model_failed`, since the first is gone. The rest are new tests, and a taller window for the screenshot. |
+
+## What was done about it
+The gate's floor is 4,000 again, and stale requests have one round in eight again. The last sweep has one try, a minute after the healing. `flipped_bit` has its fourth server back.
+The same reading found a panic when a version was loaded again, a smaller job that could not answer and yet held up a re-send, and strikes that stayed news for ever. All three are mended, the first two with tests.

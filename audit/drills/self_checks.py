@@ -19,13 +19,14 @@ async def flipped_bit(fleet: Fleet):
     await fleet.start(servers=5, frontends=2)
     traffic = fleet.meanwhile(fleet.traffic(200, fleet.frontends, fleet.new_image))
     flips = []
-    for server, bit in zip(fleet.servers, (30, 22, 18), strict=False):
+    for server, bit in zip(fleet.servers, (30, 22, 20, 18), strict=False):
         await asyncio.to_thread(_flip, server.process.pid, fleet.bundle, bit)
         flips.append(time.monotonic())
         await asyncio.sleep(3 * WRONG_FOR_S)
         await fleet.until(lambda: fleet.has_in_service(5), f"{server.name} to serve again")
         warnings = " ".join((await fleet.status())["warnings"])
-        is_named = server.name in warnings
+        # It names three, and counts the rest.
+        is_named = server.name in warnings or len(flips) == 4 and "and 1 more" in warnings
         fleet.expect(is_named, f"status {'named' if is_named else 'left out'} {server.name}")
     traffic.cancel()
     wrong = fleet.wrong_answers()

@@ -21,7 +21,6 @@ SENT_FOR_S = 300
 AT_FIRST_S = 10
 FAULT_S = 150
 FORGIVEN_S = 60
-LAST_TRIES_S = 10
 
 
 async def crash(fleet: Fleet, proxied=False):
@@ -242,28 +241,23 @@ async def _forgiven_after(fleet: Fleet, fault):
     while time.monotonic() < began + FAULT_S:
         await fault()
     healed = time.monotonic()
-    await asyncio.sleep(FORGIVEN_S - LAST_TRIES_S)
+    await asyncio.sleep(FORGIVEN_S)
     traffic.cancel()
     blamed = [each for each in fleet.outcomes if each.kind in ("quarantined", "model_failed")]
     last_s = max((each.sent - healed for each in blamed), default=0)
     suspects = {each.image.tobytes() for each in blamed}
     fleet.notes.append(f"{len(suspects)} inputs were blamed, last {last_s:+.1f} s from the healing")
 
-    # Those that were blamed go first, and to every frontend. What is refused is tried again only
-    # until the minute is over: a hiccup of the machine is a new fault, and may earn new strikes.
+    # Those that were blamed go first, and to every frontend. Each has one try.
     asks = [(it, each) for each in IMAGES if each.tobytes() in suspects for it in fleet.frontends]
     asks += zip(itertools.cycle(fleet.frontends), IMAGES)
     at_once = asyncio.Semaphore(100)
 
-    async def insist(door, image):
-        while True:
-            async with at_once:
-                outcome = await fleet.ask(door, image, timeout=20_000_000)
-            if outcome.scores is not None or time.monotonic() + 1 > healed + FORGIVEN_S:
-                return outcome
-            await asyncio.sleep(1)
+    async def ask(door, image):
+        async with at_once:
+            return await fleet.ask(door, image, timeout=20_000_000)
 
-    outcomes = await asyncio.gather(*(insist(*each) for each in asks))
+    outcomes = await asyncio.gather(*(ask(*each) for each in asks))
     fleet.expect(
         all(each.scores is not None for each in outcomes),
         f"a minute after the healing, all {len(IMAGES):,} inputs got {tally(outcomes)}",

@@ -24,7 +24,7 @@ const TURNS: (f32, f32) = (8.0, 128.0);
 const STALE: u32 = 4;
 /// While fresh requests wait, stale ones get one round in this many: more while their refusals would
 /// still come in time.
-const STALE_EVERY: (u32, u32) = (3, 12);
+const STALE_EVERY: (u32, u32) = (3, 8);
 /// With more than this waiting, accepting a connection is a waste of CPU.
 const CROWD: usize = 8192;
 
@@ -255,7 +255,7 @@ mod tests {
             core.offer(rate, DEADLINE);
             let (answered, refused) = core.offer(rate, DEADLINE);
             assert!(answered > 20_000, "{answered} of {rate}");
-            assert!(refused > 2000, "nobody waits for ever, yet only {refused} were refused");
+            assert!(refused > 4000, "nobody waits for ever, yet only {refused} were refused");
             assert!(core.offer(12_000, DEADLINE).0 > 11_900);
             assert_eq!(core.offer(12_000, DEADLINE).1, 0);
         }
