@@ -45,6 +45,8 @@ pub enum Event<C: Code, T> {
     },
     /// The connection failed, closed, or carried something that is not our protocol.
     LinkDown(LinkId),
+    /// The same, because the other machine acknowledged nothing. That of a frozen or killed server does.
+    Unreachable(LinkId),
     /// The fleet's membership, at the start and whenever it changes.
     Fleet(Arc<Ring>),
     /// All that the other frontends say in [`Action::Share`], whenever that changes.

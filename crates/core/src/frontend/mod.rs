@@ -69,9 +69,12 @@ impl<C: Code, T> Frontend<C, T> {
             Event::Message { link, message } if collector.owns(link) => {
                 self.collect(link, message.update, now)
             }
-            Event::LinkDown(link) if collector.owns(link) => collector.link_down(link),
+            Event::LinkDown(link) | Event::Unreachable(link) if collector.owns(link) => {
+                collector.link_down(link)
+            }
             Event::Message { link, message } => tasks.hear(link, message, now),
             Event::LinkDown(link) => tasks.link_down(link, now),
+            Event::Unreachable(link) => tasks.unreachable(link, now),
             Event::Fleet(ring) => {
                 collector.follow(ring.addresses(), ring.frontends());
                 tasks.servers.set_ring(ring);

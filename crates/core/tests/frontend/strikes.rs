@@ -1,5 +1,7 @@
 //! Inputs that harm servers, or that the model fails on. `lab/sim/tests/strikes.rs` has whole fleets.
 
+use std::time::Duration;
+
 use tailcut_core::frontend::{Cause, Event, Policy, Refusal};
 use tailcut_core::protocol::{DropReason, Update};
 
@@ -165,6 +167,44 @@ fn the_only_server_is_asked_again_before_an_input_is_blamed() {
         if failures.next().is_some() { end(h, sent, DropReason::Failed) } else { h.complete(sent) }
     });
     assert_eq!(last_outcome(h), &Outcome::Exact(1));
+}
+
+#[test]
+fn servers_that_a_frontend_cannot_reach_cost_a_query_none_of_its_tries() {
+    for policy in [Policy::Auto, Policy::Coded, Policy::Resend] {
+        let h = &mut Harness::new(policy, 5, 5);
+        let start = h.warm_up(32);
+        let links = Vec::from_iter(h.servers.keys().copied());
+        for input in [1, 10] {
+            h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(10));
+        }
+        h.run_until(start + 2000, &links);
+        h.sent.clear();
+        for link in links {
+            h.handle(Event::Unreachable(link));
+            h.run_until(h.now_ms() + 1, &Vec::from_iter(h.servers.keys().copied()));
+        }
+        // Each is answered on a new link, or its client is told to try elsewhere.
+        for sent in std::mem::take(&mut h.sent) {
+            h.complete(&sent);
+        }
+        let is_served = |it| {
+            matches!(
+                h.outcome(it),
+                Some(
+                    Outcome::Exact(_)
+                        | Outcome::Rebuilt(_)
+                        | Outcome::Refused(Refusal::Unavailable)
+                )
+            )
+        };
+        assert!(is_served(1) && is_served(10), "{policy}: {:?}", h.outcomes);
+        h.run_until(start + 2500, &[]);
+        h.sent.clear();
+        h.query_with(2, |query| query.input = 1);
+        h.answer(1);
+        assert_eq!(h.outcome(2), Some(&Outcome::Exact(1)), "{policy}");
+    }
 }
 
 #[test]

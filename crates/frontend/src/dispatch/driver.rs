@@ -283,7 +283,11 @@ impl Driver {
             LinkError::Closed | LinkError::Io(_) => tracing::debug!("lost server {address}: {why}"),
             _ => self.reporter.unreadable(&address, why),
         }
-        self.handle(Event::LinkDown(link), now());
+        let timed_out = matches!(why, LinkError::Io(it) if it.kind() == io::ErrorKind::TimedOut);
+        self.handle(
+            if timed_out { Event::Unreachable(link) } else { Event::LinkDown(link) },
+            now(),
+        );
     }
 
     fn handle(&mut self, event: Event<Bundle, Client>, now: Time) {

@@ -93,6 +93,13 @@ impl<C: Code, T> Tasks<C, T> {
         match task.group().filter(|_| task.role.is_parity()) {
             Some(group) if task.had_trouble() => {
                 self.groups.get_mut(group).into_iter().for_each(Group::lose_parity);
+                // Members that had only the parity left must not wait for it.
+                let members = self.groups.get(group).map(|it| it.members().to_vec());
+                for member in members.unwrap_or_default() {
+                    if self.flights_of(member).next().is_none() {
+                        self.job_in_trouble(member, true, now);
+                    }
+                }
             }
             Some(group) => self.dissolve(group, now),
             None => {}

@@ -114,8 +114,7 @@ impl<C: Code, T> Tasks<C, T> {
             self.strike(link, flight, now);
             return self.job_in_trouble(id, true, now);
         }
-        flight.held(link).for_each(|held| self.strikes.pardon(held, now));
-        self.spot_checks.ended(id, link, None);
+        self.pardon(link, flight, now);
         let Some(task) = self.table.get_mut(&id) else { return };
         let refusal = match why {
             // One failure may be the server's fault, so every policy asks again.
@@ -175,6 +174,20 @@ impl<C: Code, T> Tasks<C, T> {
             self.strike(link, &flight, now);
             self.job_in_trouble(flight.job, true, now);
         }
+    }
+
+    /// Its jobs never got there, for all we know, so they have harmed nobody.
+    pub fn unreachable(&mut self, link: LinkId, now: Time) {
+        for flight in self.servers.link_down(link, now) {
+            self.pardon(link, &flight, now);
+            self.table.entry(flight.job).and_modify(|task| task.servers_left += 1);
+            self.job_in_trouble(flight.job, true, now);
+        }
+    }
+
+    fn pardon(&mut self, link: LinkId, flight: &Flight, now: Time) {
+        flight.held(link).for_each(|held| self.strikes.pardon(held, now));
+        self.spot_checks.ended(flight.job, link, None);
     }
 
     /// The server was lost with this job.
