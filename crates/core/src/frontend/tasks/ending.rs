@@ -84,6 +84,13 @@ impl<C: Code, T> Tasks<C, T> {
         if task.waiting.is_some() && self.hold_until(id) > now {
             self.timers.set(self.hold_until(id), Timer::Release(id));
         }
+        // A query that has lost its last job cannot wait for its group to fill.
+        let is_stranded = task.had_trouble() && self.flights_of(id).next().is_none();
+        let is_filling = !self.rules.is_blind && self.group_of(id).is_some_and(Group::is_open);
+        if let Some(group) = task.group().filter(|_| is_stranded && is_filling) {
+            self.seal(group, now);
+            return self.give_up_if_hopeless(id, refusal, now);
+        }
         let is_covered = task.waiting.is_some()
             && task.tenant.is_some()
             && self.group_of(id).is_some_and(Group::may_rebuild);
@@ -128,6 +135,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_in_quarantine = || self.strikes.is_in_quarantine(task.fingerprints[0]);
         let refusal = match refusal {
             _ if task.failed_on.len() >= 2 => Refusal::ModelFailed,
+            Refusal::Overloaded if servers == 0 => Refusal::Unavailable,
             // A client with time left would take an `unavailable` input to the next frontend.
             Refusal::Unavailable if servers > 0 && is_in_quarantine() => Refusal::Quarantined,
             refusal => refusal,
