@@ -1,5 +1,7 @@
 # Learning real times
 
+*Some of these rules were removed by [142](142-a-smaller-core.md).*
+
 All figures here are simulated.
 
 **Problem.** A frontend measured one median and one 90th percentile for each version, and took the rest from a lognormal. Parity queries

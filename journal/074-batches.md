@@ -1,5 +1,7 @@
 # Servers that run one batch at a time
 
+*Some of these rules were removed by [142](142-a-smaller-core.md).*
+
 All figures here are simulated, and are missed %.
 
 **Problem.** On an accelerator a job does not wait for a lane, but for the next batch. Routing by the emptiest server ignored that, and `auto` missed 0.12% on

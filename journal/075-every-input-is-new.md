@@ -1,5 +1,7 @@
 # Every input is new
 
+*The limit of two servers was replaced by [140](140-strikes.md).*
+
 Figures are simulated, and are missed %.
 
 **Problem.** Workloads repeated their images. An input that has been answered is free of [the two-server rule](081-poison.md), so most queries could try a third

@@ -1,5 +1,7 @@
 # Where the plan was wrong
 
+*Some of these rules were removed by [142](142-a-smaller-core.md).*
+
 Figures are simulated, and are missed %. Those for single workloads are one run each, on working copies that had several changes at once.
 
 **Problem.** `auto` lost about 10 of 120 [random workloads](065-random-workloads.md), and [we thought](072-one-rule-for-redundancy.md#still-missed) that it feared parity too much.

@@ -1,5 +1,7 @@
 # Small batches, and familiar servers
 
+*Some of these rules were removed by [142](142-a-smaller-core.md).*
+
 Figures are simulated unless they say otherwise, and are missed %. The sweeps ran on working copies of 112f350.
 
 ## The soonest batch is not the quickest

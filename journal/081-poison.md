@@ -1,5 +1,7 @@
 # One input, two servers
 
+*Replaced by [140](140-strikes.md).*
+
 **Problem.** Re-sending spreads whatever harms a server. On release 0.1, with real processes:
 
 | | Release 0.1 | Now |

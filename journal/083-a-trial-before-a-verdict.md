@@ -1,5 +1,7 @@
 # A trial before a verdict
 
+*Replaced by [140](140-strikes.md).*
+
 **Problem.** In both of [its full runs](118-the-audit-again.md) the audit saw good inputs refused as `poison`, by every frontend, for 10 and 33 s.
 In a shorter run a poison that hung two backends got two bystanders banned with it. `poison` tells a client never to retry.
 

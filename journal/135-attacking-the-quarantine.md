@@ -1,5 +1,7 @@
 # Breaking the quarantine from outside
 
+*The quarantine that this attacks was replaced by [140](140-strikes.md).*
+
 **Problem.** The quarantine and its trials were new, and their tests mostly had one poison and one crash at a time. We attacked them, and what
 [the audit leaves out](../audit/promises.md#what-is-not), with real processes on loopback, a folder store and stand-in backends that crash, hang and come back.
 The attacks began from the documents, and then from the quarantine's source. The model was linear, so every answer, rebuilt or exact, could be checked.

@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong.
-If you read only three, take 01, 72 and 81.
+If you read only three, take 01, 72 and 141.
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
@@ -21,6 +21,8 @@ If you read only three, take 01, 72 and 81.
 - [76](076-where-the-plan-was-wrong.md) Where the plan was wrong
 - [77](077-small-batches-and-familiar-servers.md) Small batches, and familiar servers
 - [78](078-two-limits-that-stay-missed.md) Two limits that stay missed
+- [141](141-a-smaller-job-in-its-place.md) A smaller job in its place: servers that are 90% busy
+- [142](142-a-smaller-core.md) A smaller core: each rule judged, and two figures that are missed
 - [57](057-a-client-that-moves-on.md) A client that moves on from a frozen frontend
 - [100](100-receipts.md) Receipts: another frontend collects the output
 - [101](101-when-to-leave-a-frontend.md) When to leave a frontend
@@ -101,6 +103,7 @@ If you read only three, take 01, 72 and 81.
 - [113](113-counting-servers.md) What to scale on, and how a chart deploys a bundle
 - [80](080-rows-that-affect-each-other.md) Batching only what the graph shows to be safe
 - [81](081-poison.md) One input, two servers
+- [140](140-strikes.md) Strikes, in place of the quarantine; it replaces 81 and 83
 - [82](082-catching-a-liar.md) Catching a server that is sometimes wrong
 - [150](150-a-server-judges-itself.md) A server judges itself; it replaces 82
 - [151](151-loading-beside-the-queries.md) Loading a version beside the queries
