@@ -17,9 +17,10 @@ pub struct Limits {
     max_body_mb: u32,
 
     /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused
+    /// [default: 80, or five times `--max-body-mb` if that is more]
     #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
-    #[arg(default_value_t = 80, value_parser = value_parser!(u32).range(1..))]
-    max_buffered_mb: u32,
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    max_buffered_mb: Option<u32>,
 
     /// The most client connections, HTTP and gRPC together; `ulimit -Hn` may lower it
     #[arg(long, env = "TAILCUT_MAX_CONNECTIONS")]
@@ -42,7 +43,8 @@ impl Limits {
     }
 
     pub fn max_buffered_bytes(&self) -> usize {
-        self.max_buffered_mb as usize * MIB
+        // One body of the largest size must not leave no room for anyone else's.
+        self.max_buffered_mb.unwrap_or((5 * self.max_body_mb).max(80)) as usize * MIB
     }
 }
 
