@@ -1,5 +1,7 @@
 # The edge: one thread for queries, and none of it for photos
 
+*This entry's `benchmarks/edge.py` is in commit `bdabc1f`.*
+
 **Problem.** A frontend has one thread, which must serve 25,000 queries a second and release
 reconstructions within a margin of 2.5 ms. The same port takes 12-megapixel photos, compressed
 bodies, and clients that stall. Whatever one request makes that thread do, all the others wait for.

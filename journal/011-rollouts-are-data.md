@@ -1,5 +1,7 @@
 # A rollout is data, and frontends drive it
 
+*How a finished rollout is undone was replaced by [152](152-going-back-and-going-ahead.md).*
+
 **The problem.** Whatever drives a rollout can be killed at any step, or run twice, and Kestrel ships at peak.
 
 ## Who drives

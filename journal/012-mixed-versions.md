@@ -1,5 +1,7 @@
 # What mixed-version decoding does when nothing checks it
 
+*This entry's `crates/bundle/examples/mixed_versions.rs` is in commit `bdabc1f`.*
+
 **The problem.** During a rollout a group's outputs could come from two versions. We wanted to know how bad that is, and whether
 anything but a check would notice.
 

@@ -1,5 +1,7 @@
 # Routing: small subsets, our own jobs first, and servers that say no
 
+*How a frontend's servers are chosen from the ring was replaced by [73](073-dealing-the-ring-in-laps.md).*
+
 All figures here are simulated, and are means of two or three seeds.
 
 ## The problem

@@ -1,5 +1,7 @@
 # When to send parity, and when to use it
 
+*Replaced by [72](072-one-rule-for-redundancy.md).*
+
 All figures here are simulated.
 
 ## Learning the model's speed

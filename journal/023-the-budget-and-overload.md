@@ -1,5 +1,7 @@
 # The budget for extra work, and overload
 
+*Replaced by [72](072-one-rule-for-redundancy.md).*
+
 All figures here are simulated, and are means of two seeds.
 
 ## A share of lanes, not of queries

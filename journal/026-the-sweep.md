@@ -1,8 +1,10 @@
 # The sweep
 
+*This entry's `benchmarks/sweep.py` is in commit `bdabc1f`.*
+
 **The problem.** Every workload but one has a 32 ms model, which is where parity looks best. To say where it does not win, and
 to check that `auto` knows, we simulate seven model speeds, three loads and four kinds of stall under all seven policies.
-[benchmarks/sweep.md](../benchmarks/sweep.md) has the results.
+[The page of release 0.1](026-where-parity-won-in-release-0.1.md) has the results.
 
 **Choices.**
 - Lanes grow with inference time. With ten lanes throughout, a 3 ms model would get through its queries in seconds and meet

@@ -1,5 +1,7 @@
 # One command for a model we have never seen
 
+*Replaced by [105](105-the-models-own-weights.md) for all but tiny models.*
+
 **Problem.** We get an ONNX file and a folder, with no labels and no source. The parity model must
 cost at most 1.25 times the model's multiply-adds and 1.5 times its time.
 

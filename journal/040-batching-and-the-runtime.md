@@ -1,5 +1,7 @@
 # Batching, and which runtime
 
+*Its test of whether rows may share a batch was replaced by the proof in [80](080-rows-that-affect-each-other.md).*
+
 **Problem.** A saturated server spent 31 to 35 us a query outside the model, against a target of 25.
 After every inference it polled its sockets and wrote one reply, however long its queue.
 

@@ -1,6 +1,8 @@
 # What grows with the fleet: one roster, which we kept
 
-[benchmarks/growth.md](../benchmarks/growth.md) has the figures. Links, pulses and a node's steady traffic to etcd are flat from 30 servers to 750, and
+*This entry's `benchmarks/growth.py` is in commit `bdabc1f`.*
+
+[The page of release 0.1](047-what-grows-in-release-0.1.md) has the figures. Links, pulses and a node's steady traffic to etcd are flat from 30 servers to 750, and
 in simulation to 7,500. We read sockets from outside with `ss`, since a node's own counters would not show what it forgot to count.
 
 One thing is not flat: every frontend watches every member. That is 8 MB more for a frontend at 7,500 servers, and at a cold start

@@ -1,6 +1,6 @@
 # Fewer wake-ups, and why they did not decide `kestrel-quarter`
 
-`--gather-us` has since been [removed](160-one-door.md).
+*`--gather-us` has since been [removed](160-one-door.md).*
 
 **Problem.** `kestrel-quarter` missed 0.038% against a target of 0.02%, with 70% of 32 cores busy. A query
 puts a process to sleep about eight times, clients included, and [that is where its CPU goes](042-where-a-query-spends-its-time.md).

@@ -1,5 +1,7 @@
 # Catching a shift in the inputs
 
+*This entry's `benchmarks/drift.py` is in commit `bdabc1f`.*
+
 ## The problem
 
 A parity model is only as good as the images that it was trained on, and a bad reconstruction looks

@@ -1,5 +1,7 @@
 # Who may do what
 
+*This entry's `benchmarks/tls.py` is in commit `bdabc1f`.*
+
 **Problem.** Anyone who could reach a port could send queries, join as a server or deploy a model.
 The fix had to cost nothing where it is off.
 

@@ -1,5 +1,9 @@
 # Keeping the version promise on someone else's server
 
+*When a backend is probed and taken out of service was replaced by [150](150-a-server-judges-itself.md).*
+
+*This entry's `benchmarks/backend.py` is in commit `bdabc1f`.*
+
 **Problem.** An exact answer must match its version run directly. The Open Inference Protocol
 names a model and says nothing of its weights, and both Triton and MLServer will reload a name.
 

@@ -1,5 +1,7 @@
 # A client that moves on from a frozen frontend
 
+*Replaced by [100](100-receipts.md): the Python client now runs a proxy.*
+
 **Problem.** Parity covers servers. Nothing covers a frontend but its client, and a frontend that
 works on a 32 ms query is as silent as a frozen one.
 

@@ -1,5 +1,7 @@
 # An audit from outside
 
+*Replaced by [118](118-the-audit-again.md), and then by [191](191-drills.md).*
+
 **Problem.** The tests and `bench`'s checker were written with the code, and share its decoder. A
 mistake in both would pass. So someone who had not read the code listed the promises and wrote
 [a harness](../audit/promises.md) from the documents alone, with tritonclient and onnxruntime.

@@ -1,5 +1,7 @@
 # Kestrel at full size, up to release 0.1
 
+*Its figures were replaced by those of [128](128-the-last-series.md).*
+
 These are all the runs from before TLS, the honest cost of parity and the planner. "The final code" is that release's.
 [benchmarks/kestrel.md](../benchmarks/kestrel.md) has the present results.
 
@@ -163,7 +165,7 @@ Each is on top of `kestrel.toml`'s own faults, at `4936a24`. **There were 0 viol
 | etcd | 3 | 2 | one member | 2-4% | |
 
 A query cost 126-130 us in frontends and 192-216 us in servers, the model, parity and pulses included. The largest frontend held 21 MB
-and the largest server 50 MB. All 950 were ready 1.1 s after they were started together; [growth.md](../benchmarks/growth.md) has etcd's side of that.
+and the largest server 50 MB. All 950 were ready 1.1 s after they were started together; [the page of release 0.1](047-what-grows-in-release-0.1.md) has etcd's side of that.
 
 Under load a round trip took 0.8 ms at best (p1), 1.4 ms at the median,
 4 ms at p99 and 7-14 ms at p99.9. Single ones took up to half a second.

@@ -1,5 +1,7 @@
 # Giving the frontend's state owners
 
+*Its layout was replaced by [142](142-a-smaller-core.md).*
+
 **Problem.** One `Frontend` had ten `impl` blocks in ten files, and eight of them reached into the list of links. We were about to
 change when parity leaves, how servers are chosen and what the budget is, each of which touched most of those files.
 

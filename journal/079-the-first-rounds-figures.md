@@ -1,5 +1,9 @@
 # The first round's figures
 
+*Its figures were replaced by those of [136](136-the-figures-on-one-machine.md).*
+
+*This entry's `benchmarks/soak.py` is in commit `bdabc1f`.*
+
 This was the benchmarks page of release 0.1, and is kept whole. Its runs charged a parity query as one inference, which
 [flattered them](064-an-honest-benchmark.md), and its commands are that release's. [BENCHMARKS.md](../BENCHMARKS.md) has the present results.
 
@@ -8,11 +12,11 @@ share answered on time with the model's own label, so guessing cannot improve it
 A small model really runs on CPU, and an injected delay stands in for an accelerator's time.
 
 Figures are from real processes unless they say simulated, as the median (and range) of three seeds. Every answer was checked,
-and **no benchmark of tailcut broke a promise**. No run was dropped: [benchmarks/results](../benchmarks/results) has them, apart from the
+and **no benchmark of tailcut broke a promise**. No run was dropped: `benchmarks/results` in commit `bc3ff6e` has them, apart from the
 alternating ones, which are given in full where they are used. They are of `f95f7dc`, the last commit to change what a node does.
 A † marks `f65ff14`, which differs from it only in draining and in a photo's deadline.
 
-![Share of queries that missed a 60 ms deadline, by policy](../docs/img/missed-0.1.svg)
+![Share of queries that missed a 60 ms deadline, by policy](079-missed.svg)
 
 ## Targets for `auto`
 | [workload](../workloads) | missed, target | missed, % | other targets | |
@@ -77,21 +81,21 @@ In `overload`, measured earlier, the baseline gave 6,770 answers in the surge's 
 203 us in frontends and 307 in servers, from 166 and 288, and three quarters more at `night`. And `fast-model`'s p99.9 rose from 13 to 22 ms, as it now waits for exact answers.
 
 ## Where parity wins, and where it does not
-![Queries missed, by inference time, load and kind of stall (simulated)](../docs/img/sweep.png)
+![Queries missed, by inference time, load and kind of stall (simulated)](026-sweep.png)
 
 - **Inference under a third of the deadline:** parity is not needed, since there is time to ask again. `auto` turns it off.
 - **Half to two thirds:** parity wins. It misses close to what duplicates do, on 30 servers instead of 48.
 - **Three quarters:** duplicates win, because healthy inferences run late too.
 - **Half-idle servers, or inference that can be aborted:** copying nearly every query gives more right labels, for twice the work.
 
-That is simulated: see [benchmarks/sweep.md](../benchmarks/sweep.md). When losses come together, as in `storm`, the `slots` code
+That is simulated: see [the page of release 0.1](026-where-parity-won-in-release-0.1.md). When losses come together, as in `storm`, the `slots` code
 [misses about a quarter of what `parity` does](029-parity-or-slots.md).
 
 ## Kestrel's size
 **On 48 machines,** 950 processes served 120,000 queries a second. The machines decide the figure, as the first table shows: in turns on the noisiest,
 the present code averaged 0.18% and the code that had missed 0.0034% averaged 0.24%. At `f65ff14`, `plain` missed 0.39%, `resend` 0.26% and `parm` 0.125%, against 0.075%.
 Power loss, a partition, packet loss and skewed clocks broke no promise.
-[benchmarks/kestrel.md](../benchmarks/kestrel.md) has every run, and [benchmarks/growth.md](../benchmarks/growth.md) what grows with the fleet.
+[benchmarks/kestrel.md](../benchmarks/kestrel.md) has every run, and [the page of release 0.1](047-what-grows-in-release-0.1.md) what grows with the fleet.
 
 **One 32-core machine holds 45% of Kestrel** at 0.1%, and held half in the one run that we made. These are of `c942a36`, which took
 [a lock out of the benchmark](063-a-lock-in-the-benchmark.md). With that lock, 40% missed 1.07%.
@@ -165,3 +169,5 @@ benchmarks/matrix.py run lean --servers 18,20,24,30,36,48 --seeds 11601,11602,11
 ```
 Unless said otherwise, runs were on a 32-core Intel Xeon virtual machine that had other work on other cores. Fleets of 30 servers had 5 or 6 cores
 of their own, the soak 4, `overload` 16, and shares of Kestrel the whole machine. [docs/benchmarking.md](../docs/benchmarking.md) says how the load and faults are made, and what is checked.
+
+The rows for [every policy](079-policies.jsonl), for [what one machine holds](079-one-machine.jsonl) and for [the soak](079-soak.jsonl) are beside this entry.

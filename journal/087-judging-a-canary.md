@@ -1,5 +1,7 @@
 # Judging a canary, and mirroring
 
+*This entry's `benchmarks/canary.py` is in commit `bdabc1f`.*
+
 **The problem.** A canary was promoted after ten seconds whatever it did. It should roll back if it fails or misses more than the old
 version. But a fleet that stalls makes both versions miss, and a sound version that is rolled back at random is a fault too.
 
@@ -7,7 +9,7 @@ version. But a fleet that stalls makes both versions miss, and a sound version t
 Frontends count requests, and those with a refused row, for each version. They put the counts in their reports, so the verdict is one
 more pure function of the store. To see how sound canaries behave, we rolled between the two demo versions 48 times, at 10% for 10 s,
 in 12 runs of nine workloads (seeds 8511 to 8517 on 2aba847, 8521 to 8525 on 2f486b9; rows in
-[canary.jsonl](../benchmarks/results/canary.jsonl)):
+[087-canary.jsonl](087-canary.jsonl)):
 
 ```sh
 .venv/bin/python benchmarks/canary.py workloads/storm.toml --seed 8511

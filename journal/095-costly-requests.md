@@ -1,5 +1,7 @@
 # One client's costly requests spent another's deadline
 
+*This entry's `benchmarks/neighbours.py` is in commit `bdabc1f`.*
+
 *[Entry 166](166-one-deadline-for-a-photo.md) gives each tenant plain queues, so that tenants no longer take turns.*
 
 **Problem.** An outside audit looped a 16 kB gzip bomb on two connections. Of another tenant's 150 five-row,

@@ -1,5 +1,7 @@
 # A tenant's share
 
+*This entry's `benchmarks/flood.py` is in commit `bdabc1f`.*
+
 **Problem.** A full fleet refuses whoever comes next, so one tenant's flood got everyone refused.
 
 ## What a share is a share of

@@ -1,5 +1,7 @@
 # When to leave a frontend
 
+*This entry's `benchmarks/bad_paths.py` is in commit `bdabc1f`.*
+
 A frontend owes a request a receipt in 2 ms, and the response by 40. When either is overdue it is pinged, and 4 ms later its requests
 move. That leaves time for a second move if the collector is frozen too. The rest of the client came from things that went wrong.
 

@@ -1,6 +1,6 @@
 # The proxy's wire, the Python client, and Envoy
 
-The plain HTTP for release 0.1 has since been [removed](160-one-door.md).
+*The plain HTTP for release 0.1 has since been [removed](160-one-door.md).*
 
 **The wire.** A proxy needs many requests on one connection, several receipts before a response, and pings that wait behind nothing but its
 own requests. HTTP/2 has the first, but our HTTP library cannot send informational responses, and the receipts would have become frames inside

@@ -1,5 +1,7 @@
 # Real photos, measured
 
+*Its figures were replaced by those of [110](110-real-photos-measured-again.md). The method and the commands still hold.*
+
 Every figure is from `tailcut eval` on 2,000 test photos on which nothing was chosen, with k=4. `benchmarks/real_models.py`
 makes the models and the split, and `benchmarks/results/real-photos.jsonl` has every size of every run but the ResNet's.
 

@@ -1,5 +1,7 @@
 # Members that really share computation lose
 
+*This entry's `benchmarks/superposition.py` is in commit `bdabc1f`.*
+
 **Problem.** Our parity model looks at each member alone, on fewer pixels. MIMONets do the opposite: every
 member keeps its pixels, they are bound to their slots and added together, and most of the network runs once.
 That is closer to what a code should be. Is it better for the same work?

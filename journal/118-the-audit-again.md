@@ -1,6 +1,6 @@
 # The audit again, with proxies, backends, tenants and photos
 
-[Journal 191](191-drills.md) replaces its tap, its check of a damaged photo and its scene of poison.
+*[Journal 191](191-drills.md) replaces its tap, its check of a damaged photo and its scene of poison.*
 
 **Problem.** [The first audit](060-the-audit.md) passed seven times while a dozen faults stood outside its reach. It was extended, again
 from the documents alone, to [what they now promise](../audit/promises.md), and [judges lateness to 5 ms](116-judging-lateness-to-5-ms.md).

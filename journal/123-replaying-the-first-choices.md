@@ -1,5 +1,7 @@
 # Replaying the first choices
 
+*This entry's `benchmarks/history.py` is in commit `bdabc1f`.*
+
 ## The problem
 
 Entries [15](015-the-baseline.md), [20](020-routing.md), [21](021-noticing-stalls.md), [22](022-when-to-rebuild.md) and [27](027-the-rivals.md)
@@ -7,9 +9,9 @@ give means with no raw rows, and most give no seeds. Git's history has neither, 
 
 ## What we did
 
-The simulator replays exactly on any commit. So [`benchmarks/history.py`](../benchmarks/history.py) builds the commits of that day, makes a
+The simulator replays exactly on any commit. So `benchmarks/history.py` builds the commits of that day, makes a
 one-line edit for each loser that can be had by one, and plays seeds 12201 to 12203. The 150 rows are
-[`history.jsonl`](../benchmarks/results/history.jsonl), and none has a violation. Each entry now ends with what was kept and the new means.
+[`123-history.jsonl`](123-history.jsonl), and none has a violation. Each entry now ends with what was kept and the new means.
 The edits are our reading of the entries, and need not be the ones that were first tried.
 
 ## What it showed

@@ -1,5 +1,7 @@
 # Kestrel on real machines, before the hot frontend and the proxies were mended
 
+*Its figures were replaced by those of [128](128-the-last-series.md).*
+
 These were the results until [the proxies](125-why-the-proxies-missed.md) and the frontend's threads were changed, kept as they were written.
 [benchmarks/kestrel.md](../benchmarks/kestrel.md) has the present ones, and [its rows](../benchmarks/results/kestrel.jsonl) have both.
 Every answer was checked, no promise was broken and no process crashed. The machines were shared, and grew noisier during the series.

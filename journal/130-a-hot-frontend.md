@@ -1,6 +1,6 @@
 # A hot frontend: refuse in time, and take a second core
 
-[Entry 161](161-overload.md) replaces its last section, and [entry 162](162-a-frontend-that-loses-cpu.md) changes when the second thread is taken.
+*[Entry 161](161-overload.md) replaces its last section, and [entry 162](162-a-frontend-that-loses-cpu.md) changes when the second thread is taken.*
 
 **Problem.** On real machines the hottest frontend of `kestrel-uneven` fell behind in bursts, and then answered late ([entry 68](068-real-machines-with-tls.md)).
 `benchmarks/hot_frontend.py` plays that frontend alone: 8,800 queries a second in albums, with TLS to 300 servers. Here it filled its core,

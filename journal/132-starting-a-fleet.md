@@ -1,5 +1,7 @@
 # What starting a fleet costs etcd
 
+*This entry's `benchmarks/cold_start.py` is in commit `bdabc1f`.*
+
 **Problem.** With TLS, 950 nodes took 9 to 16 s to start and once 100 s, against 2 s for release 0.1 without it ([entry 68](068-real-machines-with-tls.md)).
 
 ## What one node asked for
@@ -14,7 +16,7 @@ We counted with etcd's own metrics, and profiled it. A server made one connectio
 
 ## Result
 `benchmarks/cold_start.py --servers 225 --frontends 60`, with the nodes and one etcd on six cores of a busy machine. Three runs each, in turns
-([rows](../benchmarks/results/cold-start.jsonl)). There are 285 nodes, so each lease beyond that is a retry.
+([rows](132-cold-start.jsonl)). There are 285 nodes, so each lease beyond that is a retry.
 
 | | etcd's CPU, s | leases asked for | sent, MB | watch events | all ready, s |
 |---|--:|--:|--:|--:|--:|

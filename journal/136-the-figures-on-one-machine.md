@@ -79,10 +79,10 @@ Every answer was checked, and no promise was broken. The machine had 32 AMD EPYC
 
 In `overload`, the surge's worst second had 8,811 answers (8,683 to 8,893; 8,400 are required), and the first second after it was normal.
 On `crowded` and `batches`, `auto` sends almost no parity and is no better than `resend`. In `uneven`'s two bad runs all misses but one were
-late answers, as in the floor's bad run, and its worst frontend missed 0.14% against a limit of 0.1%. Rows: [targets.jsonl](../benchmarks/results/targets.jsonl).
+late answers, as in the floor's bad run, and its worst frontend missed 0.14% against a limit of 0.1%. Rows: [136-targets.jsonl](136-targets.jsonl).
 
 **It needs its cores.** Above, a fleet of up to 30 servers had 8 (5 for `fast-model`, 2 for `night`), and the rest 10 to 15. We first ran six fleets at once on 5 cores each,
-in turns with release 0.1's policy (`ad8deef`), and **every median missed its limit**, in all but `batches` and `crowded` mostly by late answers. Rows: [five-cores.jsonl](../benchmarks/results/five-cores.jsonl).
+in turns with release 0.1's policy (`ad8deef`), and **every median missed its limit**, in all but `batches` and `crowded` mostly by late answers. Rows: [136-five-cores.jsonl](136-five-cores.jsonl).
 
 | on 5 cores | missed %, 0.1's policy | now (`b3d54e6`) | CPU us a query, 0.1's policy | now |
 |---|--:|--:|--:|--:|

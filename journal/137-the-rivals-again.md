@@ -48,7 +48,7 @@ server CPU a query, which agrees with the median. During `resend`'s 0.37% we saw
 
 ## What release 0.1 did beside the peers
 `slice.toml` for its full 60 s at `4d9aa23`, with images that repeated. Seeds 4101 to 4103, with Envoy on 16 cores, Ray on 22 and `auto` on 10
-([rows](../benchmarks/results/peers-release-0.1.jsonl)). The two plainer settings of Envoy were not run again.
+([rows](137-peers-release-0.1.jsonl)). The two plainer settings of Envoy were not run again.
 
 | | missed % | good % | p50 ms | p99.9 ms | work |
 |---|--:|--:|--:|--:|--:|

@@ -1,12 +1,14 @@
 # Growth
 
+*This was a page of release 0.1's benchmarks, and has not been measured since. `benchmarks/growth.py` is in commit `bdabc1f`.*
+
 A node's connections and health traffic do not grow with the fleet. Nor does a server's memory. A frontend's does, by about 1 KB for each
 member, since it knows them all by name. The first thing to give out at ten times Kestrel's size is etcd's fan-out when all start at once.
 
 ## Real processes, 30 to 750 servers
 
 `benchmarks/growth.py` on one 8-core virtual machine at `4936a24`, with a three-member etcd and 20 queries a second for each frontend.
-Ranges are over three runs ([results/growth.jsonl](results/growth.jsonl)). None had a violation.
+Ranges are over three runs ([047-growth.jsonl](047-growth.jsonl)). None had a violation.
 
 | servers + frontends | 30 + 8 | 150 + 40 | 750 + 200 |
 |---|--:|--:|--:|
@@ -20,7 +22,7 @@ Ranges are over three runs ([results/growth.jsonl](results/growth.jsonl)). None 
 | Largest frontend, MB | 16 | 17 | 20-22 |
 | All ready, on that one machine, s | 0.6-3.1 | 3.6-4.4 | 11-33 |
 
-Heartbeats are a server's packets less its inferences. At the full 600 queries a second for each frontend, on [many machines](../journal/067-kestrel-at-release-0.1.md), there
+Heartbeats are a server's packets less its inferences. At the full 600 queries a second for each frontend, on [many machines](067-kestrel-at-release-0.1.md), there
 were exactly 16 links for each frontend, and a rack's machine sent 9,000-10,000 packets a second whether the fleet had 50 servers or 750.
 
 ## Simulated, to 7,500
@@ -41,7 +43,7 @@ the program) was 2.0 MB with 30 servers, 2.7 MB with 750 and 10.3 MB with 7,500,
 
 ## The control plane at ten times the size
 
-Measured from etcd's own metrics in the [full-size runs](../journal/067-kestrel-at-release-0.1.md), on three 2-core members; CPU and bytes are for all three together.
+Measured from etcd's own metrics in the [full-size runs](067-kestrel-at-release-0.1.md), on three 2-core members; CPU and bytes are for all three together.
 The 950 nodes, started in the same second, were ready in at most 1.1 s. No start caused an election.
 **The right column is arithmetic, not measurement.**
 
