@@ -1,5 +1,7 @@
 # Hostile neighbours
 
+*This entry's `crates/bundle/examples/hostile_input.rs` and `benchmarks/float_bundle.py` are in commit `bdabc1f`.*
+
 **Problem.** Coding makes one client's answer depend on another's input. We expected the danger to
 be wild values, and clamping to be the cure.
 

@@ -2,23 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
 use prost::Message;
 use sha2::{Digest as _, Sha256};
-use tailcut_core::{Digest, Role};
+use tailcut_core::{Digest, ParitySize, Role};
 
-use crate::code::Scheme;
+use crate::code::Query;
 use crate::form::{self, Meaning};
-use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE};
+use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
 use crate::{Graph, Photo, PhotoError, onnx};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
 
 /// A verified bundle. It holds no model weights, and needs no ONNX Runtime.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Bundle {
     dir: PathBuf,
     digest: Digest,
@@ -26,8 +27,9 @@ pub struct Bundle {
     manifest: Manifest,
     /// By file name.
     graphs: BTreeMap<String, Graph>,
-    /// None if it gives exact answers only.
-    pub(crate) scheme: Option<Scheme>,
+    /// Both have an entry for each size, and so none if it gives exact answers only.
+    pub(crate) queries: Vec<Arc<Query>>,
+    pub(crate) sizes: Vec<ParitySize>,
     misread_as_logits: Option<&'static str>,
 }
 
@@ -60,13 +62,20 @@ impl Bundle {
         let json = read(&path)?;
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
         let manifest = Manifest::parse(&json).map_err(invalid)?;
-        let scheme = (!manifest.code.is_absent()).then(|| Scheme::new(&manifest));
-        let scheme = scheme.transpose().map_err(invalid)?;
-
-        let digest = sha256(&json);
-        let (digest_hex, graphs) = (digest.to_string(), BTreeMap::new());
-        let mut bundle =
-            Self { dir, digest, digest_hex, manifest, graphs, scheme, misread_as_logits: None };
+        let specs = &manifest.code.sizes;
+        let queries = specs.iter().map(|size| Query::new(&manifest, size).map(Arc::new));
+        let size =
+            |&SizeSpec { members, time, agreement, .. }| ParitySize { members, time, agreement };
+        let mut bundle = Self {
+            dir,
+            digest: sha256(&json),
+            digest_hex: sha256(&json).to_string(),
+            graphs: BTreeMap::new(),
+            queries: queries.collect::<Result<_, _>>().map_err(invalid)?,
+            sizes: specs.iter().map(size).collect(),
+            misread_as_logits: None,
+            manifest,
+        };
         for file in bundle.manifest.files.clone().keys() {
             let content = Bytes::from(bundle.read_verified(file)?);
             if [MODEL_FILE, PARITY_FILE].contains(&file.as_str()) {
@@ -139,7 +148,7 @@ impl Bundle {
                 "its parity model was trained as if for logits, and the model gives {truth}; run \
                  `tailcut train` again"
             ))
-        } else if self.scheme.is_none() {
+        } else if self.sizes.is_empty() {
             let why = self.manifest.measured.why_exact_only.clone();
             Some(why.unwrap_or_else(|| "it has no parity model".into()))
         } else {
@@ -169,7 +178,8 @@ impl Bundle {
             }
             _ => return,
         };
-        (*code, self.scheme, self.misread_as_logits) = (Default::default(), None, Some(truth));
+        (*code, self.queries, self.sizes) = Default::default();
+        self.misread_as_logits = Some(truth);
     }
 
     fn check_trained_for(&self, parity: &onnx::Model) -> Result<(), BundleError> {

@@ -1,22 +1,54 @@
 //! A bundle as the core sees it: its kinds of job, and its code at work on inputs and outputs.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use anyhow::ensure;
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
-use crate::code::{Scheme, confidence};
-use crate::others::{self, Tensor};
-use crate::{Bundle, Input, Output, ParityInput, likeness};
+use crate::code::{self, confidence};
+use crate::others::{self, MAX_OUTPUT_BYTES, Tensor, TensorSpec};
+use crate::{Bundle, Datatype, Input, InputError, Output, likeness};
 
 /// No model's score comes near this, and a group's worth of them still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
 
-impl Bundle {
-    pub(crate) fn scheme(&self) -> &Scheme {
-        self.scheme.as_ref().expect("only a bundle with a parity model has sizes to ask for")
-    }
+/// One of a job's inputs, as its model takes it.
+pub struct InputTensor<'a> {
+    pub name: &'a str,
+    pub datatype: Datatype,
+    /// With a batch of one in front.
+    pub shape: Vec<usize>,
+    pub data: Cow<'a, [u8]>,
+}
 
+impl Bundle {
     /// The other outputs in `output`, in the manifest's order. None if it does not hold just those.
     pub fn others<'a>(&self, output: &'a Output) -> Option<Vec<Tensor<&'a [u8]>>> {
         others::unpack(&self.manifest().other_outputs, output.others.as_deref().unwrap_or_default())
+    }
+
+    /// What the model in `role` gives beside its scores.
+    pub fn other_outputs(&self, role: Role) -> &[TensorSpec] {
+        if role.is_parity() { &[] } else { &self.manifest().other_outputs }
+    }
+
+    /// Puts together what the model in `role` gave, unless it is of the wrong size.
+    pub fn output(
+        &self,
+        role: Role,
+        scores: Arc<[f32]>,
+        others: &[Tensor<impl AsRef<[u8]>>],
+    ) -> anyhow::Result<Output> {
+        let (found, expected) = (scores.len(), self.output_values(role));
+        ensure!(found == expected, "it gave {found} scores, not {expected}");
+        let output = Output { scores, others: others::pack(others) };
+        let bytes = output.bytes();
+        ensure!(
+            bytes <= MAX_OUTPUT_BYTES,
+            "its outputs for one image take {bytes} bytes, and the most is {MAX_OUTPUT_BYTES}"
+        );
+        Ok(output)
     }
 
     /// Every kind of job that this bundle has.
@@ -47,20 +79,49 @@ impl Bundle {
     pub fn input_bytes(&self, role: Role) -> usize {
         match role {
             Role::Model => self.manifest().input.row_bytes(),
-            Role::Parity(size) => self.scheme().queries[size.index()].bytes(),
+            Role::Parity(size) => self.queries[size.index()].bytes(),
         }
     }
 
-    /// The tensors that a parity query of this size is made of, in order.
-    pub fn parity_inputs(&self, size: SizeId) -> &[ParityInput] {
-        &self.scheme().queries[size.index()].inputs
+    /// How many of the first bytes of a parity query are pixels. Any others flag the filled slots.
+    pub fn parity_pixels(&self, size: SizeId) -> usize {
+        self.queries[size.index()].pixel_bytes()
+    }
+
+    /// A job's input as the tensors of the model in `role`, if it is fit to run.
+    pub fn tensors<'a>(
+        &'a self,
+        role: Role,
+        mut input: &'a [u8],
+    ) -> Result<Vec<InputTensor<'a>>, InputError> {
+        let tensor = |name, datatype, row: &[usize], data| InputTensor {
+            name,
+            datatype,
+            shape: [&[1], row].concat(),
+            data,
+        };
+        let Role::Parity(size) = role else {
+            let spec = &self.manifest().input;
+            spec.check(input)?;
+            return Ok(vec![tensor(&*spec.name, spec.datatype, &spec.shape, spec.tensor(input))]);
+        };
+        let wrong = InputError::Length { found: input.len(), expected: self.input_bytes(role) };
+        let tensors = self.queries[size.index()].inputs.iter().map(|(name, row)| {
+            Some(tensor(
+                name,
+                Datatype::Uint8,
+                row,
+                input.split_off(..row.iter().product())?.into(),
+            ))
+        });
+        tensors.collect::<Option<_>>().filter(|_| input.is_empty()).ok_or(wrong)
     }
 
     /// The name of the output tensor of the model in `role`.
     pub fn output_name(&self, role: Role) -> &str {
         match role {
             Role::Model => &self.manifest().output.name,
-            Role::Parity(_) => self.scheme().decoder.parity_output().0,
+            Role::Parity(_) => code::parity_output(self.manifest()).0,
         }
     }
 
@@ -68,7 +129,7 @@ impl Bundle {
     pub fn output_values(&self, role: Role) -> usize {
         match role {
             Role::Model => self.manifest().output.classes,
-            Role::Parity(_) => self.scheme().decoder.parity_output().1.iter().product(),
+            Role::Parity(_) => code::parity_output(self.manifest()).1,
         }
     }
 }
@@ -86,7 +147,7 @@ impl Code for Bundle {
     }
 
     fn sizes(&self) -> &[ParitySize] {
-        self.scheme.as_ref().map_or(&[], |scheme| &scheme.sizes)
+        &self.sizes
     }
 
     fn losses_covered(&self) -> usize {
@@ -125,7 +186,7 @@ impl Code for Bundle {
 
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
     fn encode(&self, size: SizeId, members: &[Input]) -> Input {
-        Input::parity(&self.scheme().queries[size.index()], members)
+        Input::parity(&self.queries[size.index()], members)
     }
 
     fn decode(
@@ -143,7 +204,7 @@ impl Code for Bundle {
         );
 
         let size = &self.manifest().code.sizes[size.index()];
-        let scores = self.scheme().decoder.decode(size, slot, parity, outputs);
+        let scores = code::decode(self.manifest(), size, slot, parity, outputs);
         let spec = &self.manifest().output;
         let confidence = confidence::estimate(size, spec.gap(&scores));
         let output = spec.in_range(scores);

@@ -10,7 +10,7 @@ use crate::code::Query;
 const QUICK_BYTES: usize = 16 << 10;
 
 /// One query, or one parity query. As bytes, the first is a [row](crate::manifest::InputSpec::check),
-/// and the second is its [inputs](crate::Bundle::parity_inputs), end to end.
+/// and the second is its [tensors](crate::Bundle::tensors), end to end.
 #[derive(Clone, Debug)]
 pub struct Input {
     data: Data,
@@ -59,7 +59,7 @@ impl Input {
 
 impl From<Bytes> for Input {
     fn from(data: Bytes) -> Self {
-        Self { data: Data::Ready(data), id: None, row: 0 }
+        Self::new(data, None, 0)
     }
 }
 

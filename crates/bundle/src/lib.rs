@@ -25,8 +25,8 @@ mod scores;
 mod tensor;
 
 pub use bundle::{Bundle, BundleError};
-pub use code::ParityInput;
-pub use dataset::{Dataset, DatasetError, Split};
+pub use coding::InputTensor;
+pub use dataset::{Dataset, Split};
 pub use demo::demo_dir;
 pub use graph::Graph;
 pub use input::Input;
@@ -35,7 +35,7 @@ pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
 pub use photo::{Photo, PhotoError};
-pub use runtime::{Device, Interrupter, Provider, Runtime, RuntimeError};
+pub use runtime::{Device, Interrupter, Provider, Runtime};
 pub use scores::top_class;
 pub use tailcut_core::Output;
-pub use tensor::{InputError, Size};
+pub use tensor::{InputError, Size, floats};

@@ -8,13 +8,6 @@ use std::{env, fs};
 use ort::environment::Environment;
 use ort::logging::LogLevel;
 
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "cannot load ONNX Runtime: {0}\nhint: run `make build` or `pip install onnxruntime`, or \
-         set ORT_DYLIB_PATH to a libonnxruntime.so of version 1.22 or later"
-)]
-pub struct LoadError(pub String);
-
 /// The Python environments that may belong to this executable, best first: the one that it is
 /// installed in, then the `.venv` of the checkout that it was built in.
 pub fn python_prefixes() -> Vec<PathBuf> {
@@ -27,9 +20,14 @@ pub fn python_prefixes() -> Vec<PathBuf> {
 }
 
 /// The process's one ONNX Runtime, loaded on first use.
-pub(crate) fn environment() -> Result<&'static Environment, LoadError> {
+pub(crate) fn environment() -> anyhow::Result<&'static Environment> {
     static LOADED: OnceLock<Result<Environment, String>> = OnceLock::new();
-    LOADED.get_or_init(load).as_ref().map_err(|problem| LoadError(problem.clone()))
+    LOADED.get_or_init(load).as_ref().map_err(|problem| {
+        anyhow::anyhow!(
+            "cannot load ONNX Runtime: {problem}\nhint: run `make build` or `pip install \
+             onnxruntime`, or set ORT_DYLIB_PATH to a libonnxruntime.so of version 1.22 or later"
+        )
+    })
 }
 
 fn load() -> Result<Environment, String> {

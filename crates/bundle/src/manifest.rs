@@ -210,7 +210,7 @@ impl Datatype {
 
 impl fmt::Display for Datatype {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.name())
+        self.serialize(f)
     }
 }
 
@@ -360,13 +360,26 @@ impl CodeSpec {
     }
 
     fn check_sizes(&self) -> Result<(), String> {
-        let Self { k, sizes, .. } = self;
+        let Self { name, k, losses_covered, sizes, .. } = self;
+        let most = if *name == CodeName::Slots { *k } else { 1 };
+        require!(
+            (1..=most).contains(losses_covered),
+            "`code.losses_covered` is {losses_covered}, and this code covers {most}"
+        );
         require!(
             sizes.len() <= MAX_SIZES
                 && (1..=*k).all(|members| sizes.iter().any(|size| size.members == members)),
             "`code.sizes` must have one for each of 1 to {k} members, and {MAX_SIZES} at most"
         );
-        for SizeSpec { members, time, work, agreement, discount, .. } in sizes {
+        for SizeSpec { members, time, work, agreement, discount, confidence, .. } in sizes {
+            require!(
+                confidence.is_sorted_by(|left, right| left.0 < right.0)
+                    && confidence
+                        .iter()
+                        .flat_map(|&(x, y)| [x, y])
+                        .all(|it| (0.0..=1.0).contains(&it)),
+                "`confidence` must hold points from 0 to 1, in order of rising gap"
+            );
             require!((0.0..=1e6).contains(discount), "a `discount` must be from 0 to a million");
             require!(
                 (1..=*k).contains(members)

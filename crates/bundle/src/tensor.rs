@@ -234,6 +234,6 @@ fn truncate(value: f32) -> u8 {
     (value.clamp(0.0, 255.0).trunc() + 8_388_608.0).to_bits() as u8
 }
 
-pub(crate) fn floats(little_endian: &[u8]) -> impl Iterator<Item = f32> {
+pub fn floats(little_endian: &[u8]) -> impl Iterator<Item = f32> {
     little_endian.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes))
 }

@@ -78,19 +78,11 @@ pub struct Report {
     pub elsewhere: BTreeSet<String>,
     pub loaded: BTreeSet<String>,
     pub problems: BTreeMap<String, Problem>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub withdrawn: Withdrawn,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub was_wrong: Option<String>,
+    #[serde(flatten)]
+    pub findings: Findings,
     /// A frontend's counts, for each model that has a canary or is mirrored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub trials: BTreeMap<String, Counts>,
-    /// The digests that a server still gets jobs for, though the store has long ceased to want them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub strays: BTreeSet<String>,
-    /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub withheld: BTreeSet<String>,
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,
@@ -100,12 +92,20 @@ pub struct Report {
     pub release: Release,
 }
 
-/// What a server's checks of itself have found.
-#[derive(Clone, Debug, Default)]
+/// What a server or a frontend has found out in the course of serving.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Findings {
     pub withdrawn: Withdrawn,
     /// How a model last went wrong, if one has since the server started.
     pub was_wrong: Option<String>,
+    /// The digests that a server still gets jobs for, though the store has long ceased to want them.
+    pub strays: BTreeSet<String>,
+    /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
+    pub withheld: BTreeSet<String>,
+    /// A server with which no frontend has yet agreed on a version of the wire.
+    #[serde(skip)]
+    pub awaits_greeting: bool,
 }
 
 /// The bundles that a server has loaded and does not serve, each with the reason.
@@ -137,19 +137,16 @@ pub struct Problem {
 impl Report {
     /// Of a node that has only just started.
     pub fn new(member: Member) -> Self {
-        let (epochs, elsewhere, loaded, problems, trials, strays, withheld) = Default::default();
+        let (epochs, settings, elsewhere, loaded, problems, findings, trials) = Default::default();
         Self {
             member,
             epochs,
-            settings: BTreeMap::new(),
+            settings,
             elsewhere,
             loaded,
             problems,
-            withdrawn: Withdrawn::new(),
-            was_wrong: None,
+            findings,
             trials,
-            strays,
-            withheld,
             joining: true,
             unreached: false,
             release: Release::ours(),

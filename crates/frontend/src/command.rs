@@ -1,16 +1,14 @@
 //! `tailcut frontend`.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use arc_swap::ArcSwap;
 use tailcut_core::frontend::{Config, Policy, Ring, Suspect};
 use tailcut_fleet::store::Address;
-use tailcut_fleet::{Host, Member, Node, NodeArgs, Served};
+use tailcut_fleet::{Findings, Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
@@ -137,7 +135,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         dispatcher.trace_to(exporter);
     }
     let signalled = runtime::shutdown_signal()?;
-    let view = View { catalog: Catalog::default(), dispatcher, withheld: Arc::default() };
+    let view = View { catalog: Catalog::default(), dispatcher, findings: watch::Sender::default() };
     let mut member =
         Member::frontend(&name, &args.advertise.unwrap_or_else(|| address.to_string()));
     member.metrics = Some(metrics.advertised(&member.address));
@@ -173,7 +171,7 @@ struct View {
     catalog: Catalog,
     dispatcher: Dispatcher,
     /// What goes the other way, to `tailcut status`.
-    withheld: Arc<ArcSwap<BTreeSet<String>>>,
+    findings: watch::Sender<Findings>,
 }
 
 impl Host for View {
@@ -181,8 +179,8 @@ impl Host for View {
         self.catalog.replace(models, missing);
     }
 
-    fn withheld(&self) -> BTreeSet<String> {
-        BTreeSet::clone(&self.withheld.load())
+    fn findings(&self) -> watch::Receiver<Findings> {
+        self.findings.subscribe()
     }
 
     fn route(&self, ring: Ring) {
@@ -205,7 +203,7 @@ impl View {
             let versions = self.dispatcher.snapshot().await.unwrap_or_default().agreement;
             let withheld = versions.iter().filter(|version| version.withheld);
             let names = withheld.map(|it| format!("{}/{}", it.model, it.version));
-            self.withheld.store(Arc::new(names.collect()));
+            self.findings.send_modify(|findings| findings.withheld = names.collect());
         }
     }
 

@@ -92,8 +92,8 @@ async fn serve<Stopped: Future<Output = anyhow::Result<()>>>(
         };
         tokio::join!(server.accept(listener, acceptor), manager.unload_unused(), announce)
     };
-    let joined = || node.has_joined() && (server.is_greeted() || !node.awaits_frontend());
-    let snapshot = async || Some(ServerSnapshot { joined: joined(), ..server.snapshot().await? });
+    let snapshot =
+        async || Some(ServerSnapshot { joined: node.is_ready(), ..server.snapshot().await? });
     tokio::pin!(stopped);
     tokio::select! {
         result = &mut stopped => return result,

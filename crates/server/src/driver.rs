@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
@@ -19,11 +19,15 @@ use tokio::sync::watch;
 
 use crate::gate::Gate;
 use crate::mailbox::Command;
-use crate::meter::Meter;
+use crate::meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::send_queue::SendQueue;
 use crate::settings::Settings;
 use crate::workers::Workers;
+
+/// Jobs that run on the loop share one look at the sockets, and one write to each frontend, for this
+/// long. Any longer, and a burst would delay every message.
+const TURN: Duration = Duration::from_micros(250);
 
 /// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
 /// for exactly as long as queued jobs need it.
@@ -43,25 +47,22 @@ pub struct Driver {
     inline: VecDeque<Inference>,
     workers: Workers,
     gate: Box<dyn Gate>,
-    meter: Meter,
+    started: Instant,
+    counts: ServerSnapshot,
     peers_seen: u64,
-    /// Set once any frontend has greeted us.
-    pub greeted: Arc<AtomicBool>,
     pub findings: watch::Sender<Findings>,
-    draining: bool,
     stopping: bool,
 }
 
 impl Driver {
     pub fn new(
-        lanes: u16,
         settings: &Settings,
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
         workers: Workers,
         gate: Box<dyn Gate>,
     ) -> Self {
-        let room = settings.max_queued_bytes;
+        let (lanes, room) = (settings.lanes(), settings.max_queued_bytes);
         Self {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
                 .measuring_outputs(Output::bytes)
@@ -73,24 +74,24 @@ impl Driver {
             inline: VecDeque::new(),
             workers,
             gate,
-            meter: Meter::new(lanes),
+            started: Instant::now(),
+            counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
             peers_seen: 0,
-            greeted: Arc::default(),
-            findings: watch::Sender::default(),
-            draining: false,
+            findings: watch::Sender::new(Findings { awaits_greeting: true, ..Findings::default() }),
             stopping: false,
         }
     }
 
     pub fn run(mut self) -> io::Result<()> {
         while !(self.stopping && self.core.is_idle()) {
-            // One batch at a time, so that a burst delays no message for long.
             if self.inline.is_empty() && !self.send_queue.can_release(|it| self.links.backlog(it.0))
             {
                 self.links.wait()?;
             } else {
-                let batch = Inference::take_batch(&mut self.inline);
-                Inference::run_together(batch, |outcome| self.gate.finish(outcome, now()));
+                let until = now() + TURN;
+                while let Some(inference) = self.inline.pop_front_if(|_| now() < until) {
+                    self.gate.finish(inference.run(0), now());
+                }
                 self.links.check()?;
             }
             self.hear();
@@ -115,12 +116,12 @@ impl Driver {
         while let Some(heard) = self.links.next_heard() {
             let event = match heard {
                 Heard::Greeted(peer) => {
-                    self.greeted.store(true, Ordering::Relaxed);
+                    self.findings.send_if_modified(|it| std::mem::take(&mut it.awaits_greeting));
                     Event::Connected(PeerId(peer))
                 }
                 Heard::Message(_, ToServer::Reload) => {
-                    self.meter.disputes += 1;
-                    self.models.iter().for_each(|model| model.doubt());
+                    self.counts.disputes += 1;
+                    self.models.iter().for_each(|model| model.examiner.doubt());
                     continue;
                 }
                 Heard::Message(peer, message) => {
@@ -145,19 +146,19 @@ impl Driver {
             }
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
-            Command::AvailabilityChanged => self.serve(self.models.clone()),
-            Command::WasWrong(how) => {
-                self.meter.lapses += 1;
+            Command::Examined(None) => self.serve(self.models.clone()),
+            Command::Examined(Some(how)) => {
+                self.counts.lapses += 1;
                 self.findings.send_modify(|findings| findings.was_wrong = Some(how));
             }
             Command::Ran(outcome) => self.gate.finish(outcome, now()),
             Command::Snapshot(reply) => {
-                let snapshot = self.meter.snapshot(&self.models, self.draining);
-                let demand_s = self.core.demand().as_secs_f64();
-                _ = reply.send(ServerSnapshot { demand_s, ..snapshot });
+                self.counts.uptime_s = self.started.elapsed().as_secs_f64();
+                self.counts.demand_s = self.core.demand().as_secs_f64();
+                _ = reply.send(self.counts.clone());
             }
             Command::Drain => {
-                self.draining = true;
+                self.counts.draining = true;
                 self.serve(self.models.clone());
             }
             Command::Stop => {
@@ -169,10 +170,15 @@ impl Driver {
 
     fn serve(&mut self, models: Vec<Arc<Model>>) {
         let (mut bundles, mut withdrawn) = (Vec::new(), Withdrawn::new());
-        for model in &models {
-            match model.trouble() {
-                Some(why) => _ = withdrawn.insert(model.digest().to_string(), why),
-                None => bundles.push(model.digest()),
+        (self.counts.versions, self.counts.withdrawn) = Default::default();
+        for Model { bundle, examiner, .. } in models.iter().map(Arc::as_ref) {
+            let name = (bundle.manifest().model.clone(), bundle.manifest().version.clone());
+            if let Some(why) = examiner.trouble() {
+                withdrawn.insert(bundle.digest_hex().into(), why);
+                self.counts.withdrawn.push(name);
+            } else {
+                bundles.push(bundle.digest());
+                self.counts.versions.push(name);
             }
         }
         self.core.handle(Event::Serving(bundles), now());
@@ -195,12 +201,12 @@ impl Driver {
     fn act(&mut self) -> io::Result<()> {
         self.core.handle(Event::Tick, now());
         while let Some(action) = self.core.poll_action(now()) {
-            self.meter.count(&action);
+            meter::count(&mut self.counts.jobs, &action);
             match action {
                 Action::Send { peer, mut message } => {
                     // While draining we offer nothing, yet the core still takes what comes.
                     if let (Update::Serving { bundles, .. }, true) =
-                        (&mut message.update, self.draining)
+                        (&mut message.update, self.counts.draining)
                     {
                         bundles.clear();
                     }
@@ -211,7 +217,7 @@ impl Driver {
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
                     let inference = Inference { lane, model, role, input };
                     self.gate.start(&inference, now());
-                    if inference.model.most_rows_inline(role).is_some() {
+                    if inference.model.engine.is_inline() {
                         self.inline.push_back(inference);
                     } else {
                         self.workers.start(inference)?;

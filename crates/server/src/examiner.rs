@@ -13,8 +13,7 @@ use std::{io, thread};
 use anyhow::{Error, Result};
 use tailcut_bundle::Bundle;
 
-use crate::mailbox::{Command, Mailbox};
-use crate::model::Engine;
+use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{Probe, Wrong};
 
@@ -39,14 +38,20 @@ struct Shared {
 }
 
 impl Examiner {
-    pub fn start(bundle: &Bundle, engine: Arc<dyn Engine>, mailbox: Mailbox) -> io::Result<Self> {
+    /// It calls `tell` whenever the model leaves service or returns, and once more, with how, when
+    /// the model has given a wrong answer.
+    pub fn start(
+        bundle: &Bundle,
+        engine: Arc<dyn Engine>,
+        tell: impl Fn(Option<String>) + Send + 'static,
+    ) -> io::Result<Self> {
         let (shared, (wake, woken)) = (Arc::<Shared>::default(), mpsc::sync_channel(1));
         let manifest = bundle.manifest();
         let exam = Exam {
             name: format!("version {} of {}", manifest.version, manifest.model),
             engine,
             shared: shared.clone(),
-            mailbox,
+            tell: Box::new(tell),
             period: SHORTEST_PERIOD,
             is_wrong: false,
             lapses: Pause::of(&[0, 1, 4, 16, 64]),
@@ -79,7 +84,7 @@ struct Exam {
     name: String,
     engine: Arc<dyn Engine>,
     shared: Arc<Shared>,
-    mailbox: Mailbox,
+    tell: Box<dyn Fn(Option<String>) + Send>,
     period: Duration,
     /// It has been wrong, and has not passed a check since.
     is_wrong: bool,
@@ -126,7 +131,7 @@ impl Exam {
             self.is_wrong = false;
             if self.lapses.is_over() && self.shared.trouble.lock().unwrap().take().is_some() {
                 tracing::info!("{} has passed its checks, and serves again", self.name);
-                self.mailbox.post(Command::AvailabilityChanged);
+                (self.tell)(None);
             }
             return;
         };
@@ -135,7 +140,7 @@ impl Exam {
         if std::mem::replace(&mut self.is_wrong, true) {
             return self.lapses.start_again();
         }
-        self.mailbox.post(Command::WasWrong(format!("{}: {error:#}", self.name)));
+        (self.tell)(Some(format!("{}: {error:#}", self.name)));
         // What comes and goes is no reload's to mend, so it has no second chance for free.
         (0..if *is_steady { 1 } else { 2 }).for_each(|_| self.lapses.begin());
         let reloaded =
@@ -151,7 +156,7 @@ impl Exam {
         let why = format!("{error:#}");
         if self.shared.trouble.lock().unwrap().replace(why.clone()).is_none() {
             tracing::error!("{} is out of service: {why}", self.name);
-            self.mailbox.post(Command::AvailabilityChanged);
+            (self.tell)(None);
         }
     }
 

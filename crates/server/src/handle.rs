@@ -1,6 +1,5 @@
 //! Starting the serving loop, and steering it from other threads.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -16,10 +15,12 @@ use tokio::sync::{oneshot, watch};
 
 use crate::backend::Backend;
 use crate::driver::Driver;
-use crate::embedded::{Embedded, Options};
+use crate::embedded::Embedded;
+use crate::engine::Engine;
+use crate::examiner::Examiner;
 use crate::gate::Gate;
 use crate::mailbox::{Command, Mailbox};
-use crate::model::{Engine, Model};
+use crate::model::Model;
 use crate::priority::Priority;
 use crate::settings::Settings;
 use crate::workers::Workers;
@@ -29,39 +30,25 @@ pub fn start<G: Gate + 'static>(
     settings: &Settings,
     gate: G,
 ) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<G>)> {
-    let lanes = settings.lanes();
-    let backend = Backend::new(settings)?;
-    // A thread that waits for a backend needs no core.
-    let threads = if backend.is_some() { lanes.into() } else { settings.cores().min(lanes.into()) };
-
-    let links = Links::new()?;
+    let (backend, links) = (Backend::new(settings)?, Links::new()?);
     let (sender, commands) = mpsc::channel();
-    let mailbox = Mailbox::new(sender, links.waker()?);
-    let workers = Workers::new(threads, mailbox.clone());
-    let driver = Driver::new(lanes, settings, links, commands, workers, Box::new(gate));
-    let greeted = Arc::clone(&driver.greeted);
-    let findings = driver.findings.subscribe();
+    let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
+    let workers = Workers::new(settings.workers(), mailbox.clone());
+    let driver = Driver::new(settings, links, commands, workers, Box::new(gate));
+    let findings = driver.findings.clone();
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
-    let options = Options {
-        device: settings.device,
-        tolerance: settings.tolerance,
-        workers: threads,
-        inline_below: Duration::from_micros(settings.inline_below_us),
-        timeout: settings.timeout(),
-    };
-    let handle = Handle { mailbox, options, findings, backend, greeted };
+    let handle = Handle { mailbox, settings: settings.clone().into(), findings, backend };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Mailbox,
-    options: Options,
-    findings: watch::Receiver<Findings>,
+    settings: Arc<Settings>,
+    pub(crate) findings: watch::Sender<Findings>,
     backend: Option<Arc<Backend>>,
-    greeted: Arc<AtomicBool>,
 }
 
 impl Handle {
@@ -69,24 +56,17 @@ impl Handle {
     pub fn load(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
         let engine: Arc<dyn Engine> = match &self.backend {
             Some(backend) => Arc::new(backend.load(bundle, priority)?),
-            None => Arc::new(Embedded::load(bundle, self.options, priority)?),
+            None => Arc::new(Embedded::load(bundle, self.settings.clone(), priority)?),
         };
-        Ok(Arc::new(Model::new(bundle, engine, self.mailbox.clone())?))
-    }
-
-    /// What the server's checks of itself have found.
-    pub fn findings(&self) -> watch::Receiver<Findings> {
-        self.findings.clone()
+        let mailbox = self.mailbox.clone();
+        let tell = move |news| mailbox.post(Command::Examined(news));
+        let examiner = Examiner::start(bundle, engine.clone(), tell)?;
+        Ok(Arc::new(Model { bundle: bundle.clone(), used: false.into(), engine, examiner }))
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.
     pub fn offer(&self, models: Vec<Arc<Model>>) {
         self.mailbox.post(Command::Serve(models));
-    }
-
-    /// Whether any frontend has yet got through.
-    pub fn is_greeted(&self) -> bool {
-        self.greeted.load(Ordering::Relaxed)
     }
 
     /// Takes frontends' connections until it is dropped.

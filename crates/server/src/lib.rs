@@ -8,10 +8,10 @@
 //! Either way its `examiner` keeps checking that it answers its `probes` as it did when it loaded.
 
 mod backend;
-mod batch;
 mod command;
 mod driver;
 mod embedded;
+mod engine;
 mod examiner;
 mod gate;
 mod handle;
@@ -26,7 +26,6 @@ mod settings;
 mod watchdog;
 mod workers;
 
-pub use backend::BackendArgs;
 pub use command::{Args, run, run_with};
 pub use gate::{Gate, Open};
 pub use handle::{Handle, start};

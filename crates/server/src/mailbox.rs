@@ -13,9 +13,8 @@ use crate::model::{Model, Outcome};
 pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
-    AvailabilityChanged,
-    /// A model has given a wrong answer to a probe, as this tells.
-    WasWrong(String),
+    /// A model has left service or returned. If it has given a wrong answer to a probe, this says how.
+    Examined(Option<String>),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),
     Drain,
@@ -24,15 +23,11 @@ pub enum Command {
 
 #[derive(Clone)]
 pub struct Mailbox {
-    commands: Sender<Command>,
-    waker: Arc<Waker>,
+    pub commands: Sender<Command>,
+    pub waker: Arc<Waker>,
 }
 
 impl Mailbox {
-    pub fn new(commands: Sender<Command>, waker: Waker) -> Self {
-        Self { commands, waker: Arc::new(waker) }
-    }
-
     /// Does nothing once the loop has stopped.
     pub fn post(&self, command: Command) {
         if self.commands.send(command).is_ok() {

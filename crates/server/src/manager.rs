@@ -4,6 +4,7 @@
 //! version for as long as it asks for it turns that from an outage into a late switch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -61,7 +62,8 @@ impl ModelManager {
         let Held { models, wanted, lingering, .. } = &mut *self.held.lock().unwrap();
         let mut before = std::mem::take(lingering);
         let unused = |model: &mut Arc<Model>| {
-            let (digest, used) = (model.digest().to_string(), model.take_used());
+            let (digest, used) =
+                (model.bundle.digest().to_string(), model.used.swap(false, Relaxed));
             let Lingering { rounds, idle } = before.remove(&digest).unwrap_or_default();
             let idle = if used { 0 } else { idle + 1 };
             if !wanted.contains(&digest) && idle < LINGER {
@@ -73,36 +75,30 @@ impl ModelManager {
         if !removed.is_empty() {
             self.server.offer(models.clone());
         }
+        let is_stray = |it: &Lingering| it.rounds - it.idle > STRAY_AFTER && it.idle < STRAY_AFTER;
+        let strays = lingering.iter().filter(|(_, it)| is_stray(it)).map(|(it, _)| it.clone());
+        self.server.findings.send_modify(|findings| findings.strays = strays.collect());
         removed
     }
 }
 
 impl Host for ModelManager {
     fn findings(&self) -> watch::Receiver<Findings> {
-        self.server.findings()
+        self.server.findings.subscribe()
     }
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
-        let has_moved = |model: &mut Arc<Model>| elsewhere.contains(&model.digest().to_string());
+        let has_moved = |model: &mut Arc<Model>| elsewhere.contains(model.bundle.digest_hex());
         if held.models.extract_if(.., has_moved).count() > 0 {
             self.server.offer(held.models.clone());
         }
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
     }
 
-    fn is_greeted(&self) -> bool {
-        self.server.is_greeted()
-    }
-
-    fn strays(&self) -> BTreeSet<String> {
-        let held = self.held.lock().unwrap();
-        let is_stray = |it: &Lingering| it.rounds - it.idle > STRAY_AFTER && it.idle < STRAY_AFTER;
-        held.lingering.iter().filter(|(_, it)| is_stray(it)).map(|(it, _)| it.clone()).collect()
-    }
-
     fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
-        let lacks = |held: &Held| held.models.iter().all(|model| model.digest() != bundle.digest());
+        let lacks =
+            |held: &Held| held.models.iter().all(|model| model.bundle.digest() != bundle.digest());
         if lacks(&self.held.lock().unwrap()) {
             let is_serving = !self.held.lock().unwrap().models.is_empty();
             let priority = if is_serving { Priority::low() } else { Priority::normal() };
@@ -142,13 +138,20 @@ mod tests {
             let (model, input) = (model.clone(), vec![0; old.input_bytes(Role::Model)].into());
             Inference { lane: 0, model, role: Role::Model, input }.run(0);
             assert!(manager.remove_unused().is_empty());
-            assert_eq!(manager.strays().contains(old.digest_hex()), round > STRAY_AFTER);
+            assert_eq!(
+                manager.findings().borrow().strays.contains(old.digest_hex()),
+                round > STRAY_AFTER
+            );
         }
         assert!(
-            (1..LINGER).all(|_| manager.remove_unused().is_empty()) && manager.strays().is_empty()
+            (1..LINGER).all(|_| manager.remove_unused().is_empty())
+                && manager.findings().borrow().strays.is_empty()
         );
         let removed = manager.remove_unused();
-        assert_eq!(Vec::from_iter(removed.iter().map(|model| model.digest())), [old.digest()]);
+        assert_eq!(
+            Vec::from_iter(removed.iter().map(|model| model.bundle.digest())),
+            [old.digest()]
+        );
         assert!(manager.remove_unused().is_empty());
     }
 }

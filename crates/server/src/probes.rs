@@ -48,7 +48,7 @@ pub fn record(bundle: &Bundle, runtime: &mut Runtime, tolerance: f32) -> Vec<Pro
 }
 
 /// Stripes of `2^index` pixels: pure noise looks alike to most models.
-pub fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
+fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
     let (spec, mut random) = (&bundle.manifest().input, Pcg64::seed_from_u64(index as u64));
     let stripe = || std::iter::repeat_n(random.random::<u8>(), 1 << index);
     let pixels = std::iter::repeat_with(stripe).flatten();
@@ -57,7 +57,7 @@ pub fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
             spec.row_from_interleaved(&Vec::from_iter(pixels.take(spec.size().values()))).into()
         }
         // Where flags follow the pixels, they say that every slot is filled.
-        Role::Parity(size) => (pixels.take(bundle.parity_inputs(size)[0].bytes()))
+        Role::Parity(size) => (pixels.take(bundle.parity_pixels(size)))
             .chain(std::iter::repeat(1))
             .take(bundle.input_bytes(role))
             .collect(),

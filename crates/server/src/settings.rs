@@ -1,11 +1,10 @@
 //! The flags that say how a server runs its models.
 
 use std::num::NonZeroU64;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tailcut_bundle::Device;
-
-use crate::backend::BackendArgs;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
@@ -16,7 +15,6 @@ pub struct Settings {
     pub lanes: Option<u16>,
     /// A model that runs faster than this stays on the network thread, which saves two thread
     /// wake-ups a query but uses one core at most. 0 sends every model to worker threads.
-    /// Such a model runs the queries in its lanes as one batch, if that takes no longer than this.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 500, hide = true)]
     pub inline_below_us: u64,
     /// An inference that takes longer than this is given up. The embedded runtime allows a slow
@@ -42,6 +40,32 @@ pub struct Settings {
     pub backend: BackendArgs,
 }
 
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Backend (see docs/backends.md)")]
+pub struct BackendArgs {
+    /// Pass inference to this Open Inference Protocol server, as in `http://127.0.0.1:8000`.
+    #[arg(long, value_name = "URL")]
+    pub(crate) backend: Option<String>,
+    /// The backend's name for a bundle's model, with `/versions/V` if it has versions. `{model}`,
+    /// `{version}` and `{digest}` are filled in from the bundle.
+    #[arg(long, value_name = "NAME", default_value = "{model}-{digest}")]
+    pub(crate) backend_model: String,
+    /// The same for its parity model.
+    #[arg(long, value_name = "NAME", default_value = "{model}-{digest}-parity")]
+    pub(crate) backend_parity: String,
+    /// Send each bundle's models to the backend, and unload them when they retire. It must be a
+    /// Triton with `--model-control-mode=explicit`.
+    #[arg(long)]
+    pub(crate) backend_upload: bool,
+    /// Triton model configuration for the uploaded models, as JSON: instances, batching and so on.
+    #[arg(long, value_name = "FILE")]
+    pub(crate) backend_config: Option<PathBuf>,
+    /// The backend never runs two requests as one batch. Without this, a model whose rows could
+    /// affect each other is given one request at a time.
+    #[arg(long)]
+    pub(crate) backend_never_batches: bool,
+}
+
 fn tolerance(text: &str) -> Result<f32, &'static str> {
     let share = text.parse().ok().filter(|share| (0.0..1.0).contains(share));
     share.ok_or("pass a share below 1, such as 0.001")
@@ -57,8 +81,14 @@ impl Settings {
         self.lanes.unwrap_or_else(|| u16::try_from(self.cores()).unwrap_or(u16::MAX))
     }
 
+    /// How many threads run jobs. One that waits for a backend needs no core.
+    pub(crate) fn workers(&self) -> usize {
+        let lanes = self.lanes().into();
+        if self.backend.backend.is_some() { lanes } else { self.cores().min(lanes) }
+    }
+
     /// How many inferences this machine can compute at once.
-    pub(crate) fn cores(&self) -> usize {
+    fn cores(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         (cores / self.device.inference_threads).max(1)
     }

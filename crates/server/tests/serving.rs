@@ -179,7 +179,7 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
 }
 
 #[test]
-fn a_bad_input_fails_no_other_job_of_its_batch() {
+fn a_bad_input_fails_no_other_job_of_its_turn() {
     let settings = Settings { lanes: Some(8), inline_below_us: u64::MAX, ..one_lane() };
     let (server, bundle) = (Server::start(&settings), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());

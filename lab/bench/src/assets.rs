@@ -103,7 +103,7 @@ pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<By
     };
     let dataset = Dataset::open(dir, bundle, Split::Test)?;
     let chosen = shuffled(&dataset).take(most);
-    Ok(chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()?)
+    chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()
 }
 
 /// The photos in `dir` as they are.

@@ -153,7 +153,7 @@ impl Delay {
 
 impl Gate for Delay {
     fn start(&mut self, inference: &Inference, now: Time) {
-        let bundle = inference.model.bundle();
+        let bundle = &inference.model.bundle;
         let job = match inference.role {
             Role::Model => Job::Query,
             role => Job::Parity {

@@ -5,17 +5,16 @@ use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use ort::session::Session;
-use ort::value::{DynValue, Tensor};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 
 use super::{Args, FormFlag};
 use crate::form::{self, Meaning};
-use crate::manifest::{Datatype, InputSpec, OutputSpec};
+use crate::manifest::{InputSpec, OutputSpec};
 use crate::onnx::Graph;
 use crate::others::TensorSpec;
-use crate::runtime::element;
-use crate::{Form, tensor};
+use crate::runtime::{element, value};
+use crate::{Form, InputTensor};
 
 const SAMPLES: usize = 4;
 
@@ -107,14 +106,9 @@ fn sample(session: &mut Session, input: &InputSpec) -> ort::Result<Samples> {
     let [a, b, c] = input.shape;
     for _ in 0..SAMPLES {
         let noise: Vec<u8> = (0..a * b * c).map(|_| random.random()).collect();
-        let image: DynValue = match input.datatype {
-            Datatype::Uint8 => Tensor::from_array(([1, a, b, c], noise))?.into(),
-            Datatype::Fp32 => {
-                let values: Vec<f32> = tensor::floats(&input.tensor(&noise)).collect();
-                Tensor::from_array(([1, a, b, c], values))?.into()
-            }
-        };
-        for (name, value) in &session.run(ort::inputs![image])? {
+        let (name, datatype, data) = (&*input.name, input.datatype, input.tensor(&noise));
+        let image = InputTensor { name, datatype, shape: vec![1, a, b, c], data };
+        for (name, value) in &session.run([value(&image)?])? {
             if let Ok((shape, row @ [_, ..])) = value.try_extract_tensor::<f32>()
                 && **shape == [1, row.len() as i64]
             {

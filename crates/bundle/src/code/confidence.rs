@@ -4,16 +4,7 @@
 //! chance of having the model's answer. Training measures that chance against the gap to
 //! another answer, for each size, and the manifest holds the curves.
 
-use crate::manifest::{SizeSpec, require};
-
-pub(super) fn check(curve: &[(f32, f32)]) -> Result<(), String> {
-    require!(
-        curve.is_sorted_by(|left, right| left.0 < right.0)
-            && curve.iter().flat_map(|&(x, y)| [x, y]).all(|value| (0.0..=1.0).contains(&value)),
-        "`confidence` must hold points from 0 to 1, in order of rising gap"
-    );
-    Ok(())
-}
+use crate::manifest::SizeSpec;
 
 /// The chance that scores with this `gap`, rebuilt at this size, give the model's answer.
 pub fn estimate(size: &SizeSpec, gap: f32) -> f32 {

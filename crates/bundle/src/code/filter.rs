@@ -4,11 +4,8 @@
 //! The filter is one convolution. Its stride is the grid's shape, its window reaches one pixel
 //! further on every side, and beyond the image lies black.
 
-use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, i16x32, i32x16};
-use fearless_simd_macros::simd;
+use fearless_simd::{Level, dispatch};
 
-use super::Encoder;
 use super::grid::Grid;
 use crate::manifest::{FilterSpec, require};
 
@@ -18,28 +15,15 @@ const FRACTION_BITS: u32 = 10;
 /// With no more than this, no total can overflow.
 const MAX_BIAS: u32 = 1 << 28;
 
-/// Pixels computed at once: as many as keep their totals in registers.
-const RUN: usize = 32;
-
 #[derive(Debug)]
 pub struct Filter {
     grid: Grid,
-    /// For each output channel, its taps and its bias.
-    channels: Vec<(Vec<Tap>, i32)>,
-}
-
-/// Two weights whose pixels are neighbours in a deck, since one instruction does both.
-#[derive(Debug)]
-struct Tap {
-    /// Where the pixels start in the dealt-out member.
-    start: usize,
-    /// The first weight is in the low half.
-    weights: i32,
+    spec: FilterSpec,
 }
 
 impl Filter {
     pub fn new(grid: Grid, spec: Option<&FilterSpec>) -> Result<Self, String> {
-        let FilterSpec { weights, bias } = spec.ok_or("this code needs a `code.filter`")?;
+        let spec @ FilterSpec { weights, bias } = spec.ok_or("this code needs a `code.filter`")?;
         let Grid { image, rows, columns, .. } = grid;
         let window = image.channels * (rows + 2) * (columns + 2);
         let (biases, expected) = (image.channels, image.channels * window);
@@ -51,109 +35,41 @@ impl Filter {
             bias.iter().all(|bias| bias.unsigned_abs() <= MAX_BIAS),
             "a bias in `code.filter` is beyond {MAX_BIAS}"
         );
-        let mut filter = Self { grid, channels: Vec::new() };
-        let taps = weights.chunks_exact(window).map(|weights| filter.taps(weights));
-        filter.channels = taps.zip(bias.iter().copied()).collect();
-        Ok(filter)
+        Ok(Self { grid, spec: spec.clone() })
     }
 
-    /// Pairs each of one output channel's weights with the one a stride further, if there is one.
-    fn taps(&self, weights: &[i16]) -> Vec<Tap> {
-        let Grid { rows, columns, .. } = self.grid;
-        let mut taps = Vec::new();
-        for (index, row) in weights.chunks_exact(columns + 2).enumerate() {
-            for x in 0..columns {
-                let (first, second) = (row[x], row.get(x + columns).copied().unwrap_or(0));
-                taps.push(Tap {
-                    start: self.position(index / (rows + 2), index % (rows + 2), x),
-                    weights: i32::from(second) << 16 | i32::from(first.cast_unsigned()),
-                });
-            }
+    pub fn draw(&self, member: &[u8], slot: usize, parity: &mut [u8]) {
+        let Grid { image, rows, columns, .. } = self.grid;
+        let (height, width) = (image.height + 2, image.width + 2);
+        let mut bordered = vec![0; image.channels * height * width];
+        for (row, pixels) in member.chunks_exact(image.width).enumerate() {
+            let (channel, y) = (row / image.height, row % image.height);
+            bordered[(channel * height + y + 1) * width + 1..][..image.width]
+                .copy_from_slice(pixels);
         }
-        taps
-    }
 
-    /// The length of a row in a deck: a tile's, and room for the window's overhang.
-    fn pitch(&self) -> usize {
-        self.grid.tile_width + 2
-    }
-
-    /// A member is dealt out into one deck for each position within a stride. The pixels that a
-    /// weight multiplies then lie side by side, ready to be loaded as a vector.
-    /// This is where a pixel lands, with `y` and `x` counted from the black border.
-    fn position(&self, channel: usize, y: usize, x: usize) -> usize {
-        let Grid { rows, columns, tile_height, .. } = self.grid;
-        let deck = (channel * rows + y % rows) * columns + x % columns;
-        (deck * (tile_height + 3) + y / rows) * self.pitch() + x / columns
-    }
-
-    #[simd]
-    fn deal<S: Simd>(&self, _: S, member: &[u8], decks: &mut [i16]) {
-        let Grid { image, columns, .. } = self.grid;
-        for (channel, plane) in member.chunks_exact(image.plane()).enumerate() {
-            for first in 0..columns {
-                for (y, row) in plane.chunks_exact(image.width).enumerate() {
-                    let deck = &mut decks[self.position(channel, y + 1, first + 1)..];
-                    // A group has at most 16 members, and so a grid at most 4 columns.
-                    match columns {
-                        2 => every::<2>(&row[first..], deck),
-                        3 => every::<3>(&row[first..], deck),
-                        _ => every::<4>(&row[first..], deck),
-                    }
+        // A total for the window at every pixel. Most are skipped, but long loops are the quicker.
+        let mut totals = vec![0; (image.height - rows) * width + image.width - columns + 1];
+        let mut weights = self.spec.weights.chunks_exact(columns + 2);
+        for (channel, bias) in self.spec.bias.iter().enumerate() {
+            // Starting from a half rounds half up.
+            totals.fill(bias + (1 << (FRACTION_BITS - 1)));
+            for (row, weights) in weights.by_ref().take(image.channels * (rows + 2)).enumerate() {
+                let start = (row / (rows + 2) * height + row % (rows + 2)) * width;
+                for (x, &weight) in weights.iter().enumerate() {
+                    dispatch!(Level::new(), _ => {
+                        for (total, &pixel) in totals.iter_mut().zip(&bordered[start + x..]) {
+                            *total += i32::from(weight) * i32::from(pixel);
+                        }
+                    });
+                }
+            }
+            for (y, row) in self.grid.tile_rows(parity, slot, channel).enumerate() {
+                for (x, pixel) in row.iter_mut().enumerate() {
+                    let total = totals[y * rows * width + x * columns];
+                    *pixel = (total >> FRACTION_BITS).clamp(0, 255) as u8;
                 }
             }
         }
-    }
-
-    #[simd]
-    fn draw<S: Simd>(&self, simd: S, members: &[&[u8]], parity: &mut [u8]) {
-        let Grid { image, tile_height, tile_width, .. } = self.grid;
-        let mut decks = vec![0; self.position(image.channels, 0, 0) + RUN];
-        let mut tile = vec![0; (tile_height * self.pitch()).next_multiple_of(RUN)];
-        for (slot, member) in members.iter().enumerate() {
-            self.deal(simd, member, &mut decks);
-            for (channel, (taps, bias)) in self.channels.iter().enumerate() {
-                for (index, run) in tile.as_chunks_mut().0.iter_mut().enumerate() {
-                    *run = convolve(simd, &decks[index * RUN..], taps, *bias);
-                }
-                let rows = parity[self.grid.corner(slot, channel)..].chunks_mut(self.grid.stride());
-                for (to, from) in rows.zip(tile.chunks_exact(self.pitch())).take(tile_height) {
-                    to[..tile_width].copy_from_slice(&from[..tile_width]);
-                }
-            }
-        }
-    }
-}
-
-/// One output channel's next pixels, for windows that begin at the start of `decks`.
-#[inline(always)]
-fn convolve<S: Simd>(simd: S, decks: &[i16], taps: &[Tap], bias: i32) -> [u8; RUN] {
-    // Starting from a half rounds half up.
-    let mut even = i32x16::splat(simd, bias + (1 << (FRACTION_BITS - 1)));
-    let mut odd = even;
-    for tap in taps {
-        let weights: i16x32<S> = i32x16::splat(simd, tap.weights).bitcast();
-        let pixels = &decks[tap.start..tap.start + RUN + 1];
-        even += i16x32::from_slice(simd, &pixels[..RUN]).pairwise_dot_product(weights);
-        odd += i16x32::from_slice(simd, &pixels[1..]).pairwise_dot_product(weights);
-    }
-    let [even, odd] = [even >> FRACTION_BITS, odd >> FRACTION_BITS];
-    let pixels: i16x32<S> = (even.clamp(0, 255) | odd.clamp(0, 255) << 16).bitcast();
-    pixels.to_array().map(|pixel| pixel as u8)
-}
-
-/// Copies every Nth pixel. The loop vectorises only when N is a constant.
-#[inline(always)]
-fn every<const N: usize>(row: &[u8], deck: &mut [i16]) {
-    let (strides, rest) = row.as_chunks::<N>();
-    deck.iter_mut().zip(strides).for_each(|(to, stride)| *to = stride[0].into());
-    if let Some(&last) = rest.first() {
-        deck[strides.len()] = last.into();
-    }
-}
-
-impl Encoder for Filter {
-    fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
-        dispatch!(Level::new(), simd => self.draw(simd, members, parity));
     }
 }

@@ -33,18 +33,20 @@ impl Grid {
         Self { stacked: true, ..self }
     }
 
-    /// The index of the top left pixel of one channel of the tile for `slot`.
-    pub fn corner(&self, slot: usize, channel: usize) -> usize {
-        if self.stacked {
-            return (slot * self.image.channels + channel) * self.tile_height * self.tile_width;
-        }
-        let top = slot / self.columns * self.tile_height;
-        let left = slot % self.columns * self.tile_width;
-        channel * self.image.plane() + top * self.image.width + left
-    }
-
-    /// From the start of one row of a tile to the start of the next.
-    pub fn stride(&self) -> usize {
-        if self.stacked { self.tile_width } else { self.image.width }
+    /// The rows of one channel of the tile for `slot`.
+    pub fn tile_rows<'a>(
+        &self,
+        parity: &'a mut [u8],
+        slot: usize,
+        channel: usize,
+    ) -> impl Iterator<Item = &'a mut [u8]> + use<'a> {
+        let Self { image, columns, tile_height, tile_width, .. } = *self;
+        let (corner, stride) = if self.stacked {
+            ((slot * image.channels + channel) * tile_height * tile_width, tile_width)
+        } else {
+            let (top, left) = (slot / columns * tile_height, slot % columns * tile_width);
+            (channel * image.plane() + top * image.width + left, image.width)
+        };
+        parity[corner..].chunks_mut(stride).take(tile_height).map(move |row| &mut row[..tile_width])
     }
 }

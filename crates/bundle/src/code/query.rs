@@ -1,90 +1,85 @@
 //! A parity query of one size: how it is made, and which tensors its bytes are.
 
+use super::average;
+use super::filter::Filter;
 use super::grid::Grid;
-use super::{Encoder, filter, sum, tile, window};
-use crate::manifest::{InputSpec, SizeSpec, require};
-use crate::{CodeName, Manifest};
-
-/// One of the parity model's inputs, all of which are UINT8.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ParityInput {
-    pub name: &'static str,
-    /// One row, without the batch dimension.
-    pub shape: Vec<usize>,
-}
-
-impl ParityInput {
-    pub fn bytes(&self) -> usize {
-        self.shape.iter().product()
-    }
-}
+use super::window::Window;
+use crate::manifest::{CodeName, InputSpec, Manifest, SizeSpec, require};
 
 #[derive(Debug)]
 pub struct Query {
     member: InputSpec,
-    encoder: Box<dyn Encoder>,
-    /// A parity query is these, end to end. The first is always the pixels.
-    pub inputs: Vec<ParityInput>,
+    encoder: Encoder,
+    /// The names and shapes of the parity model's inputs, which are UINT8. A parity query is these,
+    /// end to end, and the first is always the pixels.
+    pub inputs: Vec<(&'static str, Vec<usize>)>,
+}
+
+#[derive(Debug)]
+enum Encoder {
+    Window(Window),
+    Filter(Filter),
+    Tile(Grid),
+    Sum,
 }
 
 impl Query {
-    pub fn new(manifest: &Manifest, size: &SizeSpec) -> Result<Self, String> {
-        match size.tile {
-            Some(tile) => Self::stack(manifest, size, tile),
-            None => Self::mosaic(manifest),
-        }
-    }
-
-    /// One tile for each member, so that an empty slot costs neither bytes nor time.
-    fn stack(manifest: &Manifest, size: &SizeSpec, tile: [usize; 2]) -> Result<Self, String> {
-        let (code, image) = (&manifest.code, manifest.input.size());
-        require!(
-            matches!(code.name, CodeName::Parity | CodeName::Slots),
-            "only the sizes of `parity` and `slots` have a `tile`"
-        );
-        let encoder: Box<dyn Encoder> = match size.window {
-            Some(window) => Box::new(window::Window::new(image, window, tile)?),
-            None => {
-                let grid = Grid::new(image, code.k)?.stacked();
+    pub fn new(Manifest { code, input, .. }: &Manifest, size: &SizeSpec) -> Result<Self, String> {
+        let image = input.size();
+        let grid = || Grid::new(image, code.k);
+        let filter = |grid| Filter::new(grid, code.filter.as_ref()).map(Encoder::Filter);
+        let encoder = match (code.name, size.tile, size.window) {
+            (CodeName::Sum | CodeName::Tile, Some(_), _) => {
+                return Err("only the sizes of `parity` and `slots` have a `tile`".into());
+            }
+            (CodeName::Sum, None, _) => Encoder::Sum,
+            (CodeName::Tile, None, _) => Encoder::Tile(grid()?),
+            (_, None, _) => filter(grid()?)?,
+            (_, Some(tile), Some(window)) => Encoder::Window(Window::new(image, window, tile)?),
+            (_, Some(tile), None) => {
+                let grid = grid()?.stacked();
                 let filtered = [grid.tile_height, grid.tile_width];
                 require!(tile == filtered, "a size with no `window` has a `tile` of {filtered:?}");
-                Box::new(filter::Filter::new(grid, code.filter.as_ref())?)
+                filter(grid)?
             }
         };
-        let shape = vec![size.members, image.channels, tile[0], tile[1]];
-        Ok(Self {
-            member: manifest.input.clone(),
-            encoder,
-            inputs: vec![ParityInput { name: "parity", shape }],
-        })
-    }
-
-    /// One image of the model's size, and k flags that mark the filled slots.
-    fn mosaic(manifest: &Manifest) -> Result<Self, String> {
-        let (code, image) = (&manifest.code, manifest.input.size());
-        let grid = || Grid::new(image, code.k);
-        let encoder: Box<dyn Encoder> = match code.name {
-            CodeName::Sum => Box::new(sum::Sum),
-            CodeName::Tile => Box::new(tile::Tile::new(grid()?)),
-            _ => Box::new(filter::Filter::new(grid()?, code.filter.as_ref())?),
+        let inputs = match size.tile {
+            // A stack has one tile for each member, so an empty slot costs neither bytes nor time.
+            Some([height, width]) => {
+                vec![("parity", vec![size.members, image.channels, height, width])]
+            }
+            // A mosaic is one image of the model's size, with k flags that mark the filled slots.
+            None => vec![
+                ("parity", vec![image.channels, image.height, image.width]),
+                ("present", vec![code.k]),
+            ],
         };
-        let inputs = vec![
-            ParityInput { name: "parity", shape: vec![image.channels, image.height, image.width] },
-            ParityInput { name: "present", shape: vec![code.k] },
-        ];
-        Ok(Self { member: manifest.input.clone(), encoder, inputs })
+        Ok(Self { member: input.clone(), encoder, inputs })
     }
 
     pub fn bytes(&self) -> usize {
-        self.inputs.iter().map(ParityInput::bytes).sum()
+        self.inputs.iter().map(|(_, shape)| shape.iter().product::<usize>()).sum()
     }
 
+    pub fn pixel_bytes(&self) -> usize {
+        self.inputs[0].1.iter().product()
+    }
+
+    /// Draws 1 to k members on black.
     pub fn encode(&self, members: &[impl AsRef<[u8]>]) -> Vec<u8> {
         let images: Vec<_> = members.iter().map(|row| self.member.pixels(row.as_ref())).collect();
         let members: Vec<&[u8]> = images.iter().map(AsRef::as_ref).collect();
         let mut query = vec![0; self.bytes()];
-        let (pixels, present) = query.split_at_mut(self.inputs[0].bytes());
-        self.encoder.encode(&members, pixels);
+        let (pixels, present) = query.split_at_mut(self.pixel_bytes());
+        let seated = members.iter().zip(0..);
+        match &self.encoder {
+            Encoder::Window(window) => window.encode(&members, pixels),
+            Encoder::Filter(filter) => seated.for_each(|(it, slot)| filter.draw(it, slot, pixels)),
+            Encoder::Tile(grid) => {
+                seated.for_each(|(it, slot)| average::shrink(grid, it, slot, pixels));
+            }
+            Encoder::Sum => average::overlay(&members, pixels),
+        }
         present.iter_mut().take(members.len()).for_each(|flag| *flag = 1);
         query
     }

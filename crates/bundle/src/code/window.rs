@@ -4,7 +4,6 @@
 use fast_image_resize::images::{Image, ImageRef};
 use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
 
-use super::Encoder;
 use crate::manifest::require;
 use crate::tensor::Size;
 
@@ -29,10 +28,8 @@ impl Window {
         );
         Ok(Self { image, window, tile })
     }
-}
 
-impl Encoder for Window {
-    fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
+    pub fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
         let [top, left, height, width] = self.window.map(|pixels| pixels as f64);
         // Plain interpolation, which aliases: a network loses more to blur than to that.
         let options = ResizeOptions::new()

@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use super::{DatasetError, Images, Split, entries, name};
+use anyhow::Result;
+
+use super::{Images, Split, entries, name};
 use crate::manifest::OutputSpec;
 
 const EXTENSIONS: [&str; 4] = ["jpg", "jpeg", "png", "webp"];
@@ -11,7 +13,7 @@ pub(super) fn open(
     dir: &Path,
     split: Split,
     output: &OutputSpec,
-) -> Result<(Images, Option<Vec<usize>>), DatasetError> {
+) -> Result<(Images, Option<Vec<usize>>)> {
     let mut photos = Vec::new();
     let mut folders = Vec::new();
     for path in entries(&part(dir, split))? {
@@ -42,7 +44,7 @@ fn part(dir: &Path, split: Split) -> PathBuf {
     }
 }
 
-fn collect_photos(path: &Path, photos: &mut Vec<PathBuf>) -> Result<(), DatasetError> {
+fn collect_photos(path: &Path, photos: &mut Vec<PathBuf>) -> Result<()> {
     if path.is_dir() {
         return entries(path)?.iter().try_for_each(|entry| collect_photos(entry, photos));
     }

@@ -4,10 +4,11 @@ use std::fs;
 use std::io::Read;
 use std::path::Path;
 
+use anyhow::Result;
 use flate2::read::MultiGzDecoder;
 use image::{DynamicImage, GrayImage, RgbImage};
 
-use super::{DatasetError, Split, entries, name};
+use super::{Split, entries, name, unusable};
 
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 const UNSIGNED_BYTE: u8 = 0x08;
@@ -42,11 +43,7 @@ impl Images {
 type Found = (super::Images, Option<Vec<usize>>);
 
 /// The images and labels of `split`, or `None` if `dir` holds no IDX files.
-pub(super) fn open(
-    dir: &Path,
-    split: Split,
-    classes: Option<usize>,
-) -> Result<Option<Found>, DatasetError> {
+pub(super) fn open(dir: &Path, split: Split, classes: Option<usize>) -> Result<Option<Found>> {
     let mut files = entries(dir)?;
     files.retain(|path| name(path).contains("-ubyte"));
     if files.is_empty() {
@@ -62,7 +59,7 @@ pub(super) fn open(
     };
     let Some(path) = find("images") else {
         let problem = format!("it has IDX files, but no `{}-images-idx3-ubyte`", parts[0]);
-        return Err(DatasetError::new(dir, problem));
+        return Err(unusable(dir, problem));
     };
     let images = read_images(path)?;
     let labels = find("labels").zip(classes);
@@ -71,19 +68,19 @@ pub(super) fn open(
     Ok(Some((super::Images::Idx(images), labels)))
 }
 
-fn read_images(path: &Path) -> Result<Images, DatasetError> {
-    let (shape, pixels) = read(path).map_err(|problem| DatasetError::new(path, problem))?;
+fn read_images(path: &Path) -> Result<Images> {
+    let (shape, pixels) = read(path).map_err(|problem| unusable(path, problem))?;
     match *shape {
         [_, height @ (1..), width @ (1..)] => Ok(Images { height, width, channels: 1, pixels }),
         [_, height @ (1..), width @ (1..), channels @ (1 | 3)] => {
             Ok(Images { height, width, channels, pixels })
         }
-        _ => Err(DatasetError::new(path, format!("its shape {shape:?} is not a list of images"))),
+        _ => Err(unusable(path, format!("its shape {shape:?} is not a list of images"))),
     }
 }
 
-fn read_labels(path: &Path, images: usize, classes: usize) -> Result<Vec<usize>, DatasetError> {
-    let fail = |problem| DatasetError::new(path, problem);
+fn read_labels(path: &Path, images: usize, classes: usize) -> Result<Vec<usize>> {
+    let fail = |problem| unusable(path, problem);
     let labels: Vec<usize> = read(path).map_err(fail)?.1.into_iter().map(usize::from).collect();
     if labels.len() != images {
         return Err(fail(format!("it has {} labels for {images} images", labels.len())));

@@ -3,9 +3,11 @@
 mod folder;
 mod idx;
 
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Error, Result, anyhow};
 use bytes::Bytes;
 use image::metadata::Orientation;
 
@@ -32,26 +34,13 @@ enum Images {
     Photos(Vec<PathBuf>),
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("cannot use `{path}`: {problem}")]
-pub struct DatasetError {
-    path: PathBuf,
-    problem: String,
-}
-
-impl DatasetError {
-    fn new(path: &Path, problem: impl ToString) -> Self {
-        Self { path: path.to_path_buf(), problem: problem.to_string() }
-    }
+fn unusable(path: &Path, problem: impl Display) -> Error {
+    anyhow!("cannot use `{}`: {problem}", path.display())
 }
 
 impl Dataset {
     /// Fails unless `dir` holds at least one image.
-    pub fn open(
-        dir: impl AsRef<Path>,
-        bundle: &Bundle,
-        split: Split,
-    ) -> Result<Self, DatasetError> {
+    pub fn open(dir: impl AsRef<Path>, bundle: &Bundle, split: Split) -> Result<Self> {
         let (dir, manifest) = (dir.as_ref(), bundle.manifest());
         // A label gives a photo one class, which is no measure of a tagger or an embedding.
         let has_classes = !manifest.output.is_absent() && !manifest.output.form.is_tags();
@@ -65,7 +54,7 @@ impl Dataset {
         if dataset.is_empty() {
             let problem = "it holds no images\nhint: pass a folder of JPEG, PNG or WebP files, \
                            or of IDX files such as `t10k-images-idx3-ubyte.gz`";
-            return Err(DatasetError::new(dir, problem));
+            return Err(unusable(dir, problem));
         }
         Ok(dataset)
     }
@@ -82,7 +71,7 @@ impl Dataset {
     }
 
     /// Image `index` as one row for the model, prepared just as a frontend prepares a photo.
-    pub fn input(&self, index: usize) -> Result<Bytes, DatasetError> {
+    pub fn input(&self, index: usize) -> Result<Bytes> {
         match &self.images {
             Images::Idx(images) => {
                 let image = images.get(index);
@@ -91,9 +80,9 @@ impl Dataset {
             }
             Images::Photos(paths) => {
                 let path = &paths[index];
-                let file = fs::read(path).map_err(|error| DatasetError::new(path, error))?;
+                let file = fs::read(path).map_err(|error| unusable(path, error))?;
                 let row = Photo::open(&file, &self.input).and_then(|photo| photo.decode());
-                row.map_err(|error| DatasetError::new(path, error))
+                row.map_err(|error| unusable(path, error))
             }
         }
     }
@@ -113,10 +102,10 @@ impl Dataset {
 }
 
 /// What `dir` holds, in order of name and without hidden entries.
-fn entries(dir: &Path) -> Result<Vec<PathBuf>, DatasetError> {
+fn entries(dir: &Path) -> Result<Vec<PathBuf>> {
     let mut paths: Vec<PathBuf> = fs::read_dir(dir)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-        .map_err(|error| DatasetError::new(dir, error))?;
+        .map_err(|error| unusable(dir, error))?;
     paths.retain(|path| !name(path).starts_with('.'));
     paths.sort();
     Ok(paths)

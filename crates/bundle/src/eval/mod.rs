@@ -1,7 +1,6 @@
 //! `tailcut eval`: how good a bundle's reconstructions are, measured with the very encoder, decoder
 //! and runtime that serve.
 
-mod calibration;
 mod summary;
 mod worker;
 
@@ -19,7 +18,6 @@ use tailcut_core::{Code, Role, SizeId};
 
 use crate::{Bundle, Dataset, Input, Runtime, Split};
 pub use summary::{SizeSummary, Summary};
-use worker::{Tally, Worker};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -67,53 +65,38 @@ pub fn evaluate(
     let k = bundle.group_size();
     let full = bundle.best_size(k).context("it has no parity model")?;
     let sizes: Vec<_> = (0..=u8::MAX).map(SizeId).take(bundle.sizes().len()).collect();
-    let mut workers = (0..threads.min(data.len().div_ceil(k)))
-        .map(|_| Worker::new(bundle, data))
-        .collect::<Result<Vec<_>, _>>()?;
+    let measure = |groups: Vec<&[usize]>, sizes: &[SizeId]| {
+        thread::scope(|scope| {
+            let shares = groups.chunks(groups.len().div_ceil(threads).max(1));
+            let start = |groups| scope.spawn(move || worker::measure(bundle, data, groups, sizes));
+            let running = Vec::from_iter(shares.map(start)).into_iter();
+            running.map(|it| it.join().expect("a worker panicked")).collect::<Result<Vec<_>, _>>()
+        })
+        .map(|shares| Vec::from_iter(shares.into_iter().flatten()))
+    };
 
     let mut order: Vec<usize> = (0..data.len()).collect();
     order.shuffle(&mut Pcg64::seed_from_u64(seed));
-    let random = measure(&mut workers, order.chunks(k).collect(), &sizes)?;
+    let random = measure(order.chunks(k).collect(), &sizes)?;
     ensure!(
-        random.by_size.contains_key(&full.index()),
+        random.iter().flat_map(|sample| &sample.losses).any(|loss| loss.size == full),
         "the data fills no group of {k}: it has {} readable images\nhint: use a few hundred or more",
-        random.labels.len()
+        random.len()
     );
 
     // An album is mostly one kind of photo, and a parity model can do much worse on such groups.
     let mut classes = BTreeMap::<usize, Vec<usize>>::new();
-    for &image in &order {
-        if let Some(&predicted) = random.labels.get(&image) {
-            classes.entry(data.label(image).unwrap_or(predicted)).or_default().push(image);
-        }
+    for sample in &random {
+        let class = data.label(sample.image).unwrap_or(sample.label);
+        classes.entry(class).or_default().push(sample.image);
     }
     let albums = classes.values().flat_map(|images| images.chunks_exact(k)).collect();
-    let one_class = measure(&mut workers, albums, &[full])?;
+    let one_class = measure(albums, &[full])?;
 
-    let sample = *random.labels.keys().next().expect("a group was measured");
-    let sample = Input::from(data.input(sample)?);
-    let times = sizes.iter().map(|&size| time(bundle, workers[0].runtime(), size, &sample));
+    let (mut runtime, query) = (Runtime::load(bundle)?, data.input(random[0].image)?.into());
+    let times = sizes.iter().map(|&size| time(bundle, &mut runtime, size, &query));
     let times = times.collect::<Result<Vec<_>, _>>()?;
     Ok(Summary::new(bundle, data, &random, &one_class, &times))
-}
-
-/// Shares the groups out among the workers, and adds up what they find.
-fn measure(
-    workers: &mut [Worker],
-    groups: Vec<&[usize]>,
-    sizes: &[SizeId],
-) -> anyhow::Result<Tally> {
-    let share = groups.len().div_ceil(workers.len()).max(1);
-    thread::scope(|scope| {
-        let running: Vec<_> = (workers.iter_mut().zip(groups.chunks(share)))
-            .map(|(worker, groups)| scope.spawn(move || worker.measure(groups, sizes)))
-            .collect();
-        let mut total = Tally::default();
-        for thread in running {
-            total.merge(thread.join().expect("a worker panicked")?);
-        }
-        Ok(total)
-    })
 }
 
 /// One parity inference's time over one base inference's. The two take turns, so that a busy machine

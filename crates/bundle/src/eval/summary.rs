@@ -1,13 +1,16 @@
 //! What an evaluation reports.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 use tailcut_core::Code;
 
-use super::worker::{Counts, Tally};
-use crate::manifest::SizeSpec;
+use super::worker::{Loss, Sample};
 use crate::{Bundle, CodeName, Dataset};
+
+/// Confidence is judged in this many equal ranges.
+const BINS: usize = 15;
 
 /// Shares are from 0 to 1. *Agreement* is how often a reconstruction has the model's own label, or
 /// its very set of tags.
@@ -66,32 +69,28 @@ impl Summary {
     pub(super) fn new(
         bundle: &Bundle,
         data: &Dataset,
-        random: &Tally,
-        one_class: &Tally,
+        random: &[Sample],
+        one_class: &[Sample],
         times: &[f64],
     ) -> Self {
         let manifest = bundle.manifest();
         let k = manifest.code.k;
-        let agreement = |counts: &Counts| share(counts.agreed, counts.rebuilt);
-        let balanced = |Counts { by_class, .. }: &Counts| {
-            let shares = by_class.values().map(|&(given, kept)| share(kept, given));
-            shares.sum::<f64>() / by_class.len() as f64
+        let (images, labelled) = (random.len(), data.label(0).is_some());
+        let is_right = |sample: &Sample, label| data.label(sample.image) == Some(label);
+        let size = |(index, &parity_cost): (usize, &f64)| {
+            let losses = Vec::from_iter(losses(random).filter(|(_, it)| it.size.index() == index));
+            SizeSummary {
+                members: manifest.code.sizes[index].members,
+                tile: manifest.code.sizes[index].tile,
+                rebuilt_top1: labelled
+                    .then(|| share(losses.iter().map(|(lost, it)| is_right(lost, it.label)))),
+                agreement: share(losses.iter().copied().map(agrees)),
+                agreement_balanced: balanced(&losses),
+                calibration_error: calibration_error(&losses),
+                parity_cost,
+            }
         };
-
-        let images = random.labels.len();
-        let labelled = data.label(0).is_some();
-        let right = random.labels.iter().filter(|&(&i, &label)| data.label(i) == Some(label));
-        let size = |((spec, counts), &parity_cost): ((&SizeSpec, &Counts), _)| SizeSummary {
-            members: spec.members,
-            tile: spec.tile,
-            rebuilt_top1: labelled.then(|| share(counts.right, counts.rebuilt)),
-            agreement: agreement(counts),
-            agreement_balanced: balanced(counts),
-            calibration_error: counts.calibration.error(counts.rebuilt),
-            parity_cost,
-        };
-        let sizes = manifest.code.sizes.iter().zip(random.by_size.values()).zip(times);
-        let sizes: Vec<_> = sizes.map(size).collect();
+        let sizes: Vec<_> = times.iter().enumerate().map(size).collect();
         let best = |members| &sizes[bundle.best_size(members).expect("each has a size").index()];
         let by_members: Vec<f64> = (1..=k).map(|members| best(members).agreement).collect();
         Self {
@@ -101,14 +100,15 @@ impl Summary {
             k,
             images,
             skipped: data.len() - images,
-            base_top1: labelled.then(|| share(right.count(), images)),
+            base_top1: labelled.then(|| share(random.iter().map(|it| is_right(it, it.label)))),
             rebuilt_top1: best(k).rebuilt_top1,
             agreement: best(k).agreement,
             agreement_balanced: best(k).agreement_balanced,
             agreement_alone: best(1).agreement,
             agreement_partial: by_members[..k - 1].iter().copied().fold(1.0, f64::min),
             agreement_by_members: by_members,
-            agreement_one_class: one_class.by_size.values().next().map(agreement),
+            agreement_one_class: (!one_class.is_empty())
+                .then(|| share(losses(one_class).map(agrees))),
             calibration_error: best(k).calibration_error,
             parity_cost: best(k).parity_cost,
             parity_cost_alone: best(1).parity_cost,
@@ -117,8 +117,43 @@ impl Summary {
     }
 }
 
-fn share(part: usize, whole: usize) -> f64 {
-    part as f64 / whole as f64
+fn losses(samples: &[Sample]) -> impl Iterator<Item = (&Sample, &Loss)> {
+    samples.iter().flat_map(|sample| sample.losses.iter().map(move |loss| (sample, loss)))
+}
+
+fn agrees((lost, rebuilt): (&Sample, &Loss)) -> bool {
+    lost.answer == rebuilt.answer
+}
+
+fn share(facts: impl Iterator<Item = bool>) -> f64 {
+    let (part, whole) =
+        facts.fold((0.0, 0.0), |(part, whole), it| (part + f64::from(it), whole + 1.0));
+    part / whole
+}
+
+/// For each class that the model gave, how often a reconstruction did too. A tagger's giving no
+/// tag is a class of its own.
+fn balanced(losses: &[(&Sample, &Loss)]) -> f64 {
+    let mut kept = BTreeMap::<_, Vec<bool>>::new();
+    for (lost, rebuilt) in losses {
+        for class in &lost.answer {
+            kept.entry(Some(class)).or_default().push(rebuilt.answer.contains(class));
+        }
+        if lost.answer.is_empty() {
+            kept.entry(None).or_default().push(rebuilt.answer.is_empty());
+        }
+    }
+    kept.values().map(|kept| share(kept.iter().copied())).sum::<f64>() / kept.len() as f64
+}
+
+/// In each range of confidence, how far the agreements promised are from those that came.
+fn calibration_error(losses: &[(&Sample, &Loss)]) -> f64 {
+    let mut excess = [0.0; BINS];
+    for &loss @ (_, &Loss { confidence, .. }) in losses {
+        let bin = ((confidence * BINS as f32) as usize).min(BINS - 1);
+        excess[bin] += f64::from(confidence) - f64::from(agrees(loss));
+    }
+    excess.map(f64::abs).iter().sum::<f64>() / losses.len() as f64
 }
 
 impl fmt::Display for Summary {

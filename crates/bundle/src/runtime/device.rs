@@ -2,12 +2,12 @@
 
 use std::num::NonZeroUsize;
 
+use anyhow::{Result, ensure};
 use ort::environment::Environment;
 use ort::ep::{self, ExecutionProvider};
 use ort::session::Session;
 use ort::session::builder::GraphOptimizationLevel;
 
-use super::RuntimeError;
 use crate::library;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
@@ -34,7 +34,7 @@ impl Device {
         Self { execution_provider: Provider::Cpu, inference_threads: NonZeroUsize::MIN };
 
     /// Fails if ONNX Runtime is not there, or could load no bundle on this device.
-    pub fn check(self) -> Result<(), RuntimeError> {
+    pub fn check(self) -> Result<()> {
         library::environment()?;
         let (is_there, package) = match self.execution_provider {
             Provider::Cpu => return Ok(()),
@@ -42,7 +42,12 @@ impl Device {
             Provider::Tensorrt => (ep::TensorRT::is_available(), "onnxruntime-gpu"),
             Provider::Openvino => (ep::OpenVINO::is_available(), "onnxruntime-openvino"),
         };
-        if is_there.unwrap_or(false) { Ok(()) } else { Err(RuntimeError::NoProvider { package }) }
+        ensure!(
+            is_there.unwrap_or(false),
+            "this ONNX Runtime does not have that `--execution-provider`\nhint: install `{package}` in \
+             place of `onnxruntime`, or set ORT_DYLIB_PATH to its library"
+        );
+        Ok(())
     }
 
     pub(crate) fn open(self, environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {

@@ -1,54 +1,25 @@
 //! Reading what a run of a model gave.
 
-use ort::session::SessionOutputs;
+use anyhow::Result;
 use ort::value::{DynValue, Outlet, PrimitiveTensorElementType, TensorElementType};
+use tailcut_core::Role;
 
-use super::Port;
-use crate::Output;
-use crate::manifest::require;
-use crate::others::{self, Element, MAX_OUTPUT_BYTES, Tensor, TensorSpec};
+use crate::others::{self, Element, Tensor, TensorSpec};
+use crate::{Bundle, Output};
 
-/// The outputs that the manifest calls for.
-pub(super) struct Outputs {
-    pub scores: Option<Port>,
-    pub others: Vec<TensorSpec>,
-}
-
-impl Outputs {
-    pub fn check(&self, outlets: &[Outlet]) -> Result<(), String> {
-        self.scores.iter().try_for_each(|scores| scores.check("output", outlets))?;
-        for TensorSpec { name, datatype, .. } in &self.others {
-            let is_it =
-                |outlet: &Outlet| outlet.name() == name && element(outlet) == Some(*datatype);
-            require!(outlets.iter().any(is_it), "it has no {datatype} output named `{name}`");
-        }
-        Ok(())
-    }
-
-    /// One output for each row. With other outputs there must be only one row.
-    pub fn read(&self, outputs: &SessionOutputs<'_>, rows: usize) -> ort::Result<Vec<Output>> {
-        let (scores, each) = match &self.scores {
-            Some(Port { name, shape, .. }) => {
-                (outputs[name.as_str()].try_extract_tensor::<f32>()?.1, shape.iter().product())
-            }
-            None => (&[][..], 0),
-        };
-        let (found, expected) = (scores.len(), rows * each);
-        if found != expected {
-            return Err(ort::Error::new(format!("it gave {found} scores, not {expected}")));
-        }
-        let read = |spec: &TensorSpec| tensor(&outputs[spec.name.as_str()], spec.datatype);
-        let others = others::pack(&self.others.iter().map(read).collect::<ort::Result<Vec<_>>>()?);
-        let bytes = size_of::<f32>() * each + others.as_deref().map_or(0, <[u8]>::len);
-        if bytes > MAX_OUTPUT_BYTES {
-            return Err(ort::Error::new(format!(
-                "its outputs for one image take {bytes} bytes, and the most is {MAX_OUTPUT_BYTES}"
-            )));
-        }
-        let row =
-            |row| Output { scores: scores[row * each..][..each].into(), others: others.clone() };
-        Ok((0..rows).map(row).collect())
-    }
+/// The outputs that the manifest calls for, of those that `find` has.
+pub fn read<'a>(
+    bundle: &Bundle,
+    role: Role,
+    find: impl Fn(&str) -> Result<&'a DynValue>,
+) -> Result<Output> {
+    let scores = match bundle.output_values(role) {
+        0 => &[],
+        _ => find(bundle.output_name(role))?.try_extract_tensor::<f32>()?.1,
+    };
+    let read = |spec: &TensorSpec| Ok(tensor(find(&spec.name)?, spec.datatype)?);
+    let others = bundle.other_outputs(role).iter().map(read).collect::<Result<Vec<_>>>()?;
+    bundle.output(role, scores.into(), &others)
 }
 
 /// None for what the protocol cannot carry, such as a sequence or a map.

@@ -4,13 +4,13 @@ use std::fs;
 
 use image::{GrayImage, Luma};
 use serde_json::{Value, json};
-use tailcut_bundle::{Dataset, DatasetError, Split};
+use tailcut_bundle::{Dataset, Split};
 use tempfile::TempDir;
 
 use crate::{Scratch, assert_refused};
 
 /// Opens `dir` for a model of three classes and 1x2 grey pixels.
-fn open(dir: &TempDir, labels: Value) -> Result<Dataset, DatasetError> {
+fn open(dir: &TempDir, labels: Value) -> anyhow::Result<Dataset> {
     let output = json!({"name": "scores", "classes": 3, "form": "logits", "labels": labels});
     let bundle = Scratch::coded("sum", 2, [1, 1, 2]).set("/output", output).open().unwrap();
     Dataset::open(dir, &bundle, Split::Test)

@@ -9,9 +9,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::Host;
-use crate::Member;
 use crate::store::{Section, Store};
+use crate::{Findings, Member};
 
 /// A frontend dials a new server within a second.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
@@ -34,18 +33,25 @@ pub enum Contact {
 
 pub async fn await_frontend(
     store: Arc<dyn Store>,
-    host: Arc<dyn Host>,
+    mut findings: watch::Receiver<Findings>,
     mut standing: watch::Receiver<Standing>,
     contact: watch::Sender<Contact>,
 ) {
-    let _ = standing.wait_for(|now| *now == Standing::Joined).await;
-    let overdue_at = Instant::now() + OVERDUE_AFTER;
-    while !host.is_greeted() && may_have_frontends(&*store).await {
-        if Instant::now() >= overdue_at && *contact.borrow() == Contact::Awaited {
-            tracing::warn!("not ready, as no frontend has reached us; see `tailcut status`");
-            contact.send_replace(Contact::Overdue);
+    let is_alone = async {
+        let _ = standing.wait_for(|now| *now == Standing::Joined).await;
+        let overdue_at = Instant::now() + OVERDUE_AFTER;
+        while may_have_frontends(&*store).await {
+            if Instant::now() >= overdue_at && *contact.borrow() == Contact::Awaited {
+                tracing::warn!("not ready, as no frontend has reached us; see `tailcut status`");
+                contact.send_replace(Contact::Overdue);
+            }
+            sleep(OVERDUE_AFTER).await;
         }
-        sleep(OVERDUE_AFTER).await;
+    };
+    tokio::select! {
+        biased;
+        _ = findings.wait_for(|now| !now.awaits_greeting) => {}
+        () = is_alone => {}
     }
     contact.send_replace(Contact::Settled);
 }

@@ -20,16 +20,14 @@ use crate::{Kind, Member, Model, Placement, Report, Version};
 const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 /// Time for the loads that a change began to pin their bundles, and for those it ended to let go.
 const SWEEP_AFTER: Duration = Duration::from_secs(1);
-/// How often it looks at what the host has counted.
 const COUNT_TRIALS_EVERY: Duration = Duration::from_secs(1);
-const COUNT_STRAYS_EVERY: Duration = Duration::from_secs(5);
 
 /// What the rest of the node needs to know. It is published only after the host has been told.
 #[derive(Clone, PartialEq)]
 pub struct State {
     pub report: Report,
     /// As in [`Records`].
-    pub snapshots: u64,
+    pub read_at: Option<std::time::Instant>,
     pub rolling_out: bool,
     /// Of all the models.
     pub placements: BTreeSet<Placement>,
@@ -59,7 +57,7 @@ impl Follower {
     pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
         let (report, placements) = (Report::new(me.clone()), BTreeSet::new());
         let (state, states) =
-            watch::channel(State { report, snapshots: 0, rolling_out: false, placements });
+            watch::channel(State { report, read_at: None, rolling_out: false, placements });
         let (records, slots, served, trials) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
         (Self { me, loader, records, slots, served, trials, joining, state }, states)
@@ -74,13 +72,11 @@ impl Follower {
         let Ok(()) = records.changed().await else { return };
         records.mark_changed();
         loop {
-            let every =
-                if self.trials.is_empty() { COUNT_STRAYS_EVERY } else { COUNT_TRIALS_EVERY };
             tokio::select! {
                 Ok(()) = records.changed() => self.adopt(records.borrow_and_update().clone()),
-                () = self.slots.changed() => {}
+                () = self.loader.tried.notified() => {}
                 Some(()) = self.joining.is_overdue() => {}
-                () = sleep(every) => {
+                () = sleep(COUNT_TRIALS_EVERY), if !self.trials.is_empty() => {
                     if !self.trials.review() {
                         self.report();
                         continue;
@@ -195,15 +191,13 @@ impl Follower {
     }
 
     fn report(&self) {
-        let Records { models, settings, snapshots } = &self.records;
+        let Records { models, settings, read_at } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
         let mut report = Report {
             epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
             trials: self.trials.counts(),
-            strays: self.loader.host.strays(),
-            withheld: self.loader.host.withheld(),
             joining: self.joining != Joining::Done,
             ..Report::new(self.me.clone())
         };
@@ -217,7 +211,7 @@ impl Follower {
         let placements = self.models().flat_map(|it| self.records.settings_of(it).placements());
         let state = State {
             report,
-            snapshots: *snapshots,
+            read_at: *read_at,
             rolling_out: self.models().any(|model| model.rollout.is_some()),
             placements: placements.cloned().collect(),
         };

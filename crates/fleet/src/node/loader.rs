@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_bundle::Bundle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -28,6 +28,8 @@ pub struct Loader {
     pub store: Address,
     pub cache: Cache,
     pub host: Arc<dyn Host>,
+    /// Some load has a new [`Attempt`].
+    pub tried: Notify,
 }
 
 /// The result of the latest try, if one has ended.
@@ -51,6 +53,7 @@ impl Loader {
             let error = match self.try_once(&version).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
+                    self.tried.notify_one();
                     return pending().await;
                 }
                 Err(error) => error,
@@ -62,6 +65,7 @@ impl Loader {
             if !matches!(&*attempts.borrow(), Some(Err(last)) if gist(last) == gist(&problem)) {
                 tracing::warn!("cannot load bundle {}: {}", version.digest, problem.reason);
                 attempts.send_replace(Some(Err(problem)));
+                self.tried.notify_one();
             }
             sleep(wait).await;
         }

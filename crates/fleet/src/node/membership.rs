@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tailcut_core::frontend::{Ring, ServerInfo};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, sleep_until};
 
 use super::Host;
 use super::follower::State;
@@ -34,17 +34,11 @@ pub async fn follow(
 
     let mut changes = store.watch(Section::Members);
     let (mut roster, mut routed) = (Roster::default(), None);
-    let mut rebuilt = Instant::now() - REBUILD_INTERVAL;
     // No ring is given out before the members are known.
-    let Some(first) = changes.recv().await else { return };
-    roster.apply(first, Instant::now());
+    let Ok(()) = changes.changed().await else { return };
     loop {
-        let due = (rebuilt + REBUILD_INTERVAL).into();
-        while let Ok(Some(change)) = timeout_at(due, changes.recv()).await {
-            roster.apply(change, Instant::now());
-        }
-        rebuilt = Instant::now();
-        roster.forget_the_long_gone(rebuilt);
+        let rebuilt = Instant::now();
+        roster.update(&changes.borrow_and_update().entries, rebuilt);
 
         let ahead = roster.registered(Kind::Frontend).filter(|other| other.name < me.name);
         is_driver.send_replace(ahead.count() < DRIVERS);
@@ -59,8 +53,9 @@ pub async fn follow(
             routed = Some(view);
         }
 
+        sleep_until((rebuilt + REBUILD_INTERVAL).into()).await;
         tokio::select! {
-            Some(change) = changes.recv() => roster.apply(change, Instant::now()),
+            Ok(()) = changes.changed() => {}
             true = async { states.wait_for(|now| now.placements != placements).await.is_ok() } => {}
             () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
             else => return,

@@ -23,7 +23,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Ring, Suspect};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use crate::rollout::Trial;
 use crate::store::StoreArgs;
@@ -32,6 +32,7 @@ use cache::Cache;
 use contact::{Contact, Standing};
 use follower::Follower;
 use loader::Loader;
+use registration::News;
 
 /// How long a node that is leaving tries to say so. Peers also find out from its connections.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,8 +57,8 @@ impl NodeArgs {
     }
 }
 
-/// The server or frontend that a [`Node`] keeps up to date. A server needs the first five methods,
-/// and a frontend the others.
+/// The server or frontend that a [`Node`] keeps up to date. A server needs the first three methods,
+/// and a frontend the third and the rest.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
     /// Those that are wanted `elsewhere` must go at once: frontends would go on using them here.
@@ -68,16 +69,6 @@ pub trait Host: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Whether any frontend has yet connected, and agreed on a version of the wire.
-    fn is_greeted(&self) -> bool {
-        true
-    }
-
-    /// The digests of unwanted bundles that frontends go on asking for.
-    fn strays(&self) -> BTreeSet<String> {
-        BTreeSet::new()
-    }
-
     fn findings(&self) -> watch::Receiver<Findings> {
         watch::Sender::default().subscribe()
     }
@@ -85,11 +76,6 @@ pub trait Host: Send + Sync + 'static {
     /// What to serve from now on: one entry for each model that has a loaded version. `missing`
     /// names the others.
     fn serve(&self, _models: &[Served], _missing: &[String]) {}
-
-    /// As [`Report::withheld`](crate::Report::withheld).
-    fn withheld(&self) -> BTreeSet<String> {
-        BTreeSet::new()
-    }
 
     /// The fleet's members, whenever they change.
     fn route(&self, _ring: Ring) {}
@@ -143,40 +129,41 @@ impl Node {
         let address = args.store.address();
         let store = address.open()?;
         let host: Arc<dyn Host> = Arc::new(host);
-        let loader = Loader { store: address, cache: Cache(args.cache()), host: host.clone() };
+        let (cache, tried) = (Cache(args.cache()), Notify::new());
+        let loader = Loader { store: address, cache, host: host.clone(), tried };
 
         let (leaving, is_leaving) = watch::channel(false);
-        let (standing_sender, standing) = watch::channel(Standing::Joining);
+        let (tell_standing, standing) = watch::channel(Standing::Joining);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
-        let (contact_sender, contact) = watch::channel(Contact::Awaited);
+        let (follower, states) = Follower::new(me.clone(), loader);
+        let (tell_contact, contact) = watch::channel(Contact::Awaited);
+        let (findings, suspects) = (host.findings(), host.suspects());
+        let greeted = contact::await_frontend(
+            store.clone(),
+            findings.clone(),
+            standing.clone(),
+            tell_contact,
+        );
+        let news = News {
+            states: states.clone(),
+            contact: contact.clone(),
+            findings,
+            suspects,
+            is_leaving,
+        };
+
         let (stop, stopped) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
-            let joined = standing_sender.subscribe();
-            let contacts = contact_sender.subscribe();
-            tokio::spawn(contact::await_frontend(
-                store.clone(),
-                host.clone(),
-                joined,
-                contact_sender,
-            ));
-            let (follower, states) = Follower::new(me.clone(), loader);
-            let findings = (host.findings(), host.suspects());
             if me.kind == Kind::Frontend {
                 tokio::spawn(suspects::follow(store.clone(), me.key(), host.clone()));
-                tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states.clone()));
+                tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states));
             }
-            let (records_sender, records) = watch::channel(Default::default());
-            tokio::spawn(records::follow(store.clone(), records_sender));
+            let (tell_records, records) = watch::channel(Default::default());
+            tokio::spawn(records::follow(store.clone(), tell_records));
             tokio::spawn(follower.run(records, waits_for_ring));
-            tokio::spawn(registration::keep(
-                store,
-                states,
-                contacts,
-                findings,
-                is_leaving,
-                standing_sender,
-            ));
+            tokio::spawn(greeted);
+            tokio::spawn(registration::keep(store, news, tell_standing));
             let _ = stopped.await;
         };
         std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;
@@ -188,13 +175,9 @@ impl Node {
         self.reach(Standing::Joined).await;
     }
 
-    pub fn has_joined(&self) -> bool {
-        *self.standing.borrow() == Standing::Joined
-    }
-
-    /// Whether, at the last look, the fleet had frontends and none had got through to this server.
-    pub fn awaits_frontend(&self) -> bool {
-        *self.contact.borrow() != Contact::Settled
+    /// Whether it has joined, and a frontend has got through to it, or there was none to wait for.
+    pub fn is_ready(&self) -> bool {
+        *self.standing.borrow() == Standing::Joined && *self.contact.borrow() == Contact::Settled
     }
 
     /// Tells frontends to forget this node now, instead of when they tire of its silence.

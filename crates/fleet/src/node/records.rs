@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use std::time::Instant;
 
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
-use crate::store::{Change, Entries, Section, Store};
+use crate::store::{Entries, Section, Store, View};
 use crate::{Model, Settings};
 
 #[derive(Clone, Default)]
@@ -16,8 +17,8 @@ pub struct Records {
     pub models: BTreeMap<String, Model>,
     /// By model.
     pub settings: BTreeMap<String, Settings>,
-    /// How often the models were read afresh, as they are on every reconnection.
-    pub snapshots: u64,
+    /// When the models were read afresh, as they are on every reconnection.
+    pub read_at: Option<Instant>,
 }
 
 /// Sends nothing until it has read both, so no model is loaded or served without its settings.
@@ -26,8 +27,8 @@ pub async fn follow(store: Arc<dyn Store>, sender: watch::Sender<Records>) -> Op
     let mut settings = Watch::open(&*store, Section::Settings).await?;
     loop {
         sender.send_modify(|records| {
-            records.snapshots += std::mem::take(&mut models.snapshots);
-            records.adopt(&models.entries, &settings.entries);
+            records.read_at = models.view.read_at;
+            records.adopt(&models.view.entries, &settings.view.entries);
         });
         // What a key's absence means depends on the other section, whose watch may lag: it may not
         // have heard of the `undeploy`, or not yet of the wipe.
@@ -70,24 +71,20 @@ impl Records {
 
 /// One section, as its watch has told it so far.
 struct Watch {
-    changes: mpsc::Receiver<Change>,
-    entries: Entries,
-    snapshots: u64,
+    changes: watch::Receiver<View>,
+    view: View,
 }
 
 impl Watch {
     async fn open(store: &dyn Store, section: Section) -> Option<Self> {
-        let mut watch =
-            Self { changes: store.watch(section), entries: Entries::new(), snapshots: 0 };
+        let mut watch = Self { changes: store.watch(section), view: View::default() };
         watch.next().await.and(Some(watch))
     }
 
     /// Waits for a change, and says whether it took any key away.
     async fn next(&mut self) -> Option<bool> {
-        let change = self.changes.recv().await?;
-        self.snapshots += u64::from(matches!(change, Change::Snapshot(_)));
-        let keys = Vec::from_iter(self.entries.keys().cloned());
-        change.apply_to(&mut self.entries);
-        Some(keys.iter().any(|key| !self.entries.contains_key(key)))
+        self.changes.changed().await.ok()?;
+        let before = std::mem::replace(&mut self.view, self.changes.borrow_and_update().clone());
+        Some(before.entries.keys().any(|key| !self.view.entries.contains_key(key)))
     }
 }

@@ -1,5 +1,6 @@
 //! Keeps a node's keys in the store, under one lease.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,38 +24,37 @@ struct Registration {
     lease: Lease,
     renew_at: Instant,
     renewed: bool,
-    member: Option<String>,
-    report: Option<String>,
-    suspects: Option<String>,
+    written: BTreeMap<Section, String>,
 }
 
 impl Registration {
     fn forget_writes(&mut self) {
-        (self.member, self.report) = (None, None);
-        self.suspects.iter_mut().for_each(String::clear);
+        self.written.values_mut().for_each(String::clear);
     }
 }
 
-pub async fn keep(
-    store: Arc<dyn Store>,
-    mut states: watch::Receiver<State>,
-    mut contact: watch::Receiver<Contact>,
-    (mut findings, mut suspects): (watch::Receiver<Findings>, watch::Receiver<Vec<Suspect>>),
-    mut leaving: watch::Receiver<bool>,
-    standing: watch::Sender<Standing>,
-) {
+/// All that a node's keys are made of.
+pub struct News {
+    pub states: watch::Receiver<State>,
+    pub contact: watch::Receiver<Contact>,
+    pub findings: watch::Receiver<Findings>,
+    pub suspects: watch::Receiver<Vec<Suspect>>,
+    pub is_leaving: watch::Receiver<bool>,
+}
+
+pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Standing>) {
+    let News { mut states, mut contact, mut findings, mut suspects, mut is_leaving } = news;
     let (mut registration, mut backoff, mut cut_off) = (None, Backoff::default(), false);
-    let mut written_after = 0;
+    let mut written_after = None;
     loop {
-        let State { mut report, snapshots, .. } = states.borrow_and_update().clone();
+        let State { mut report, read_at, .. } = states.borrow_and_update().clone();
         // A restored store may hold our lease, and under it what we wrote long ago.
-        if std::mem::replace(&mut written_after, snapshots) != snapshots {
+        if std::mem::replace(&mut written_after, read_at) != read_at {
             registration.iter_mut().for_each(Registration::forget_writes);
         }
         report.unreached = *contact.borrow_and_update() == Contact::Overdue;
-        report.member.leaving = *leaving.borrow_and_update();
-        Findings { withdrawn: report.withdrawn, was_wrong: report.was_wrong } =
-            findings.borrow_and_update().clone();
+        report.member.leaving = *is_leaving.borrow_and_update();
+        report.findings = findings.borrow_and_update().clone();
         let suspected = suspects.borrow_and_update().clone();
         let renew_at = match write(&*store, &mut registration, &report, &suspected).await {
             Ok(renew_at) => renew_at,
@@ -82,7 +82,7 @@ pub async fn keep(
             Ok(()) = contact.changed() => {}
             Ok(()) = findings.changed() => {}
             Ok(()) = suspects.changed() => {}
-            Ok(()) = leaving.changed() => {}
+            Ok(()) = is_leaving.changed() => {}
         }
     }
 }
@@ -110,45 +110,30 @@ async fn write(
     let held = match registration {
         Some(held) => held,
         None => {
-            let lease = store.grant(LEASE).await?;
-            let renew_at = next_renewal();
+            let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
             registration.insert(Registration {
                 lease,
-                renew_at,
+                renew_at: next_renewal(),
                 renewed: false,
-                member: None,
-                report: None,
-                suspects: None,
+                written,
             })
         }
     };
 
-    // The report is there from the start, so that `status` can say why a node has not joined.
-    let member = (!report.joining).then(|| serde_json::to_string(&report.member)).transpose()?;
-    let writes = [
-        (Section::Reports, &mut held.report, Some(serde_json::to_string(report)?)),
-        (Section::Members, &mut held.member, member),
-    ];
-    for (section, stored, wanted) in writes {
-        if let Some(value) = wanted.filter(|wanted| stored.as_ref() != Some(wanted)) {
-            *stored = None;
+    // The report is there from the start, so that `status` can say why a node has not joined. A
+    // frontend that has never had a suspect writes no key, for every other one to hear of.
+    let has_had_suspects = !suspects.is_empty() || held.written.contains_key(&Section::Suspects);
+    for (section, is_due, value) in [
+        (Section::Reports, true, serde_json::to_string(report)?),
+        (Section::Members, !report.joining, serde_json::to_string(&report.member)?),
+        (Section::Suspects, has_had_suspects, serde_json::to_string(suspects)?),
+    ] {
+        if is_due && held.written.get(&section) != Some(&value) {
+            // A write that fails may still have happened.
+            held.written.insert(section, String::new());
             store.put(section, &report.member.key(), &value, held.lease).await?;
-            *stored = Some(value);
+            held.written.insert(section, value);
         }
-    }
-
-    // A frontend that has never had a suspect writes no key, for every other one to hear of.
-    let value = serde_json::to_string(suspects)?;
-    if held.suspects.as_ref().map_or(!suspects.is_empty(), |stored| *stored != value) {
-        // Roles that were set up for release 0.1 forbid this, which must not cost us our place.
-        let put = store.put(Section::Suspects, &report.member.key(), &value, held.lease).await;
-        if let (Err(error), None) = (&put, &held.suspects) {
-            tracing::warn!(
-                "cannot warn other frontends of a harmful input: {error:#}; with etcd's roles, let \
-                 frontends write `suspects/`, as docs/security.md shows"
-            );
-        }
-        held.suspects = Some(put.map_or(String::new(), |()| value));
     }
     Ok(held.renew_at)
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use crate::store::Change;
+use crate::store::Entries;
 use crate::{Kind, Member};
 
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -20,28 +20,18 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn apply(&mut self, change: Change, now: Instant) {
-        match change {
-            Change::Snapshot(entries) => {
-                for (_, expired) in self.known.values_mut() {
-                    expired.get_or_insert(now);
-                }
-                entries.into_iter().for_each(|(key, json)| self.apply(Change::Put(key, json), now));
-            }
-            Change::Put(key, json) => match serde_json::from_str::<Member>(&json) {
-                Ok(member) if member.leaving => drop(self.known.remove(&key)),
-                Ok(member) => drop(self.known.insert(key, (member, None))),
+    /// `entries` are all that the store has now.
+    pub fn update(&mut self, entries: &Entries, now: Instant) {
+        for (_, expired) in self.known.values_mut() {
+            expired.get_or_insert(now);
+        }
+        for (key, json) in entries {
+            match serde_json::from_str::<Member>(json) {
+                Ok(member) if member.leaving => _ = self.known.remove(key),
+                Ok(member) => _ = self.known.insert(key.clone(), (member, None)),
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
-            },
-            Change::Delete(key) => {
-                if let Some((_, expired)) = self.known.get_mut(&key) {
-                    expired.get_or_insert(now);
-                }
             }
         }
-    }
-
-    pub fn forget_the_long_gone(&mut self, now: Instant) {
         for kind in [Kind::Server, Kind::Frontend] {
             let (registered, known) = (self.registered(kind).count(), self.members(kind).count());
             let grace = match registered {
@@ -84,59 +74,57 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::Entries;
-
-    fn put(member: &Member) -> Change {
-        Change::Put(member.key(), serde_json::to_string(member).unwrap())
-    }
 
     fn server(i: usize) -> Member {
         Member::server(&format!("s{i}"), &format!("host:{i}"), "rack")
     }
 
-    fn ten_servers() -> (Roster, Instant) {
-        let (mut roster, now) = (Roster::default(), Instant::now());
-        (0..10).for_each(|i| roster.apply(put(&server(i)), now));
-        (roster, now)
+    /// How many servers there are to route to, once the store has been seen to hold these.
+    fn count(
+        roster: &mut Roster,
+        stored: impl IntoIterator<Item = Member>,
+        time: Instant,
+    ) -> usize {
+        let entry = |member: Member| (member.key(), serde_json::to_string(&member).unwrap());
+        roster.update(&stored.into_iter().map(entry).collect(), time);
+        roster.servers().len()
     }
 
-    fn count_at(roster: &mut Roster, time: Instant) -> usize {
-        roster.forget_the_long_gone(time);
-        roster.servers().len()
+    fn ten_servers() -> (Roster, Instant) {
+        let (mut roster, now) = (Roster::default(), Instant::now());
+        count(&mut roster, (0..10).map(server), now);
+        (roster, now)
     }
 
     #[test]
     fn a_clean_leave_is_immediate_and_an_expiry_is_not() {
         let (mut roster, now) = ten_servers();
-        roster.apply(put(&Member { leaving: true, ..server(0) }), now);
-        roster.apply(Change::Delete(server(1).key()), now);
-        assert_eq!(count_at(&mut roster, now), 9);
-        assert_eq!(count_at(&mut roster, now + FORGET_AFTER), 8);
+        let stored = || (2..10).map(server).chain([Member { leaving: true, ..server(0) }]);
+        assert_eq!(count(&mut roster, stored(), now), 9);
+        assert_eq!(count(&mut roster, stored(), now + FORGET_AFTER), 8);
     }
 
     #[test]
     fn mass_expiry_does_not_empty_the_fleet() {
         let (mut roster, now) = ten_servers();
-        roster.apply(Change::Snapshot(Entries::new()), now);
-        assert_eq!(count_at(&mut roster, now + 2 * FORGET_AFTER), 10);
-        roster.apply(put(&server(0)), now);
-        assert_eq!(count_at(&mut roster, now + 3 * FORGET_AFTER), 10);
-        assert_eq!(count_at(&mut roster, now + FORGET_MANY_AFTER), 1);
+        count(&mut roster, [], now);
+        assert_eq!(count(&mut roster, [], now + 2 * FORGET_AFTER), 10);
+        assert_eq!(count(&mut roster, [server(0)], now + 3 * FORGET_AFTER), 10);
+        assert_eq!(count(&mut roster, [server(0)], now + FORGET_MANY_AFTER), 1);
     }
 
     #[test]
     fn the_last_servers_are_never_forgotten() {
         let (mut roster, now) = ten_servers();
-        (0..10).for_each(|i| roster.apply(Change::Delete(server(i).key()), now));
-        assert_eq!(count_at(&mut roster, now + 10 * FORGET_MANY_AFTER), 10);
+        count(&mut roster, [], now);
+        assert_eq!(count(&mut roster, [], now + 10 * FORGET_MANY_AFTER), 10);
     }
 
     #[test]
     fn a_new_server_replaces_the_expired_one_at_its_address() {
         let (mut roster, now) = ten_servers();
-        roster.apply(Change::Delete(server(0).key()), now);
-        roster.apply(put(&Member::server("heir", "host:0", "elsewhere")), now);
-        assert_eq!(count_at(&mut roster, now), 10);
+        let heir = Member::server("heir", "host:0", "elsewhere");
+        assert_eq!(count(&mut roster, (1..10).map(server).chain([heir]), now), 10);
         assert!(!roster.servers().contains(&server(0)));
     }
 }

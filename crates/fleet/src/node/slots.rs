@@ -1,11 +1,8 @@
 //! The versions that a node has loaded, or is loading.
 
 use std::collections::BTreeMap;
-use std::future::pending;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tailcut_bundle::Bundle;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -64,17 +61,5 @@ impl Slots {
     /// Each digest, and how its latest try ended.
     pub fn attempts(&self) -> impl Iterator<Item = (&String, Attempt)> {
         self.0.iter().map(|(digest, slot)| (digest, slot.attempts.borrow().clone()))
-    }
-
-    /// Waits until some try ends.
-    pub async fn changed(&mut self) {
-        let mut changes: FuturesUnordered<_> =
-            self.0.values_mut().map(|slot| slot.attempts.changed()).collect();
-        while let Some(changed) = changes.next().await {
-            if changed.is_ok() {
-                return;
-            }
-        }
-        pending().await
     }
 }

@@ -87,7 +87,7 @@ impl ModelStatus {
         let loaded_on = live.map(|(name, version)| {
             let holders = servers.clone().filter(|node| {
                 node.loaded.contains(&version.digest)
-                    && !node.withdrawn.contains_key(&version.digest)
+                    && !node.findings.withdrawn.contains_key(&version.digest)
             });
             (name.clone(), holders.count())
         });

@@ -56,7 +56,7 @@ pub fn below_floor(model: &Model, nodes: &[Report]) -> impl Iterator<Item = Stri
     live.filter(|(_, version)| version.group_size > 1).filter_map(move |(name, version)| {
         let key = format!("{}/{name}", model.name);
         let why = version.exact_only.clone().or_else(|| {
-            let names = names(nodes.iter().filter(|node| node.withheld.contains(&key)))?;
+            let names = names(nodes.iter().filter(|node| node.findings.withheld.contains(&key)))?;
             Some(format!(
                 "its agreement is below the floor on {names}; if the photos have changed for good, \
                  run `tailcut train` on recent ones"
@@ -104,8 +104,8 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
 
 /// A frontend that is cut off from the store cannot report, but its servers can.
 pub fn strays(nodes: &[Report]) -> Option<String> {
-    let digest = nodes.iter().find_map(|node| node.strays.first())?;
-    let names = names(nodes.iter().filter(|node| node.strays.contains(digest)))?;
+    let digest = nodes.iter().find_map(|node| node.findings.strays.first())?;
+    let names = names(nodes.iter().filter(|node| node.findings.strays.contains(digest)))?;
     Some(format!(
         "a frontend has not caught up with the store, and is likely cut off from it: it still \
          sends {names} queries for the bundle {digest:.12}, which no longer serves"
@@ -113,20 +113,20 @@ pub fn strays(nodes: &[Report]) -> Option<String> {
 }
 
 pub fn withdrawn(nodes: &[Report]) -> Option<String> {
-    let mut withdrawn = nodes.iter().filter(|node| !node.withdrawn.is_empty());
+    let mut withdrawn = nodes.iter().filter(|node| !node.findings.withdrawn.is_empty());
     let (names, first) = (names(withdrawn.clone())?, withdrawn.next()?);
-    let why = first.withdrawn.values().next()?;
+    let why = first.findings.withdrawn.values().next()?;
     Some(format!("out of service: {names}; {} says: {why}", first.member.name))
 }
 
 pub fn was_wrong(nodes: &[Report]) -> Option<String> {
-    let mut wrong = nodes.iter().filter(|node| node.was_wrong.is_some());
+    let mut wrong = nodes.iter().filter(|node| node.findings.was_wrong.is_some());
     let (names, first) = (names(wrong.clone())?, wrong.next()?);
     Some(format!(
         "found wrong by their own checks, and may have given wrong answers: {names}; check their \
          hardware and backends, and restart them to clear this; {} says of {}",
         first.member.name,
-        first.was_wrong.as_ref()?
+        first.findings.was_wrong.as_ref()?
     ))
 }
 

@@ -9,17 +9,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use async_trait::async_trait;
 use etcd_client::{
-    Client, Compare, CompareOp, Error, EventType, GetOptions, KeyValue, PutOptions, Txn, TxnOp,
-    WatchOptions,
+    Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions,
+    Identity, KeyValue, PutOptions, TlsOptions, Txn, TxnOp, WatchOptions,
 };
-use tokio::sync::{Mutex, mpsc, watch};
+use tailcut_secure::{Pems, Reloading};
+use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
-use super::credentials::Login;
-use super::{Change, Credentials, Entries, Lease, Section, Store, WATCH_BUFFER};
+use super::{Credentials, Entries, Lease, Section, Store, View};
 use crate::backoff::Backoff;
 
+/// The etcd user whose password is the admin token. Without the token, the user is the common name
+/// of the certificate.
+const ADMIN_USER: &str = "tailcut-admin";
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A section of ten thousand nodes is over gRPC's default of 4 MB.
 const LARGEST_REPLY: usize = 64 << 20;
@@ -30,7 +33,9 @@ pub struct Etcd(Arc<Shared>);
 struct Shared {
     endpoints: Vec<String>,
     cluster: String,
-    login: Login,
+    /// A bad file is an error at the start. Later, the last good ones stay in use.
+    pems: Option<Reloading<Pems>>,
+    admin_token: Option<String>,
     /// Counts moves from member to member. Watches follow it, which is how they leave a member
     /// that went silent without closing the connection.
     turn: watch::Sender<usize>,
@@ -42,7 +47,8 @@ impl Etcd {
         Ok(Self(Arc::new(Shared {
             endpoints: endpoints.to_vec(),
             cluster: cluster.to_owned(),
-            login: credentials.login()?,
+            pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
+            admin_token: credentials.admin_token.clone(),
             turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
             client: Mutex::default(),
         })))
@@ -57,11 +63,19 @@ impl Etcd {
         if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
             return Ok(client.clone());
         }
-        let options = (self.0.login.connect_options())
+        let mut options = ConnectOptions::new()
             .with_connect_timeout(CALL_TIMEOUT)
             .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT)
             // Otherwise a member cut off from its peers keeps a watch open and never feeds it.
             .with_require_leader(true);
+        if let Some(pems) = self.0.pems.as_ref().map(Reloading::get) {
+            let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&pems.authority));
+            options =
+                options.with_tls(tls.identity(Identity::from_pem(&pems.certificate, &pems.key)));
+        }
+        if let Some(token) = &self.0.admin_token {
+            options = options.with_user(ADMIN_USER, token).with_auto_token_refresh(true);
+        }
         let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
         let client = Client::connect([endpoint], Some(options)).await?;
         Ok(cached.insert((turn, client)).1.clone())
@@ -126,12 +140,12 @@ impl Etcd {
         Ok((entries, reply.header().context("no header")?.revision()))
     }
 
-    /// Sends everything under `prefix` and then its changes, until the connection fails or the
+    /// Reads everything under `prefix` and then follows it, until the connection fails or the
     /// node moves to another member.
     ///
     /// A watch is never resumed from its last revision. After a wipe or a restore etcd gives the
     /// same revisions to another history, and nothing in its replies says so.
-    async fn follow(&self, prefix: &str, changes: &mpsc::Sender<Change>) -> Result<()> {
+    async fn follow(&self, prefix: &str, view: &watch::Sender<View>) -> Result<()> {
         let mut turns = self.0.turn.subscribe();
         // The watch comes first: if the snapshot is then of another etcd, the watch has broken.
         let mut stream = self
@@ -149,7 +163,7 @@ impl Etcd {
             .context("etcd refused the watch")?;
         turns.mark_unchanged();
         let (entries, revision) = self.snapshot(prefix).await?;
-        changes.send(Change::Snapshot(entries)).await?;
+        view.send(View::read(entries))?;
         loop {
             let reply = tokio::select! {
                 reply = stream.message() => reply?.filter(|reply| !reply.canceled()),
@@ -158,12 +172,11 @@ impl Etcd {
             for event in reply.context("etcd ended the watch")?.events() {
                 let pair = event.kv().context("an event without a key")?;
                 let (key, value) = entry(prefix, pair);
-                let change = match event.event_type() {
-                    EventType::Put => Change::Put(key, value),
-                    EventType::Delete => Change::Delete(key),
-                };
                 if pair.mod_revision() > revision {
-                    changes.send(change).await?;
+                    view.send_modify(|view| match event.event_type() {
+                        EventType::Put => _ = view.entries.insert(key, value),
+                        EventType::Delete => _ = view.entries.remove(&key),
+                    });
                 }
             }
         }
@@ -241,15 +254,15 @@ impl Store for Etcd {
         .await
     }
 
-    fn watch(&self, section: Section) -> mpsc::Receiver<Change> {
-        let (changes, receiver) = mpsc::channel(WATCH_BUFFER);
+    fn watch(&self, section: Section) -> watch::Receiver<View> {
+        let (view, receiver) = watch::channel(View::default());
         let (etcd, prefix) = (self.clone(), self.prefix(section));
         tokio::spawn(async move {
             let mut backoff = Backoff::default();
             loop {
                 let ended = tokio::select! {
-                    ended = etcd.follow(&prefix, &changes) => ended,
-                    () = changes.closed() => return,
+                    ended = etcd.follow(&prefix, &view) => ended,
+                    () = view.closed() => return,
                 };
                 if let Err(error) = ended {
                     tracing::debug!("watching {prefix} again: {error:#}");

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use tokio::sync::mpsc;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Change, Entries, Lease, Section, Store, WATCH_BUFFER};
+use super::{Entries, Lease, Section, Store, View};
 use crate::files::{create_dir_durably, replace_file};
 
 /// Watches poll, because Linux allows a user only 128 inotify instances by default.
@@ -153,19 +153,18 @@ impl Folder {
         Ok(true)
     }
 
-    async fn follow(self, section: Section, changes: mpsc::Sender<Change>) {
+    async fn follow(self, section: Section, view: watch::Sender<View>) {
         let dir = self.dir.join(section.name());
-        let (mut sent, mut scanned, mut due) = (None, None, SystemTime::now());
-        while !changes.is_closed() {
+        let (mut scanned, mut due) = (None, SystemTime::now());
+        while !view.is_closed() {
             let now = SystemTime::now();
             let modified = fs::metadata(&dir).and_then(|dir| dir.modified()).ok();
             let stale = modified != scanned || due <= now;
             if stale && let Ok((entries, next_expiry)) = self.scan(section) {
                 scanned = modified.filter(|&modified| modified + CLOCK_GRAIN < now);
                 due = next_expiry.unwrap_or(now + RESCAN);
-                if sent.as_ref() != Some(&entries) {
-                    sent = Some(entries.clone());
-                    let _ = changes.send(Change::Snapshot(entries)).await;
+                if view.borrow().read_at.is_none() || view.borrow().entries != entries {
+                    view.send_replace(View::read(entries));
                 }
             }
             // Scanning a large fleet that keeps changing takes a twentieth of a core at most.
@@ -232,9 +231,9 @@ impl Store for Folder {
         Ok(true)
     }
 
-    fn watch(&self, section: Section) -> mpsc::Receiver<Change> {
-        let (changes, receiver) = mpsc::channel(WATCH_BUFFER);
-        tokio::spawn(self.clone().follow(section, changes));
+    fn watch(&self, section: Section) -> watch::Receiver<View> {
+        let (view, receiver) = watch::channel(View::default());
+        tokio::spawn(self.clone().follow(section, view));
         receiver
     }
 }

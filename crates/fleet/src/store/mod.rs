@@ -7,11 +7,11 @@ mod folder;
 mod local_etcd;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use async_trait::async_trait;
-use tokio::sync::mpsc;
+use tokio::sync::watch;
 
 pub use address::{Address, StoreArgs};
 pub use credentials::Credentials;
@@ -51,21 +51,17 @@ impl Section {
 /// A section's keys and their values.
 pub type Entries = BTreeMap<String, String>;
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum Change {
-    /// Everything in the section. It comes first, and again whenever changes may have been missed.
-    Snapshot(Entries),
-    Put(String, String),
-    Delete(String),
+/// A section, as its watch knows it.
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    pub entries: Entries,
+    /// When it was last read whole: at first, and again whenever changes may have been missed.
+    pub read_at: Option<Instant>,
 }
 
-impl Change {
-    pub fn apply_to(self, entries: &mut Entries) {
-        match self {
-            Self::Snapshot(all) => *entries = all,
-            Self::Put(key, value) => drop(entries.insert(key, value)),
-            Self::Delete(key) => drop(entries.remove(&key)),
-        }
+impl View {
+    fn read(entries: Entries) -> Self {
+        Self { entries, read_at: Some(Instant::now()) }
     }
 }
 
@@ -99,9 +95,7 @@ pub trait Store: Send + Sync {
     /// False if the lease has expired: its holder must get a new one and write its keys again.
     async fn renew(&self, lease: Lease) -> Result<bool>;
 
-    /// Follows a section through any outage, until the receiver is dropped.
-    fn watch(&self, section: Section) -> mpsc::Receiver<Change>;
+    /// Follows a section through any outage, until the receiver is dropped. Its first change is the
+    /// first reading.
+    fn watch(&self, section: Section) -> watch::Receiver<View>;
 }
-
-/// How far a watch may run ahead of its reader.
-const WATCH_BUFFER: usize = 256;

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use tailcut_fleet::Status;
 use tailcut_fleet::store::Section::Models;
 use tailcut_fleet::store::{Address, Entries, LocalEtcd};
+use tokio::runtime::Builder;
 
 use crate::harness::{Harness, demo, until};
 use crate::store::Mirror;
@@ -32,12 +33,15 @@ async fn a_watch_catches_up_when_what_it_missed_was_compacted() {
     let mut fleet = Harness::etcd().await;
     let local = &fleet.etcd.as_ref().unwrap().local;
     let (watched, other) = (local.endpoint(0), local.endpoint(1));
-    let mut mirror =
-        Mirror(Address::etcd(vec![watched]).open().unwrap().watch(Models), Entries::new());
+    let watcher = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let watch = watcher.spawn(async { Address::etcd(vec![watched]).open().unwrap().watch(Models) });
+    let mut mirror = Mirror(watch.await.unwrap(), Entries::new());
     write(&fleet, "before").await;
     mirror.shows("before", Some("yes")).await;
 
-    // A full buffer holds the watch still, so that it cannot follow the member as it catches up.
+    // The watch's thread is held still, so that it cannot follow the member as it catches up.
+    let (hold, released) = std::sync::mpsc::channel::<()>();
+    watcher.spawn(async move { released.recv() });
     for filler in 0..300 {
         write(&fleet, &format!("filler-{filler}")).await;
     }
@@ -52,10 +56,12 @@ async fn a_watch_catches_up_when_what_it_missed_was_compacted() {
     let returned = returned.open().unwrap();
     until("the member is back", async || returned.list(Models).await.is_ok()).await;
 
+    drop(hold);
     mirror.shows("missed", Some("yes")).await;
     mirror.shows("before", None).await;
     write(&fleet, "after").await;
     mirror.shows("after", Some("yes")).await;
+    watcher.shutdown_background();
 }
 
 #[tokio::test]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailcut_fleet::store::Section::{Members, Models};
-use tailcut_fleet::store::{Change, Entries};
-use tokio::sync::mpsc::Receiver;
+use tailcut_fleet::store::{Entries, View};
+use tokio::sync::watch::Receiver;
 
 use crate::harness::{Harness, PATIENCE, until};
 
@@ -16,13 +16,14 @@ on_both_stores!(
 );
 
 /// A watch, and the section as it has told it so far.
-pub struct Mirror(pub Receiver<Change>, pub Entries);
+pub struct Mirror(pub Receiver<View>, pub Entries);
 
 impl Mirror {
     pub async fn shows(&mut self, key: &str, value: Option<&str>) {
         let follow = async {
             while self.1.get(key).map(String::as_str) != value {
-                self.0.recv().await.unwrap().apply_to(&mut self.1);
+                self.0.changed().await.unwrap();
+                self.1 = self.0.borrow_and_update().entries.clone();
             }
         };
         let shown = tokio::time::timeout(PATIENCE, follow).await;

@@ -1,6 +1,5 @@
 //! The few calls of the Open Inference Protocol that we make, over HTTP.
 
-use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,8 +13,7 @@ use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
-use super::answer::Wanted;
-use super::tensors::{self, Encoding, Tensor};
+use super::tensors::Job;
 use crate::probes::Wrong;
 
 /// Says where the JSON ends and the binary tensors begin.
@@ -51,13 +49,7 @@ impl Unreachable {
 
 #[derive(Debug, thiserror::Error)]
 #[error("it answered {0}: {1:.300}")]
-pub struct Status(StatusCode, String);
-
-impl Status {
-    pub fn code(&self) -> u16 {
-        self.0.as_u16()
-    }
-}
+pub struct Status(pub StatusCode, pub String);
 
 /// A model, as the backend knows it.
 pub struct Name {
@@ -116,33 +108,25 @@ impl Client {
         Ok(Self {
             url: url.trim_end_matches('/').into(),
             agent: config.build().into(),
-            next_id: RandomState::new().hash_one(url).into(),
+            next_id: AtomicU64::new(rand::random()),
         })
     }
 
-    /// The cheapest encoding that the backend offers.
-    pub fn encoding(&self) -> Result<Encoding> {
+    pub fn takes_binary(&self) -> Result<bool> {
         let (metadata, _) = self.read(self.agent.get(format!("{}/v2", self.url)).call())?;
         let mut extensions = metadata["extensions"].as_array().into_iter().flatten();
-        let binary = extensions.any(|extension| extension == "binary_tensor_data");
-        Ok(if binary { Encoding::Binary } else { Encoding::Json })
+        Ok(extensions.any(|extension| extension == "binary_tensor_data"))
     }
 
-    pub fn infer(
-        &self,
-        name: &Name,
-        inputs: &[Tensor],
-        wanted: &Wanted,
-        encoding: Encoding,
-    ) -> Result<Output> {
+    pub fn infer(&self, name: &Name, job: &Job) -> Result<Output> {
         let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
-        let (body, json_length) = tensors::request(&id, inputs, wanted, encoding);
+        let (json, binary) = job.request(&id)?;
         let request = self.agent.post(format!("{}/v2/models/{name}/infer", self.url));
-        let request = match encoding {
-            Encoding::Binary => request.header(JSON_LENGTH, json_length),
-            Encoding::Json => request.content_type("application/json"),
+        let request = match job.is_binary {
+            true => request.header(JSON_LENGTH, json.len()),
+            false => request.content_type("application/json"),
         };
-        let (answer, binary) = self.read(request.send(&body))?;
+        let (answer, binary) = self.read(request.send([json.into_bytes(), binary].concat()))?;
         // It may be another request's answer, and so another tenant's.
         let how = || {
             format!("it answered the request with the id \"{id}\" under the id {}", answer["id"])
@@ -154,7 +138,7 @@ impl Client {
             answer["model_version"],
             answer["model_name"]
         );
-        wanted.read(answer, &binary)
+        job.read(answer, &binary)
     }
 
     pub fn is_ready(&self, name: &Name) -> bool {

@@ -4,13 +4,11 @@
 //! bundle is offered to frontends only while the backend answers its `probes` as the bundle's own
 //! files do. docs/backends.md says what that proves, and what it does not.
 
-mod answer;
 mod client;
 mod remote;
 mod tensors;
 
 use std::fs;
-use std::path::PathBuf;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -19,38 +17,12 @@ use serde_json::{Map, Value};
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::Role;
 
-use crate::model::Engine;
+use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes;
-use crate::settings::Settings;
+use crate::settings::{BackendArgs, Settings};
 use client::{Client, Name, Unreachable};
 use remote::Remote;
-
-#[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Backend (see docs/backends.md)")]
-pub struct BackendArgs {
-    /// Pass inference to this Open Inference Protocol server, as in `http://127.0.0.1:8000`.
-    #[arg(long, value_name = "URL")]
-    pub(crate) backend: Option<String>,
-    /// The backend's name for a bundle's model, with `/versions/V` if it has versions. `{model}`,
-    /// `{version}` and `{digest}` are filled in from the bundle.
-    #[arg(long, value_name = "NAME", default_value = "{model}-{digest}")]
-    backend_model: String,
-    /// The same for its parity model.
-    #[arg(long, value_name = "NAME", default_value = "{model}-{digest}-parity")]
-    backend_parity: String,
-    /// Send each bundle's models to the backend, and unload them when they retire. It must be a
-    /// Triton with `--model-control-mode=explicit`.
-    #[arg(long)]
-    backend_upload: bool,
-    /// Triton model configuration for the uploaded models, as JSON: instances, batching and so on.
-    #[arg(long, value_name = "FILE")]
-    backend_config: Option<PathBuf>,
-    /// The backend never runs two requests as one batch. Without this, a model whose rows could
-    /// affect each other is given one request at a time.
-    #[arg(long)]
-    backend_never_batches: bool,
-}
 
 pub struct Backend {
     args: BackendArgs,

@@ -12,10 +12,9 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::answer::Wanted;
 use super::client::{Name, Status, Unreachable};
-use super::tensors::{self, Encoding};
-use crate::model::Engine;
+use super::tensors::Job;
+use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{Probe, Wrong};
 
@@ -91,12 +90,8 @@ impl Remote {
         let turn = alone.as_ref().map(|alone| alone.lock().unwrap());
         ensure!(turn.as_ref().is_none_or(|last_lost| **last_lost <= arrived), NotSent);
 
-        let encoding = if self.binary.load(SeqCst) { Encoding::Binary } else { Encoding::Json };
-        let spec = &self.bundle.manifest().input;
-        let input = if role.is_parity() { input.into() } else { spec.tensor(input) };
-        let inputs = tensors::of_job(&self.bundle, role, &input)?;
-        let output =
-            self.backend.client.infer(name, &inputs, &Wanted::by(&self.bundle, role), encoding);
+        let job = Job { bundle: &self.bundle, role, input, is_binary: self.binary.load(SeqCst) };
+        let output = self.backend.client.infer(name, &job);
         if let (Some(mut last_lost), Err(error)) = (turn, &output)
             && error.is::<Unreachable>()
         {
@@ -104,11 +99,6 @@ impl Remote {
         }
 
         let output = output?;
-        let (found, expected) = (output.len(), self.bundle.output_values(role));
-        ensure!(
-            found == expected,
-            "it gave {found} scores, and the bundle's file gives {expected}"
-        );
         ensure!(
             self.bundle.is_plausible(role, &output),
             "an output is NaN or infinite, or does not fill its shape"
@@ -122,12 +112,15 @@ impl Remote {
 }
 
 impl Engine for Remote {
-    fn run(&self, _: usize, role: Role, inputs: &[&[u8]]) -> Result<Vec<Output>, DropReason> {
-        let outputs: Result<_> = inputs.iter().map(|input| self.infer(role, input)).collect();
-        outputs.map_err(|error| {
+    fn run(&self, _: usize, role: Role, input: &[u8]) -> Result<Output, DropReason> {
+        self.infer(role, input).map_err(|error| {
             tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
             drop_reason(&error)
         })
+    }
+
+    fn is_inline(&self) -> bool {
+        false
     }
 
     fn probes(&self) -> &[Probe] {
@@ -138,9 +131,8 @@ impl Engine for Remote {
     fn check(&self, probes: &[&Probe]) -> Result<()> {
         let client = &self.backend.client;
         if !self.is_known.swap(false, SeqCst) {
-            let encoding =
-                with_tries(|| client.encoding()).context("cannot read the backend's metadata")?;
-            self.binary.store(encoding == Encoding::Binary, SeqCst);
+            let binary = with_tries(|| client.takes_binary());
+            self.binary.store(binary.context("cannot read the backend's metadata")?, SeqCst);
             self.upload(|name| !client.is_ready(name))?;
         }
         for probes in probes.chunks(self.backend.lanes.into()) {
@@ -186,7 +178,7 @@ fn drop_reason(error: &Error) -> DropReason {
     if let Some(unreachable) = error.downcast_ref::<Unreachable>() {
         return if unreachable.was_sent() { DropReason::Lost } else { DropReason::NotServing };
     }
-    match error.downcast_ref().map(Status::code) {
+    match error.downcast_ref().map(|Status(code, ..)| code.as_u16()) {
         Some(429) => DropReason::Busy,
         // That is all that a gateway can say, when the input has killed the worker behind it.
         Some(502..=504) => DropReason::Lost,

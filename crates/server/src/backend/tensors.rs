@@ -1,80 +1,114 @@
-//! A job as the protocol's tensors.
+//! A job as the body of a request, and the tensors of the answer as its output.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tailcut_bundle::{Bundle, Datatype};
+use tailcut_bundle::others::{self, Element, Tensor, TensorSpec};
+use tailcut_bundle::{Bundle, Datatype, InputTensor, Output, floats};
 use tailcut_core::Role;
 
-use super::answer::Wanted;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Encoding {
-    /// Triton's binary tensor extension.
-    Binary,
-    Json,
+pub struct Job<'a> {
+    pub bundle: &'a Bundle,
+    pub role: Role,
+    pub input: &'a [u8],
+    /// Whether to use Triton's binary tensor extension.
+    pub is_binary: bool,
 }
 
-/// One row.
-pub struct Tensor<'a> {
-    name: &'a str,
-    datatype: Datatype,
+#[derive(Deserialize)]
+struct Described {
+    name: String,
+    datatype: Element,
+    #[serde(default)]
     shape: Vec<usize>,
-    data: &'a [u8],
+    data: Option<Value>,
+    #[serde(default)]
+    parameters: Value,
 }
 
-impl<'a> Tensor<'a> {
-    fn new(name: &'a str, datatype: Datatype, row: &[usize], data: &'a [u8]) -> Self {
-        Self { name, datatype, shape: [&[1], row].concat(), data }
+impl Job<'_> {
+    fn scores(&self) -> Option<&str> {
+        (self.bundle.output_values(self.role) > 0).then(|| self.bundle.output_name(self.role))
     }
 
-    fn describe(&self, encoding: Encoding) -> Value {
-        let Self { name, datatype, shape, data } = self;
-        let mut tensor = json!({ "name": name, "datatype": datatype.name(), "shape": shape });
-        match (encoding, datatype) {
-            (Encoding::Binary, _) => tensor["parameters"] = json!({"binary_data_size": data.len()}),
-            (Encoding::Json, Datatype::Uint8) => tensor["data"] = json!(data),
-            (Encoding::Json, Datatype::Fp32) => tensor["data"] = json!(floats(data)),
+    /// The JSON of a request, and the bytes that follow it.
+    pub fn request(&self, id: &str) -> Result<(String, Vec<u8>)> {
+        let (mut inputs, mut binary) = (Vec::new(), Vec::new());
+        for InputTensor { name, datatype, shape, data } in
+            self.bundle.tensors(self.role, self.input)?
+        {
+            let mut tensor = json!({ "name": name, "datatype": datatype, "shape": shape });
+            match datatype {
+                _ if self.is_binary => {
+                    tensor["parameters"] = json!({ "binary_data_size": data.len() });
+                    binary.extend_from_slice(&data);
+                }
+                Datatype::Uint8 => tensor["data"] = json!(data),
+                Datatype::Fp32 => tensor["data"] = floats(&data).collect(),
+            }
+            inputs.push(tensor);
         }
-        tensor
+        let others = self.bundle.other_outputs(self.role).iter().map(|spec| &*spec.name);
+        let output =
+            |name| json!({ "name": name, "parameters": { "binary_data": self.is_binary } });
+        let outputs = Vec::from_iter(self.scores().into_iter().chain(others).map(output));
+        Ok((json!({ "id": id, "inputs": inputs, "outputs": outputs }).to_string(), binary))
+    }
+
+    /// `binary` is what followed the JSON. The outputs may come in any order.
+    pub fn read(&self, mut answer: Value, mut binary: &[u8]) -> Result<Output> {
+        let described: Vec<Described> = serde_json::from_value(answer["outputs"].take())
+            .context("its answer does not describe its outputs")?;
+        let tensors = described.iter().map(|output| output.tensor(&mut binary));
+        let tensors = tensors.collect::<Result<Vec<_>>>()?;
+        let find = |name: &str, datatype| {
+            let place = described.iter().position(|it| it.name == name && it.datatype == datatype);
+            place
+                .map(|place| &tensors[place])
+                .with_context(|| format!("its answer has no {datatype} tensor named `{name}`"))
+        };
+        let scores = self.scores().map(|name| find(name, Element::Fp32)).transpose()?;
+        let scores = scores.iter().flat_map(|tensor| floats(&tensor.data)).collect();
+        let other = |spec: &TensorSpec| Ok(as_declared(spec, find(&spec.name, spec.datatype)?));
+        let others = self.bundle.other_outputs(self.role).iter().map(other);
+        self.bundle.output(self.role, scores, &others.collect::<Result<Vec<_>>>()?)
     }
 }
 
-pub fn of_job<'a>(bundle: &'a Bundle, role: Role, input: &'a [u8]) -> Result<Vec<Tensor<'a>>> {
-    ensure!(input.len() == bundle.input_bytes(role), "its input has the wrong length");
-    let spec = &bundle.manifest().input;
-    Ok(match role {
-        Role::Model => vec![Tensor::new(&spec.name, spec.datatype, &spec.shape, input)],
-        Role::Parity(size) => {
-            let mut rest = input;
-            let tensors = bundle.parity_inputs(size).iter().map(|tensor| {
-                let data = rest.split_off(..tensor.bytes()).expect("the length was checked");
-                Tensor::new(tensor.name, Datatype::Uint8, &tensor.shape, data)
-            });
-            tensors.collect()
-        }
-    })
+/// MLServer gives a list of numbers a second dimension, which the model's own output does not have.
+fn as_declared<'a>(spec: &TensorSpec, tensor: &'a Tensor<Vec<u8>>) -> Tensor<&'a [u8]> {
+    let has_one_more = tensor.shape.len() == spec.shape.len() + 1 && !spec.shape.is_empty();
+    let shape = tensor.shape.strip_suffix(&[1]).filter(|_| has_one_more).unwrap_or(&tensor.shape);
+    Tensor { shape: shape.to_vec(), data: &tensor.data }
 }
 
-/// The body of a request, and the length of the JSON that it starts with.
-pub fn request(
-    id: &str,
-    inputs: &[Tensor],
-    wanted: &Wanted,
-    encoding: Encoding,
-) -> (Vec<u8>, usize) {
-    let binary = encoding == Encoding::Binary;
-    let described: Vec<_> = inputs.iter().map(|input| input.describe(encoding)).collect();
-    let output = |name| json!({ "name": name, "parameters": { "binary_data": binary } });
-    let outputs: Vec<_> = wanted.names().map(output).collect();
-    let mut body =
-        json!({ "id": id, "inputs": described, "outputs": outputs }).to_string().into_bytes();
-    let json_length = body.len();
-    if binary {
-        inputs.iter().for_each(|input| body.extend_from_slice(input.data));
+impl Described {
+    fn tensor(&self, binary: &mut &[u8]) -> Result<Tensor<Vec<u8>>> {
+        let mut data = Vec::new();
+        let filled = match &self.data {
+            Some(values) => put(&mut data, self.datatype, values),
+            None => {
+                let size = self.parameters["binary_data_size"].as_u64();
+                let raw = binary.split_off(..size.map_or(binary.len(), |size| size as usize));
+                raw.map(|raw| data.extend_from_slice(raw))
+            }
+        };
+        filled
+            .with_context(|| format!("its `{}` is not all {} values", self.name, self.datatype))?;
+        Ok(Tensor { shape: self.shape.clone(), data })
     }
-    (body, json_length)
 }
 
-fn floats(bytes: &[u8]) -> Vec<f32> {
-    bytes.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
+/// Appends JSON values, flat or nested, in the raw layout.
+fn put(data: &mut Vec<u8>, datatype: Element, value: &Value) -> Option<()> {
+    match (value, datatype) {
+        (Value::Array(items), _) => return items.iter().try_for_each(|it| put(data, datatype, it)),
+        // JSON has no NaN.
+        (Value::Null, _) => datatype.put_float(data, f64::NAN)?,
+        (Value::Bool(flag), Element::Bool) => data.push(u8::from(*flag)),
+        (Value::String(text), Element::Bytes) => others::put_bytes(data, text.as_bytes()),
+        (_, _) if datatype.is_float() => datatype.put_float(data, value.as_f64()?)?,
+        (_, _) => data.extend(&value.as_number()?.as_i128()?.to_le_bytes()[..datatype.size()?]),
+    }
+    Some(())
 }

@@ -43,7 +43,7 @@ impl<'a> Version<'a> {
             direct: FxHashMap::default(),
         };
         let outputs = on_all_cores(bundle, uploads, |runtime, &upload| {
-            Ok(runtime.run(Role::Model, &version.row(upload))?)
+            runtime.run(Role::Model, &version.row(upload))
         })?;
         version.direct.extend(uploads.iter().copied().zip(outputs));
         Ok(version)
