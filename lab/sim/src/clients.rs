@@ -1,75 +1,20 @@
-//! The clients: they send the workload's queries, and hold each response to the promises.
+//! The clients hold each response to the promises.
 
 use std::time::Duration;
 
-use rand::Rng;
+use tailcut_core::client::FromFrontend;
 use tailcut_core::frontend::{Answer, Cause, Miss, Refusal};
-use tailcut_workload::{Arrivals, Ending, Tally, Workload};
+use tailcut_workload::Ending;
 
-use crate::frontends::Accepted;
-use crate::poison;
-use crate::symbols::{Symbol, SymbolCode, digest_of, image_of, query_of};
-use crate::world::{Event, START, World};
+use crate::events::{Event, Relayed, Request};
+use crate::network::HOP;
+use crate::nodes::{Accepted, ProxyCall};
+use crate::symbols::{POISON, Symbol, SymbolCode, digest_of, image_of};
+use crate::world::{START, World};
 
-/// From a client to its frontend, or back. Load generators run beside their frontends.
-const HOP: Duration = Duration::from_micros(100);
 const EXAMPLES: usize = 5;
-/// As many as the demo has.
-const IMAGES: usize = 10_000;
-
-pub struct Clients {
-    arrivals: Vec<Arrivals>,
-    pub tally: Tally,
-    pub violations: u64,
-    pub violation_examples: Vec<String>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Request {
-    /// The frontend that the client belongs to, which may not be the one that it reached.
-    pub home: usize,
-    pub due: Duration,
-    /// Mostly random, so it also names the query.
-    pub input: u64,
-}
-
-impl Clients {
-    pub fn new(workload: &Workload) -> Self {
-        Self {
-            arrivals: (0..workload.fleet.frontends)
-                .map(|home| workload.arrivals(home, IMAGES))
-                .collect(),
-            tally: Tally::new(workload),
-            violations: 0,
-            violation_examples: Vec::new(),
-        }
-    }
-}
 
 impl World<'_> {
-    pub fn schedule_next_query(&mut self, home: usize) {
-        if let Some(arrival) = self.clients.arrivals[home].next() {
-            self.agenda.add(START + arrival.due, Event::Due { home, image: arrival.image });
-        }
-    }
-
-    /// Like a load balancer, this passes over frontends that are dead, silent or not yet ready.
-    pub fn send_query(&mut self, home: usize, image: u32) {
-        let request =
-            Request { home, due: self.elapsed(), input: query_of(image, self.rng.random()) };
-        if !self.proxies.is_empty() {
-            return self.call_proxy(request);
-        }
-        let count = self.frontends.len();
-        let ready = |index: &usize| {
-            let node = &self.frontends[*index];
-            node.core.is_some() && node.condition.looks_ready(self.now)
-        };
-        let from = if ready(&home) { home } else { request.input as usize % count };
-        let frontend = (from..count).chain(0..from).find(ready).unwrap_or(home);
-        self.agenda.add(self.now + HOP, Event::Request { frontend, request });
-    }
-
     pub fn take_response(
         &mut self,
         frontend: usize,
@@ -94,7 +39,7 @@ impl World<'_> {
             Err(miss) if !excused && !cut => miss.cause,
             _ => Cause::OwnPause,
         };
-        if refusal == Some(Refusal::Quarantined) && image_of(input) != poison::IMAGE {
+        if refusal == Some(Refusal::Quarantined) && image_of(input) != POISON {
             self.counters.last_wrongly_quarantined = Some(self.elapsed());
         }
         if refusal == Some(Refusal::ModelFailed) {
@@ -117,7 +62,10 @@ impl World<'_> {
             Ending::Reconstructed { good: size.agreement.into() }
         });
         match proxy_call {
-            Some(proxy_call) => self.respond_to_proxy(&proxy_call, (ending, cause), refusal),
+            Some(ProxyCall { channel, id, .. }) => {
+                let message = FromFrontend::Response { id, response: (ending, cause), refusal };
+                self.relay(channel, Relayed::ToProxy(message));
+            }
             None => self.record(&request, if cut { Ending::Unanswered } else { ending }, cause),
         }
     }

@@ -44,21 +44,12 @@ pub struct Assumptions {
     /// The bundle whose sizes of parity query, with their times and agreement, to assume [default: the demo's].
     #[arg(long, value_name = "DIR")]
     bundle: Option<PathBuf>,
-    /// The least round trip between a frontend and a server. The default suits one machine.
+    /// The least round trip between a frontend and a server. On average it is half as long again. The default suits one machine.
     #[arg(long, value_name = "MS", default_value = "0.2", value_parser = milliseconds)]
     round_trip_ms: Duration,
-    /// The mean of a random extra delay on each message.
-    #[arg(long, value_name = "MS", default_value = "0.05", value_parser = milliseconds)]
-    jitter_ms: Duration,
     /// The largest share of answers that may be rebuilt because no server has room for the model itself.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_MOST_REBUILT, value_parser = share)]
     most_rebuilt: f32,
-    /// Assume that a running inference can be aborted, which frees its lane.
-    #[arg(long)]
-    abortable: bool,
-    /// Assume that an image is the same bytes each time, as in a load test and unlike real uploads.
-    #[arg(long)]
-    repeat_images: bool,
 }
 
 fn milliseconds(text: &str) -> anyhow::Result<Duration> {
@@ -128,10 +119,10 @@ impl Assumptions {
             agreement: bundle.measured_agreement().into(),
             sizes: bundle.sizes().iter().copied().zip(jobs).collect(),
             round_trip: self.round_trip_ms,
-            jitter: self.jitter_ms,
+            jitter: self.round_trip_ms / 4,
             most_rebuilt: self.most_rebuilt,
-            abortable: self.abortable,
-            repeat_images: self.repeat_images,
+            abortable: false,
+            repeat_images: false,
             poison: None,
         }
     }

@@ -2,43 +2,16 @@
 
 use std::time::Duration;
 
-use tailcut_core::Time;
 use tailcut_workload::{Change, Node};
 
-use crate::world::{Event, World};
+use crate::events::Event;
+use crate::world::World;
 
 const BOOT_TIME: Duration = Duration::from_millis(100);
 /// What a node with an empty disk needs on top of that, to fetch its bundles.
 const FETCH_TIME: Duration = Duration::from_millis(200);
 /// A new frontend fails its readiness probe until its links are up.
 const CONNECT_TIME: Duration = Duration::from_millis(100);
-/// Clients leave a frontend that has been silent for this long, as they do in `tailcut bench`.
-const BALANCER_PATIENCE: Duration = Duration::from_millis(250);
-
-#[derive(Default)]
-pub struct Condition {
-    dead: bool,
-    pub paused: bool,
-    pub cut: bool,
-    pub slowdown: Option<f64>,
-    ready_at: Time,
-    /// The last time that a pause or a cut began.
-    held_up_at: Time,
-    /// The last time that a pause or a cut ended. Until then it could not keep time.
-    pub last_held_up: Time,
-    /// Events that wait for a pause or a cut to end. TCP delivers late, but loses nothing.
-    pub backlog: Vec<Event>,
-    /// The tick that is on the agenda.
-    pub alarm: Option<Time>,
-}
-
-impl Condition {
-    /// Whether a load balancer would send queries here.
-    pub fn looks_ready(&self, now: Time) -> bool {
-        let silent = (self.paused || self.cut) && now - self.held_up_at > BALANCER_PATIENCE;
-        now >= self.ready_at && !silent
-    }
-}
 
 impl World<'_> {
     /// The node whose fault keeps this event from happening now.
@@ -81,14 +54,8 @@ impl World<'_> {
             Change::StallModel | Change::ResumeModel => {
                 self.set_model_stalled(node, change == Change::StallModel)
             }
-            Change::Resume => {
-                condition.paused = false;
-                self.release_backlog(node);
-            }
-            Change::Reconnect => {
-                condition.cut = false;
-                self.release_backlog(node);
-            }
+            Change::Resume => condition.paused = false,
+            Change::Reconnect => condition.cut = false,
             Change::Kill => {
                 (condition.dead, condition.paused, condition.slowdown) = (true, false, None);
                 self.set_model_stalled(node, false);
@@ -97,7 +64,6 @@ impl World<'_> {
                     Node::Server(index) => self.kill_server(index),
                     Node::Control(_) => {}
                 }
-                self.release_backlog(node);
             }
             Change::Restart { wipe } => {
                 condition.dead = false;
@@ -120,17 +86,5 @@ impl World<'_> {
         }
         self.condition(node).ready_at = ready_at;
         self.follow_rollouts(node)
-    }
-
-    /// A waking process reads everything that waits before it looks at its timers or acts.
-    fn release_backlog(&mut self, node: Node) {
-        self.condition(node).last_held_up = self.now;
-        let mut backlog = std::mem::take(&mut self.condition(node).backlog);
-        backlog.sort_by_key(|event| matches!(event, Event::Tick(_)));
-        let mut stirred: Vec<Node> =
-            backlog.into_iter().filter_map(|held| self.deliver(held)).collect();
-        stirred.sort();
-        stirred.dedup();
-        stirred.into_iter().for_each(|node| self.drive(node));
     }
 }

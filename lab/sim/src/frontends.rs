@@ -1,41 +1,21 @@
-//! The simulator's driver for frontends.
+//! The simulator's driver for frontends, with their end of the proxies' connections.
 
 use std::time::Duration;
 
 use rand::Rng;
-use rustc_hash::FxHashMap;
-use tailcut_core::Time;
-use tailcut_core::frontend::{Action, Cause, Config, Event, Frontend, LinkId, Query, Suspect};
-use tailcut_core::protocol::{Job, ToServer};
+use smallvec::SmallVec;
+use tailcut_core::client::{FromClient, FromFrontend};
+use tailcut_core::frontend::{Action, Cause, Config, Event, Frontend, Query, ServerId};
+use tailcut_core::protocol::{Job, Tag, ToServer};
+use tailcut_core::{Point, Time};
 use tailcut_workload::{Ending, Node};
 
-use crate::clients::Request;
-use crate::faults::Condition;
-use crate::network::{Connection, Packet};
-use crate::proxies::ProxyCall;
-use crate::symbols::{Symbol, SymbolCode};
-use crate::world::{self, World};
+use crate::events::{self, Packet, Receipt, Relayed, Request, Symbolic};
+use crate::nodes::{Accepted, Channel, Connection, ProxyCall};
+use crate::symbols::Symbol;
+use crate::world::World;
 
 const THROUGH_THE_STORE: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-pub struct FrontendNode {
-    /// `None` while the process is not running. Clients are known by their query's input.
-    pub core: Option<Frontend<SymbolCode, u64>>,
-    pub condition: Condition,
-    pub connections: FxHashMap<LinkId, usize>,
-    /// The version that new queries get.
-    pub version: usize,
-    /// The queries that it has taken and not responded to.
-    pub accepted: FxHashMap<u64, Accepted>,
-    suspects: Vec<Suspect>,
-}
-
-pub struct Accepted {
-    pub request: Request,
-    pub version: usize,
-    pub proxy_call: Option<ProxyCall>,
-}
 
 impl World<'_> {
     pub fn boot_frontend(&mut self, index: usize) {
@@ -72,7 +52,7 @@ impl World<'_> {
         self.submit(index, request, None)
     }
 
-    pub fn submit(
+    fn submit(
         &mut self,
         index: usize,
         request: Request,
@@ -103,11 +83,6 @@ impl World<'_> {
         self.tell_frontend(index, Event::Suspects(suspects))
     }
 
-    pub fn tell_frontend(&mut self, index: usize, event: Event<SymbolCode, u64>) -> Option<Node> {
-        self.frontends[index].core.as_mut()?.handle(event, self.now);
-        Some(Node::Frontend(index))
-    }
-
     pub fn drive_frontend(&mut self, index: usize) -> Option<Time> {
         while let Some(action) = self.frontends[index].core.as_mut()?.poll_action() {
             let connections = &mut self.frontends[index].connections;
@@ -125,7 +100,7 @@ impl World<'_> {
                     self.frontends[index].suspects = suspects;
                     for other in (0..self.frontends.len()).filter(|&other| other != index) {
                         self.agenda
-                            .add(self.now + THROUGH_THE_STORE, world::Event::Suspects(other));
+                            .add(self.now + THROUGH_THE_STORE, events::Event::Suspects(other));
                     }
                 }
                 Action::Disconnect(link, _) => {
@@ -150,5 +125,61 @@ impl World<'_> {
     fn hang_up(&mut self, connection: usize) {
         self.connections[connection].open_at_frontend = false;
         self.transmit(connection, Packet::ClosedByFrontend);
+    }
+
+    pub fn serve(&mut self, channel: usize, message: FromClient<Symbolic>) -> Option<Node> {
+        let Channel { frontend, clock, .. } = &mut self.channels[channel];
+        let (frontend, node) = (*frontend, &self.frontends[*frontend]);
+        match message {
+            FromClient::Ping { sent_at } => {
+                clock.prompt_arrival(sent_at, self.now);
+                let (ready, usual_timeout) =
+                    (node.condition.looks_ready(self.now), Some(self.workload.deadline()));
+                let point = Point::of_frontend(&Node::Frontend(frontend).to_string());
+                self.relay(
+                    channel,
+                    Relayed::ToProxy(FromFrontend::Alive { ready, usual_timeout, point }),
+                );
+                None
+            }
+            // It came before on a connection that has since been given up.
+            FromClient::Call { request, .. } if node.accepted.contains_key(&request.input) => None,
+            FromClient::Call { id, request, receipt, arrived, sent_at } => {
+                let arrived = clock.prompt_arrival(sent_at, self.now) - (sent_at - arrived);
+                let fresh = Receipt { version: node.version, servers: SmallVec::new() };
+                let proxy_call =
+                    ProxyCall { channel, id, receipt: receipt.unwrap_or(fresh), arrived };
+                self.submit(frontend, request, Some(proxy_call))
+            }
+            // A real frontend that wakes saves some work by this.
+            FromClient::Cancel(_) => None,
+        }
+    }
+
+    /// A job has left for `server` with this tag.
+    fn send_receipt(&mut self, frontend: usize, tag: Tag, server: usize) {
+        let input = u64::from_le_bytes(std::array::from_fn(|at| tag.0[at]));
+        let server = ServerId::of(&server.to_string());
+        let accepted = self.frontends[frontend].accepted.get_mut(&input);
+        let Some(proxy_call) = accepted.and_then(|accepted| accepted.proxy_call.as_mut()) else {
+            return;
+        };
+        proxy_call.receipt.servers.push(server);
+        let (channel, id, receipt) =
+            (proxy_call.channel, proxy_call.id, proxy_call.receipt.clone());
+        let (timeout, held, server) = (self.workload.deadline(), Duration::ZERO, server.point());
+        self.relay(
+            channel,
+            Relayed::ToProxy(FromFrontend::Receipt { id, receipt, timeout, held, server }),
+        );
+    }
+
+    fn close_channels_of(&mut self, frontend: usize) {
+        for index in 0..self.channels.len() {
+            let channel = &mut self.channels[index];
+            if channel.frontend == frontend && std::mem::take(&mut channel.open_at_frontend) {
+                self.relay(index, Relayed::ClosedByFrontend);
+            }
+        }
     }
 }

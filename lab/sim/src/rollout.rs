@@ -7,8 +7,9 @@ use rand::Rng;
 use tailcut_core::server;
 use tailcut_workload::Node;
 
+use crate::events::Event;
 use crate::symbols::digest_of;
-use crate::world::{Event, START, World};
+use crate::world::{START, World};
 
 // Each step is this long after the rollout starts, and nodes hear of it up to `SPREAD` later.
 const LOAD: Duration = Duration::ZERO;

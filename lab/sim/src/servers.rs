@@ -4,34 +4,13 @@ use std::time::Duration;
 
 use tailcut_core::protocol::{DropReason, ToServer};
 use tailcut_core::server::{self, Action, PeerId, Server};
-use tailcut_core::{Digest, Role, Time};
-use tailcut_workload::{Job, ModelClock, Node};
+use tailcut_core::{Role, Time};
+use tailcut_workload::{Job, Node};
 
-use crate::faults::Condition;
-use crate::network::Packet;
+use crate::events::{Event, Outcome, Packet};
+use crate::nodes::Running;
 use crate::symbols::Symbol;
-use crate::world::{Event, World};
-
-pub type Outcome = Result<(Digest, Symbol), DropReason>;
-
-#[derive(Default)]
-pub struct ServerNode {
-    /// `None` while the process is not running.
-    pub core: Option<Server<Symbol, Symbol>>,
-    pub condition: Condition,
-    pub connections: Vec<usize>,
-    lanes: Vec<Option<Running>>,
-    started: u64,
-    clock: ModelClock,
-    /// The ends of inferences that a stall of the model has put off.
-    stalled: Vec<Event>,
-}
-
-struct Running {
-    number: u64,
-    /// On the model's clock.
-    due: Duration,
-}
+use crate::world::World;
 
 /// A job that the core has given a lane, and what it will come to.
 struct Started {
@@ -56,15 +35,6 @@ impl World<'_> {
             self.connections[connection].open_at_server = false;
             self.transmit(connection, Packet::ClosedByServer);
         }
-    }
-
-    pub fn tell_server(
-        &mut self,
-        index: usize,
-        event: server::Event<Symbol, Symbol>,
-    ) -> Option<Node> {
-        self.servers[index].core.as_mut()?.handle(event, self.now);
-        Some(Node::Server(index))
     }
 
     pub fn drive_server(&mut self, index: usize) -> Option<Time> {

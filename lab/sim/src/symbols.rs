@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
-use crate::{Settings, poison};
+use crate::settings::Settings;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Symbol {
@@ -17,14 +17,15 @@ pub enum Symbol {
     Slots(Rc<[Symbol]>),
 }
 
+/// The poison's image. No workload has this many.
+pub const POISON: u32 = 0xffff;
 /// A query's highest bits say which image it is.
 const IMAGE_SHIFT: u32 = 48;
 /// The poison has more bits that are fixed, so that no sum of queries passes for it.
 const POISON_SHIFT: u32 = 24;
 
 pub fn query_of(image: u32, random: u64) -> u64 {
-    let random =
-        if image == poison::IMAGE { random >> (IMAGE_SHIFT - POISON_SHIFT) } else { random };
+    let random = if image == POISON { random >> (IMAGE_SHIFT - POISON_SHIFT) } else { random };
     u64::from(image) << IMAGE_SHIFT | random >> (64 - IMAGE_SHIFT)
 }
 
@@ -36,9 +37,7 @@ impl Symbol {
     /// Whether it is that input, or keeps it apart from the others of its group.
     pub fn has_poison(&self) -> bool {
         match self {
-            Self::One(value) => {
-                *value >> POISON_SHIFT == query_of(poison::IMAGE, 0) >> POISON_SHIFT
-            }
+            Self::One(value) => *value >> POISON_SHIFT == query_of(POISON, 0) >> POISON_SHIFT,
             Self::Slots(slots) => slots.iter().any(Self::has_poison),
         }
     }

@@ -1,0 +1,48 @@
+//! What a run assumes.
+
+use std::time::Duration;
+
+use tailcut_core::ParitySize;
+use tailcut_core::frontend::Policy;
+use tailcut_workload::{Client, Job};
+
+/// Everything about a run that its workload leaves open.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub policy: Policy,
+    pub client: Client,
+    pub group_size: usize,
+    pub losses_covered: usize,
+    /// The share of reconstructions that have the model's own label.
+    pub agreement: f64,
+    /// The ways to run the parity model: as the frontends see each, and as a server does.
+    pub sizes: Vec<(ParitySize, Job)>,
+    /// The least time that a message and its reply take between two nodes.
+    pub round_trip: Duration,
+    /// The mean of an exponential extra delay on each message.
+    pub jitter: Duration,
+    /// The largest share of answers that may be rebuilt for want of room.
+    pub most_rebuilt: f32,
+    /// Whether cancelling a job also stops it once it has started.
+    pub abortable: bool,
+    /// Whether queries of one image have the same input. Real uploads never do.
+    pub repeat_images: bool,
+    pub poison: Option<Poison>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Poison {
+    pub harm: Harm,
+    /// How often it is sent, to each frontend in turn.
+    pub every: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// The model's process dies, and the server outlives it and names the input.
+    CrashesModel,
+    CrashesServer,
+    /// The server goes on with its other lanes, names the input at its timeout, and exits later.
+    Hangs,
+    StallsThenKills,
+}
