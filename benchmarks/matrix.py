@@ -313,7 +313,7 @@ def main():
     runner.add_argument("--jobs", type=int, default=1, help="runs at once; they split the cores")
     runner.add_argument("--binary", default=ROOT / ".venv/bin/tailcut")
     runner.add_argument("--commit", help="what the binary was built from (default: HEAD)")
-    runner.add_argument("--options", default="", help="passed on, as in --options=--abortable")
+    runner.add_argument("--options", default="", help="passed on, as in --options=--client=tailcut")
     runner.add_argument("--out", type=Path, default=ROOT / "benchmarks/results/matrix.jsonl")
 
     tabler = commands.add_parser("table", help="print Markdown tables of medians and ranges")

@@ -35,12 +35,12 @@ pub struct Counts {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Tally {
     pub all: u64,
     /// Refused or failed, for whatever reason.
     pub missed: u64,
     /// Of those, the ones with an input that had cost two servers.
-    #[serde(default)]
     pub harmful: u64,
 }
 

@@ -15,13 +15,7 @@ use crate::certificates::{authorities_in, provider};
 use crate::reload::Reloading;
 
 #[derive(Clone)]
-pub struct CallerTls(Trust);
-
-#[derive(Clone)]
-enum Trust {
-    System(Arc<ClientConfig>),
-    File(Reloading<ClientConfig>),
-}
+pub struct CallerTls(Reloading<ClientConfig>);
 
 impl CallerTls {
     /// Trusts the authorities in a PEM file, or else the system's.
@@ -29,20 +23,16 @@ impl CallerTls {
         let Some(file) = authorities.map(Path::to_owned) else {
             let mut roots = RootCertStore::empty();
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            return Ok(Self(Trust::System(Arc::new(config(roots.into())?))));
+            return Ok(Self(Reloading::never(config(roots.into())?)));
         };
-        let config = Reloading::new(vec![file.clone()], move || config(authorities_in(&file)?));
-        Ok(Self(Trust::File(config?)))
+        Reloading::new(vec![file.clone()], move || config(authorities_in(&file)?)).map(Self)
     }
 
     /// `host` is the name or address that the frontend's certificate must have.
     pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let config = match &self.0 {
-            Trust::System(config) => config.clone(),
-            Trust::File(config) => config.get().clone(),
-        };
-        TlsConnector::from(config).connect(name, socket).await
+        let connector = TlsConnector::from(self.0.get().clone());
+        connector.connect(name, socket).await
     }
 }
 

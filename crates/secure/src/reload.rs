@@ -57,6 +57,10 @@ impl<T: Send + Sync + 'static> Reloading<T> {
         Ok(Self(value))
     }
 
+    pub(crate) fn never(value: T) -> Self {
+        Self(ArcSwap::from_pointee(value).into())
+    }
+
     pub fn get(&self) -> Guard<Arc<T>> {
         self.0.load()
     }

@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use sha2::{Digest, Sha256};
-use subtle::ConstantTimeEq;
 use tailcut_core::frontend::Tenant;
 
 use crate::reload::{Reloading, read};
@@ -27,8 +26,8 @@ impl Tokens {
 
     /// The tenant of this name, if it has a token.
     pub fn named(&self, name: &str) -> Option<Tenant> {
-        let tenant = Tenant(digest(name.as_bytes()).0);
-        self.0.get().0.values().any(|&(_, known)| known == tenant).then_some(tenant)
+        let tenant = tenant_of(name);
+        self.0.get().0.values().any(|&known| known == tenant).then_some(tenant)
     }
 
     /// The tenant that an `Authorization` header speaks for.
@@ -38,8 +37,8 @@ impl Tokens {
 }
 
 /// Holds only digests. The lookup's timing depends on a digest, which says nothing of how close a
-/// guess was, and the comparison after it takes constant time.
-struct Table(HashMap<u64, ([u8; 32], Tenant)>);
+/// guess was.
+struct Table(HashMap<[u8; 32], Tenant>);
 
 impl Table {
     /// No error quotes a line, since errors end up in logs.
@@ -57,11 +56,8 @@ impl Table {
                 "the token on line {number} is short enough to guess; make one with \
                  `openssl rand -hex 24`"
             );
-            // From its name, so that a tenant stays the same when the file changes.
-            let (tenant, _) = digest(tenant.as_bytes());
-            let (key, whole) = digest(token.as_bytes());
             ensure!(
-                table.insert(key, (whole, Tenant(tenant))).is_none(),
+                table.insert(Sha256::digest(token).into(), tenant_of(tenant)).is_none(),
                 "the token on line {number} is on an earlier line too; give each line its own"
             );
         }
@@ -70,16 +66,14 @@ impl Table {
 
     fn tenant(&self, header: &[u8]) -> Option<Tenant> {
         let (scheme, token) = header.split_at_checked("Bearer ".len())?;
-        let (key, shown) = digest(token.trim_ascii());
-        let (known, tenant) = self.0.get(&key)?;
-        (scheme.eq_ignore_ascii_case(b"Bearer ") && known.ct_eq(&shown).into()).then_some(*tenant)
+        let tenant = self.0.get(&Sha256::digest(token.trim_ascii())[..])?;
+        scheme.eq_ignore_ascii_case(b"Bearer ").then_some(*tenant)
     }
 }
 
-/// A SHA-256: its first eight bytes, and all of it.
-fn digest(bytes: &[u8]) -> (u64, [u8; 32]) {
-    let whole: [u8; 32] = Sha256::digest(bytes).into();
-    (u64::from_le_bytes(std::array::from_fn(|index| whole[index])), whole)
+/// From its name, so that a tenant stays the same when the file changes.
+fn tenant_of(name: &str) -> Tenant {
+    Tenant(u64::from_le_bytes(*Sha256::digest(name).first_chunk().expect("a digest is longer")))
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,7 +23,6 @@ use crate::meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::send_queue::SendQueue;
 use crate::settings::Settings;
-use crate::workers::Workers;
 
 /// Jobs that run on the loop share one look at the sockets, and one write to each frontend, for this
 /// long. Any longer, and a burst would delay every message.
@@ -45,7 +44,7 @@ pub struct Driver {
     models: Vec<Arc<Model>>,
     /// Started, and waiting for their turn on this thread.
     inline: VecDeque<Inference>,
-    workers: Workers,
+    workers: Sender<Inference>,
     gate: Box<dyn Gate>,
     started: Instant,
     counts: ServerSnapshot,
@@ -59,7 +58,7 @@ impl Driver {
         settings: &Settings,
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
-        workers: Workers,
+        workers: Sender<Inference>,
         gate: Box<dyn Gate>,
     ) -> Self {
         let (lanes, room) = (settings.lanes(), settings.max_queued_bytes);
@@ -219,8 +218,8 @@ impl Driver {
                     self.gate.start(&inference, now());
                     if inference.model.engine.is_inline() {
                         self.inline.push_back(inference);
-                    } else {
-                        self.workers.start(inference)?;
+                    } else if self.workers.send(inference).is_err() {
+                        return Err(io::Error::other("every worker thread has crashed"));
                     }
                 }
                 Action::Start { lane, .. } => {

@@ -23,7 +23,7 @@ use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;
 use crate::priority::Priority;
 use crate::settings::Settings;
-use crate::workers::Workers;
+use crate::workers;
 
 /// Starts a server with no bundles and no connections. The future ends once it has stopped.
 pub fn start<G: Gate + 'static>(
@@ -33,7 +33,7 @@ pub fn start<G: Gate + 'static>(
     let (backend, links) = (Backend::new(settings)?, Links::new()?);
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
-    let workers = Workers::new(settings.workers(), mailbox.clone());
+    let workers = workers::start(settings.workers(), &mailbox)?;
     let driver = Driver::new(settings, links, commands, workers, Box::new(gate));
     let findings = driver.findings.clone();
     let (stop, stopped) = oneshot::channel();

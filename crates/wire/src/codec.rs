@@ -5,7 +5,7 @@
 //!
 //! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
 //! written and read only `if version >= Version::V4`, say, and decodes to what the older release did
-//! without it. A new message names its first version in [`Encode::since`].
+//! without it. A new message is sent only on a link whose version has it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,11 +19,6 @@ use tailcut_core::{Digest, Output, Role, SizeId, Time};
 use crate::LinkError;
 
 pub trait Encode {
-    /// A link of an older version than this leaves the message out.
-    fn since(&self) -> Version {
-        Version::OLDEST
-    }
-
     fn encode(&self, version: Version, out: &mut Vec<u8>);
 }
 

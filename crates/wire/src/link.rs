@@ -69,15 +69,13 @@ impl<S: Read + Write> Link<S> {
         }
     }
 
-    /// Queues a message for the next [`flush`](Self::flush), unless the peer is too old to know it.
+    /// Queues a message for the next [`flush`](Self::flush).
     pub fn send(&mut self, message: &impl Encode) -> Result<(), LinkError> {
         let version = self.version().ok_or(LinkError::NotGreeted)?;
         if self.outbox.len() > MAX_BACKLOG_BYTES {
             return Err(LinkError::Backlog(MAX_BACKLOG_BYTES));
         }
-        if message.since() <= version {
-            self.frame(|out| message.encode(version, out));
-        }
+        self.frame(|out| message.encode(version, out));
         Ok(())
     }
 

@@ -174,18 +174,3 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
         assert!(end.unwrap().to_string().contains("one release at a time"));
     }
 }
-
-#[test]
-fn a_message_that_the_peer_is_too_old_for_is_left_out() {
-    struct Novelty;
-    impl Encode for Novelty {
-        fn since(&self) -> Version {
-            Version(Version::NEWEST.0 + 1)
-        }
-        fn encode(&self, _: Version, out: &mut Vec<u8>) {
-            out.push(99);
-        }
-    }
-    let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER, SERVING]), Novelty).unwrap();
-    assert_eq!(wrote, said(3, &[]));
-}

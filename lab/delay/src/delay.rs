@@ -13,7 +13,7 @@ use tailcut_core::{Role, Time};
 use tailcut_server::{Gate, Inference, Outcome};
 use tailcut_workload::{Job, ModelClock, Service, Spent, WorkLog};
 
-/// A workload's `[service]` keys, as flags. workloads/README.md has the formula.
+/// The simplest of a workload's `[service]` keys, as flags. workloads/README.md has the formula.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(skip)]
 #[command(next_help_heading = "For benchmarks (see workloads/README.md)")]
@@ -25,21 +25,12 @@ pub struct DelayArgs {
     /// The spread of the injected delay: the standard deviation of its logarithm.
     #[arg(long, value_name = "SIGMA", default_value_t = 0.0)]
     pub inject_sigma: f64,
-    /// A full group's parity over one query [default: what the bundle measured].
-    #[arg(long, value_name = "RATIO")]
-    pub inject_parity_cost: Option<f64>,
     /// The part of the delay that a smaller job does not save [default: 1].
     #[arg(long, value_name = "SHARE")]
     pub inject_fixed_share: Option<f64>,
-    /// How much a busy server slows each of its jobs, from 0 to 1.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
-    pub inject_crowding: f64,
-    /// The share of inferences that are slow.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
-    pub inject_slow_share: f64,
-    /// How many times as long those take [default: 1].
-    #[arg(long, value_name = "RATIO")]
-    pub inject_slow_factor: Option<f64>,
+    /// All of a workload's `[service]` table, as `bench` passes it in place of those.
+    #[arg(long, value_name = "JSON", hide = true, value_parser = |json: &str| serde_json::from_str::<Service>(json))]
+    pub inject_service: Option<Service>,
     /// Seeds the injected delay.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub seed: u64,
@@ -99,17 +90,17 @@ struct Started {
 
 impl Delay {
     pub fn new(args: &DelayArgs, lanes: u16, batches: bool) -> Result<(Self, Sender<Fault>)> {
-        let service = Service {
+        let service = args.inject_service.clone().unwrap_or(Service {
             lanes,
             median_ms: args.inject_median_ms.unwrap_or(0.0),
             sigma: args.inject_sigma,
-            parity_cost: args.inject_parity_cost,
+            parity_cost: None,
             fixed_share: args.inject_fixed_share.unwrap_or(1.0),
-            crowding: args.inject_crowding,
-            slow_share: args.inject_slow_share,
-            slow_factor: args.inject_slow_factor.unwrap_or(1.0),
+            crowding: 0.0,
+            slow_share: 0.0,
+            slow_factor: 1.0,
             batches,
-        };
+        });
         service.validate().context("the `--inject-` flag of this key is out of range")?;
         let work_log = args.work_log.as_ref().map(|path| {
             WorkLog::open(path).with_context(|| {

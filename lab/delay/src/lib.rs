@@ -20,13 +20,14 @@ pub struct Args {
 }
 
 pub fn run(Args { server, delay: args }: Args) -> anyhow::Result<()> {
-    if args.inject_median_ms.is_none() && args.work_log.is_none() {
+    let injects = args.inject_median_ms.is_some() || args.inject_service.is_some();
+    if !injects && args.work_log.is_none() {
         return tailcut_server::run(server);
     }
     tailcut_server::run_with(server, |settings: &Settings| {
         let (delay, faults) = Delay::new(&args, settings.lanes(), settings.batches)?;
         let (server, stopped) = tailcut_server::start(settings, delay)?;
-        if args.inject_median_ms.is_some() {
+        if injects {
             let server = server.clone();
             thread::spawn(move || read_faults(&faults, &server));
         }

@@ -6,39 +6,13 @@ use std::path::Path;
 
 use anyhow::Result;
 use flate2::read::MultiGzDecoder;
-use image::{DynamicImage, GrayImage, RgbImage};
+use image::DynamicImage;
 
 use super::{Split, entries, name, unusable};
+use crate::photo;
 
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 const UNSIGNED_BYTE: u8 = 0x08;
-
-/// Images of one size, grey or with interleaved colours.
-pub struct Images {
-    height: u32,
-    width: u32,
-    channels: u32,
-    pixels: Vec<u8>,
-}
-
-impl Images {
-    pub fn len(&self) -> usize {
-        self.pixels.len() / self.image_bytes()
-    }
-
-    pub fn get(&self, index: usize) -> DynamicImage {
-        let pixels = self.pixels[index * self.image_bytes()..][..self.image_bytes()].to_vec();
-        let image = match self.channels {
-            1 => GrayImage::from_raw(self.width, self.height, pixels).map(DynamicImage::from),
-            _ => RgbImage::from_raw(self.width, self.height, pixels).map(DynamicImage::from),
-        };
-        image.expect("the pixels fill the image")
-    }
-
-    fn image_bytes(&self) -> usize {
-        self.height as usize * self.width as usize * self.channels as usize
-    }
-}
 
 type Found = (super::Images, Option<Vec<usize>>);
 
@@ -68,15 +42,18 @@ pub(super) fn open(dir: &Path, split: Split, classes: Option<usize>) -> Result<O
     Ok(Some((super::Images::Idx(images), labels)))
 }
 
-fn read_images(path: &Path) -> Result<Images> {
+/// They are of one size, and grey or with interleaved colours.
+fn read_images(path: &Path) -> Result<Vec<DynamicImage>> {
     let (shape, pixels) = read(path).map_err(|problem| unusable(path, problem))?;
-    match *shape {
-        [_, height @ (1..), width @ (1..)] => Ok(Images { height, width, channels: 1, pixels }),
+    let (height, width, channels) = match *shape {
+        [_, height @ (1..), width @ (1..)] => (height, width, 1),
         [_, height @ (1..), width @ (1..), channels @ (1 | 3)] => {
-            Ok(Images { height, width, channels, pixels })
+            (height, width, channels as usize)
         }
-        _ => Err(unusable(path, format!("its shape {shape:?} is not a list of images"))),
-    }
+        _ => return Err(unusable(path, format!("its shape {shape:?} is not a list of images"))),
+    };
+    let images = pixels.chunks((height as usize * width as usize).saturating_mul(channels));
+    Ok(images.flat_map(|pixels| photo::image_of(width, height, channels, pixels.into())).collect())
 }
 
 fn read_labels(path: &Path, images: usize, classes: usize) -> Result<Vec<usize>> {

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow};
 use bytes::Bytes;
+use image::DynamicImage;
 use image::metadata::Orientation;
 
 use crate::manifest::InputSpec;
@@ -30,7 +31,7 @@ pub struct Dataset {
 }
 
 enum Images {
-    Idx(idx::Images),
+    Idx(Vec<DynamicImage>),
     Photos(Vec<PathBuf>),
 }
 
@@ -74,7 +75,7 @@ impl Dataset {
     pub fn input(&self, index: usize) -> Result<Bytes> {
         match &self.images {
             Images::Idx(images) => {
-                let image = images.get(index);
+                let image = images[index].clone();
                 let size = (image.width(), image.height());
                 Ok(photo::fit(image, size, 1, Orientation::NoTransforms, &self.input))
             }

@@ -35,14 +35,14 @@ pub fn fit(
     let options = ResizeOptions::new()
         .resize_alg(ResizeAlg::Convolution(FilterType::Bilinear))
         .crop(left, top, width, height);
-    let fitted = if size.channels == 1 {
-        let pixels = resize(&grey(image), PixelType::U8, from, to, &options);
-        GrayImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
-    } else {
-        let pixels = resize(&rgb(image), PixelType::U8x3, from, to, &options);
-        RgbImage::from_raw(to.0, to.1, pixels).map(DynamicImage::from)
+    let (pixels, kind) = match size.channels {
+        1 => (grey(image), PixelType::U8),
+        _ => (rgb(image), PixelType::U8x3),
     };
-    let mut fitted = fitted.expect("the resized pixels fill the image");
+    let source = ImageRef::new(from.0, from.1, &pixels, kind).expect("the pixels fill the image");
+    let mut target = Image::new(to.0, to.1, kind);
+    Resizer::new().resize(&source, &mut target, &options).expect("the crop lies within the image");
+    let mut fitted = image_of(to.0, to.1, size.channels, target.into_vec()).expect("they fill it");
     fitted.apply_orientation(orientation);
     spec.row_from_interleaved(fitted.as_bytes())
 }
@@ -95,15 +95,10 @@ fn rgb(image: DynamicImage) -> Vec<u8> {
     pixels.into_flattened()
 }
 
-fn resize(
-    pixels: &[u8],
-    kind: PixelType,
-    from: (u32, u32),
-    to: (u32, u32),
-    options: &ResizeOptions,
-) -> Vec<u8> {
-    let source = ImageRef::new(from.0, from.1, pixels, kind).expect("the pixels fill the image");
-    let mut target = Image::new(to.0, to.1, kind);
-    Resizer::new().resize(&source, &mut target, options).expect("the crop lies within the image");
-    target.into_vec()
+/// Of grey or RGB pixels, if there are enough.
+pub fn image_of(width: u32, height: u32, channels: usize, pixels: Vec<u8>) -> Option<DynamicImage> {
+    match channels {
+        1 => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
+        _ => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
+    }
 }

@@ -12,14 +12,14 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use bytes::Bytes;
-use image::{DynamicImage, GrayImage, ImageFormat, ImageReader, Limits, RgbImage};
+use image::{DynamicImage, ImageFormat, ImageReader, Limits};
 use zune_jpeg::zune_core::bytestream::ZCursor;
 use zune_jpeg::zune_core::colorspace::ColorSpace;
 use zune_jpeg::zune_core::options::DecoderOptions;
 use zune_jpeg::{JpegDecoder, JpegScale};
 
 use self::file::{Encoding, Header};
-pub(crate) use self::fit::fit;
+pub(crate) use self::fit::{fit, image_of};
 use crate::manifest::InputSpec;
 
 /// Room for a phone's 50-megapixel photo, and 192 MB as 8-bit colour.
@@ -138,10 +138,7 @@ impl<'a> Photo<'a> {
 
         let pixels = decoder.decode().map_err(damaged)?;
         let (width, height) = (width.div_ceil(reduction), height.div_ceil(reduction));
-        let image = match is_grey {
-            true => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
-            false => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
-        };
+        let image = image_of(width, height, colours.num_components(), pixels);
         image.ok_or_else(|| damaged("its headers disagree about its size"))
     }
 

@@ -18,34 +18,7 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Order {
     /// Load a deployed version on every node, try it on a share of the traffic, then promote it
-    Start {
-        version: String,
-        /// The share of queries that the new version gets at first, from 0 to 1
-        #[arg(long, value_name = "SHARE", value_parser = share, default_value_t = Plan::DEFAULT.canary_share)]
-        canary: f64,
-        /// How long the canary runs before the version is promoted. 0 skips it
-        #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.hold_s.unwrap())]
-        hold_s: u64,
-        /// Stay in canary until `rollout promote` or `rollout rollback`
-        #[arg(long, conflicts_with = "hold_s")]
-        manual: bool,
-        /// Serve nothing from it yet: also send it this share of the queries, and let `status` say
-        /// how the two versions agree. `rollout canary`, `promote` or `rollback` goes on from there
-        #[arg(long, value_name = "SHARE", value_parser = share, num_args = 0..=1, default_missing_value = "0.1")]
-        #[arg(conflicts_with_all = ["canary", "hold_s", "new_tensors"])]
-        mirror: Option<f64>,
-        /// Do not roll back by itself if the canary fails or misses more than the old version
-        #[arg(long)]
-        keep_if_worse: bool,
-        /// Roll back if the fleet has not loaded the version by then
-        #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
-        load_timeout_s: u64,
-        /// Go ahead though the version takes or gives other tensors, as when clients send photos
-        #[arg(long)]
-        new_tensors: bool,
-        #[command(flatten)]
-        target: Target,
-    },
+    Start(Start),
     /// Change the canary's share of the traffic, and hold it there
     Canary {
         /// From 0 to 1. At 0, only clients that pin the new version get it
@@ -70,6 +43,48 @@ enum Order {
 }
 
 #[derive(Debug, clap::Args)]
+struct Start {
+    version: String,
+    /// The share of queries that the new version gets at first, from 0 to 1
+    #[arg(long, value_name = "SHARE", value_parser = share, default_value_t = Plan::DEFAULT.canary_share)]
+    canary: f64,
+    /// How long the canary runs before the version is promoted. 0 skips it
+    #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.hold_s.unwrap())]
+    hold_s: u64,
+    /// Stay in canary until `rollout promote` or `rollout rollback`
+    #[arg(long, conflicts_with = "hold_s")]
+    manual: bool,
+    /// Serve nothing from it yet: also send it this share of the queries, and let `status` say
+    /// how the two versions agree. `rollout canary`, `promote` or `rollback` goes on from there
+    #[arg(long, value_name = "SHARE", value_parser = share, num_args = 0..=1, default_missing_value = "0.1")]
+    #[arg(conflicts_with_all = ["canary", "hold_s", "new_tensors"])]
+    mirror: Option<f64>,
+    /// Do not roll back by itself if the canary fails or misses more than the old version
+    #[arg(long)]
+    keep_if_worse: bool,
+    /// Roll back if the fleet has not loaded the version by then
+    #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
+    load_timeout_s: u64,
+    /// Go ahead though the version takes or gives other tensors, as when clients send photos
+    #[arg(long)]
+    new_tensors: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Start {
+    fn plan(&self) -> Plan {
+        Plan {
+            canary_share: if self.mirror.is_some() { 0.0 } else { self.canary },
+            hold_s: (!self.manual && self.mirror.is_none()).then_some(self.hold_s),
+            load_timeout_s: self.load_timeout_s,
+            mirror_share: self.mirror.unwrap_or(0.0),
+            keep_if_worse: self.keep_if_worse,
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
 struct Target {
     /// Needed when the fleet serves several models
     #[arg(long)]
@@ -86,7 +101,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn give(order: Order) -> Result<()> {
-    let (Order::Start { target, .. }
+    let (Order::Start(Start { target, .. })
     | Order::Canary { target, .. }
     | Order::Promote { target, .. }
     | Order::Rollback(target)) = &order;
@@ -104,28 +119,11 @@ async fn give(order: Order) -> Result<()> {
     let model = Model::update(store, &name, |model| {
         let model = model.context("the model has gone from the store")?;
         match order {
-            Order::Start {
-                ref version,
-                canary,
-                hold_s,
-                manual,
-                mirror,
-                keep_if_worse,
-                load_timeout_s,
-                new_tensors,
-                ..
-            } => {
-                if !new_tensors {
-                    check_same_tensors(&model, version)?;
+            Order::Start(ref start) => {
+                if !start.new_tensors {
+                    check_same_tensors(&model, &start.version)?;
                 }
-                let plan = Plan {
-                    canary_share: if mirror.is_some() { 0.0 } else { canary },
-                    hold_s: (!manual && mirror.is_none()).then_some(hold_s),
-                    load_timeout_s,
-                    mirror_share: mirror.unwrap_or(0.0),
-                    keep_if_worse,
-                };
-                model.start(version, plan, servers)
+                model.start(&start.version, start.plan(), servers)
             }
             Order::Canary { share, .. } => model.canary(share),
             Order::Promote { .. } => model.promote(),

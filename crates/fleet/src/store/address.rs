@@ -51,11 +51,11 @@ pub enum Address {
 
 impl Address {
     pub fn etcd(endpoints: Vec<String>) -> Self {
-        Self::Etcd {
-            endpoints,
-            cluster: DEFAULT_CLUSTER.to_owned(),
-            credentials: Credentials::default(),
-        }
+        Self::cluster(endpoints, DEFAULT_CLUSTER)
+    }
+
+    fn cluster(endpoints: Vec<String>, name: &str) -> Self {
+        Self::Etcd { endpoints, cluster: name.to_owned(), credentials: Credentials::default() }
     }
 
     /// Opens the store, making its folder if need be. etcd is not contacted until the first call.
@@ -102,14 +102,9 @@ impl FromStr for Address {
                 "`{endpoint}` is not HOST:PORT; write it like `etcd://10.0.0.1:2379,10.0.0.2:2379`"
             );
         }
-        let cluster = match cluster.trim_matches('/') {
-            "" => DEFAULT_CLUSTER,
-            name => name,
-        };
-        Ok(Self::Etcd {
-            endpoints,
-            cluster: cluster.to_owned(),
-            credentials: Credentials::default(),
+        Ok(match cluster.trim_matches('/') {
+            "" => Self::etcd(endpoints),
+            name => Self::cluster(endpoints, name),
         })
     }
 }

@@ -128,12 +128,14 @@ impl Etcd {
         Ok(reply.await?.succeeded())
     }
 
-    /// The keys under `prefix`, and the revision they were read at.
-    async fn snapshot(&self, prefix: &str) -> Result<(Entries, i64)> {
+    /// The first `most` keys under `prefix` that begin with `start`, and the revision they were read at.
+    async fn read(&self, prefix: &str, start: &str, most: usize) -> Result<(Entries, i64)> {
+        // To etcd, a limit of 0 is none.
+        let options = &GetOptions::new().with_prefix().with_limit(most.try_into().unwrap_or(0));
         let reply = self
             .call(|client| async move {
                 let mut keys = client.kv_client().max_decoding_message_size(LARGEST_REPLY);
-                keys.get(prefix, Some(GetOptions::new().with_prefix())).await
+                keys.get([prefix, start].concat(), Some(options.clone())).await
             })
             .await?;
         let entries = reply.kvs().iter().map(|pair| entry(prefix, pair)).collect();
@@ -162,7 +164,7 @@ impl Etcd {
             .await?
             .context("etcd refused the watch")?;
         turns.mark_unchanged();
-        let (entries, revision) = self.snapshot(prefix).await?;
+        let (entries, revision) = self.read(prefix, "", usize::MAX).await?;
         view.send(View::read(entries))?;
         loop {
             let reply = tokio::select! {
@@ -194,18 +196,8 @@ fn entry(prefix: &str, pair: &KeyValue) -> (String, String) {
 
 #[async_trait]
 impl Store for Etcd {
-    async fn list(&self, section: Section) -> Result<Entries> {
-        Ok(self.snapshot(&self.prefix(section)).await?.0)
-    }
-
-    async fn list_some(&self, section: Section, prefix: &str, most: usize) -> Result<Entries> {
-        let section = self.prefix(section);
-        let keys = &*format!("{section}{prefix}");
-        // To etcd, a limit of 0 is none.
-        let options = &GetOptions::new().with_prefix().with_limit(most.try_into().unwrap_or(0));
-        let reply =
-            self.call(|mut client| async move { client.get(keys, Some(options.clone())).await });
-        Ok(reply.await?.kvs().iter().map(|pair| entry(&section, pair)).collect())
+    async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
+        Ok(self.read(&self.prefix(section), start, most).await?.0)
     }
 
     async fn swap(

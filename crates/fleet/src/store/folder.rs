@@ -90,14 +90,7 @@ impl Folder {
         let dir = self.dir.join(section.name());
         let now = SystemTime::now();
         let (mut entries, mut expiries) = (Entries::new(), Vec::new());
-        let files = match fs::read_dir(&dir) {
-            // The store was restored from, or made again by, a release that had no such section.
-            Err(error) if error.kind() == io::ErrorKind::NotFound && Self::exists(&self.dir) => {
-                return Ok(Default::default());
-            }
-            files => files.with_context(|| format!("reading `{}`", dir.display()))?,
-        };
-        for file in files {
+        for file in fs::read_dir(&dir).with_context(|| format!("reading `{}`", dir.display()))? {
             let key = file?.file_name().to_string_lossy().into_owned();
             if key.starts_with('.') {
                 continue;
@@ -176,8 +169,9 @@ impl Folder {
 
 #[async_trait]
 impl Store for Folder {
-    async fn list(&self, section: Section) -> Result<Entries> {
-        Ok(self.scan(section)?.0)
+    async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
+        let all = self.scan(section)?.0.into_iter();
+        Ok(all.filter(|(key, _)| key.starts_with(start)).take(most).collect())
     }
 
     async fn swap(

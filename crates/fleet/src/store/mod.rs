@@ -72,13 +72,12 @@ pub struct Lease(i64);
 #[async_trait]
 pub trait Store: Send + Sync {
     /// Never older than a write that was confirmed before the call.
-    async fn list(&self, section: Section) -> Result<Entries>;
-
-    /// The same, but only the first `most` of the keys that start with `prefix`.
-    async fn list_some(&self, section: Section, prefix: &str, most: usize) -> Result<Entries> {
-        let all = self.list(section).await?.into_iter();
-        Ok(all.filter(|(key, _)| key.starts_with(prefix)).take(most).collect())
+    async fn list(&self, section: Section) -> Result<Entries> {
+        self.list_some(section, "", usize::MAX).await
     }
+
+    /// The same, but only the first `most` of the keys that begin with `start`.
+    async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries>;
 
     /// Durably writes `new` if the key still holds `old`, and says whether it did.
     async fn swap(&self, section: Section, key: &str, old: Option<&str>, new: &str)

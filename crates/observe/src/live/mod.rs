@@ -3,7 +3,6 @@
 pub mod command;
 mod history;
 mod view;
-mod watcher;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -12,10 +11,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hyper::header::HOST;
+use tailcut_fleet::Status;
 use tailcut_fleet::store::Address;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::view::View;
-use self::watcher::Watcher;
+use crate::metrics::ask;
 use crate::web::{self, Request, Response, StatusCode};
 
 pub const SCRIPT: &str = "text/javascript; charset=utf-8";
@@ -32,7 +33,27 @@ impl Page {
         store: &Address,
         every: Duration,
     ) -> Result<impl Future<Output = Infallible> + use<'_>> {
-        Ok(Watcher::new(store.open_existing()?, every).run(&self.view))
+        let store = store.open_existing()?;
+        let follow_store = async move {
+            loop {
+                let status = Status::read(&*store).await;
+                self.view.borrow_mut().take_status(status);
+                sleep(every).await;
+            }
+        };
+        let follow_nodes = async move {
+            // A frozen node must not hold up the next look at the others.
+            let (client, mut ticks) = (web::client(every.mul_f32(0.8)), interval(every));
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            loop {
+                ticks.tick().await;
+                let members = self.view.borrow().members.clone();
+                let (frontends, servers) = ask(&client, &members).await;
+                self.view.borrow_mut().take_snapshots(frontends, servers);
+            }
+        };
+        // The two go on apart, since a fleet keeps serving while its store is down.
+        Ok(async { tokio::join!(follow_store, follow_nodes).0 })
     }
 
     pub fn respond(&self, request: &Request) -> Response {

@@ -8,6 +8,7 @@ use tailcut_core::frontend::{Health, Stats};
 use super::{Histogram, Snapshot, Text};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct FrontendSnapshot {
     pub uptime_s: f64,
     /// For requests that set none. Only the live page shows it.
@@ -21,12 +22,9 @@ pub struct FrontendSnapshot {
     pub cut_offs: BTreeMap<String, u64>,
     pub cover: f32,
     /// The time for which the traffic has filled this frontend.
-    #[serde(default)]
     pub demand_s: f64,
     /// On the links to servers.
-    #[serde(default)]
     pub bytes_sent: u64,
-    #[serde(default)]
     pub bytes_received: u64,
     /// Only those that this frontend uses.
     pub servers: Vec<ServerHealth>,

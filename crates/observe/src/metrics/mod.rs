@@ -60,8 +60,15 @@ pub struct Minute<S> {
 /// The nodes that answered, by name.
 pub type Minutes<S> = BTreeMap<String, Minute<S>>;
 
-/// Asks all the nodes of one kind at once.
-pub async fn ask<S: Snapshot>(client: &web::Client, members: &[Member], kind: Kind) -> Minutes<S> {
+/// Asks all the nodes at once.
+pub async fn ask(
+    client: &web::Client,
+    members: &[Member],
+) -> (Minutes<FrontendSnapshot>, Minutes<ServerSnapshot>) {
+    tokio::join!(ask_kind(client, members, Kind::Frontend), ask_kind(client, members, Kind::Server))
+}
+
+async fn ask_kind<S: Snapshot>(client: &web::Client, members: &[Member], kind: Kind) -> Minutes<S> {
     let ask = async |member: &Member| {
         let url = format!("http://{}/snapshot", member.metrics.as_ref()?);
         let body = client.get(url).send().await.ok()?.bytes().await.ok()?;

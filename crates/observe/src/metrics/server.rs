@@ -5,31 +5,28 @@ use serde::{Deserialize, Serialize};
 use super::{Histogram, Snapshot, Text};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ServerSnapshot {
     pub uptime_s: f64,
     pub lanes: u16,
     /// Frontends know of it, and can talk to it.
-    #[serde(default)]
     pub joined: bool,
     pub draining: bool,
     /// Each loaded bundle's model and version.
     pub versions: Vec<(String, String)>,
     /// Likewise for those that are out of service.
-    #[serde(default)]
     pub withdrawn: Vec<(String, String)>,
     /// How often a model has gone wrong on its probes.
-    #[serde(default)]
     pub lapses: u64,
     /// How often a frontend has said that another server's output differed from ours.
-    #[serde(default)]
     pub disputes: u64,
     pub jobs: JobCounts,
     /// Lane time spent on jobs that were not redundant, over the number of lanes.
-    #[serde(default)]
     pub demand_s: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct JobCounts {
     pub model_runs: u64,
     pub parity_runs: u64,
@@ -37,7 +34,6 @@ pub struct JobCounts {
     pub cancelled: u64,
     pub not_serving: u64,
     pub failed: u64,
-    #[serde(default)]
     pub lost: u64,
     /// These two are of the jobs whose output was sent.
     pub queued: Histogram,

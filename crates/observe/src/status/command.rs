@@ -43,9 +43,7 @@ async fn show(args: Args) -> Result<()> {
         return Ok(());
     }
     let members = Vec::from_iter(status.nodes.iter().map(|node| node.member.clone()));
-    let client = web::client(PATIENCE);
-    let (frontends, servers) =
-        tokio::join!(ask(&client, &members, Kind::Frontend), ask(&client, &members, Kind::Server));
+    let (frontends, servers) = ask(&web::client(PATIENCE), &members).await;
     let traffic = Traffic::new(&members, &frontends, &servers);
     let advice = traffic.advice(&status.warnings);
     if args.json {

@@ -1,9 +1,9 @@
 //! The few calls of the Open Inference Protocol that we make, over HTTP.
 
+use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use std::{fmt, io};
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -51,31 +51,9 @@ impl Unreachable {
 #[error("it answered {0}: {1:.300}")]
 pub struct Status(pub StatusCode, pub String);
 
-/// A model, as the backend knows it.
-pub struct Name {
-    model: String,
-    version: Option<String>,
-}
-
-impl Name {
-    pub fn new(name: &str) -> Self {
-        match name.split_once("/versions/") {
-            Some((model, version)) => Self { model: model.into(), version: Some(version.into()) },
-            None => Self { model: name.into(), version: None },
-        }
-    }
-
-    fn is_in(&self, answer: &Value) -> bool {
-        answer["model_name"] == self.model
-            && self.version.as_ref().is_none_or(|version| answer["model_version"] == *version)
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.model)?;
-        self.version.iter().try_for_each(|version| write!(f, "/versions/{version}"))
-    }
+/// A name is `MODEL`, or `MODEL/versions/VERSION`.
+fn split(name: &str) -> (&str, Option<&str>) {
+    name.split_once("/versions/").map_or((name, None), |(model, version)| (model, Some(version)))
 }
 
 pub struct Client {
@@ -118,7 +96,7 @@ impl Client {
         Ok(extensions.any(|extension| extension == "binary_tensor_data"))
     }
 
-    pub fn infer(&self, name: &Name, job: &Job) -> Result<Output> {
+    pub fn infer(&self, name: &str, job: &Job) -> Result<Output> {
         let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
         let (json, binary) = job.request(&id)?;
         let request = self.agent.post(format!("{}/v2/models/{name}/infer", self.url));
@@ -132,8 +110,9 @@ impl Client {
             format!("it answered the request with the id \"{id}\" under the id {}", answer["id"])
         };
         ensure!(answer["id"] == id, Wrong { how: how(), is_steady: false });
+        let (model, version) = split(name);
         ensure!(
-            name.is_in(&answer),
+            answer["model_name"] == model && version.is_none_or(|it| answer["model_version"] == it),
             "it answered as version {} of {}",
             answer["model_version"],
             answer["model_name"]
@@ -141,25 +120,25 @@ impl Client {
         job.read(answer, &binary)
     }
 
-    pub fn is_ready(&self, name: &Name) -> bool {
+    pub fn is_ready(&self, name: &str) -> bool {
         let response = self.agent.get(format!("{}/v2/models/{name}/ready", self.url)).call();
         response.is_ok_and(|response| response.status().is_success())
     }
 
     /// Loads a model from these very bytes, by Triton's model repository extension.
-    pub fn upload(&self, name: &Name, config: &str, onnx: &[u8]) -> Result<()> {
+    pub fn upload(&self, name: &str, config: &str, onnx: &[u8]) -> Result<()> {
         let file = BASE64.encode(onnx);
         self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file }))
     }
 
-    pub fn unload(&self, name: &Name) -> Result<()> {
+    pub fn unload(&self, name: &str) -> Result<()> {
         self.manage(name, "unload", json!({}))
     }
 
-    fn manage(&self, name: &Name, verb: &str, parameters: Value) -> Result<()> {
+    fn manage(&self, name: &str, verb: &str, parameters: Value) -> Result<()> {
         let request = self
             .agent
-            .post(format!("{}/v2/repository/models/{}/{verb}", self.url, name.model))
+            .post(format!("{}/v2/repository/models/{}/{verb}", self.url, split(name).0))
             .content_type("application/json")
             .config()
             .timeout_send_request(Some(LOAD_TIMEOUT))

@@ -21,27 +21,24 @@ use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes;
 use crate::settings::{BackendArgs, Settings};
-use client::{Client, Name, Unreachable};
+use client::{Client, Unreachable};
 use remote::Remote;
 
 pub struct Backend {
-    args: BackendArgs,
+    settings: Settings,
     client: Client,
     /// Triton's configuration for each model, if we upload them.
     upload: Option<String>,
-    lanes: u16,
-    tolerance: f32,
 }
 
 impl Backend {
     /// `None` without `--backend`.
     pub fn new(settings: &Settings) -> Result<Option<Arc<Self>>> {
-        let (args, lanes, tolerance) =
-            (settings.backend.clone(), settings.lanes(), settings.tolerance);
+        let args = &settings.backend;
         let Some(url) = &args.backend else { return Ok(None) };
-        let client = Client::new(url, lanes, settings.timeout())?;
-        let upload = args.backend_upload.then(|| triton_config(&args)).transpose()?;
-        Ok(Some(Arc::new(Self { args, client, upload, lanes, tolerance })))
+        let client = Client::new(url, settings.lanes(), settings.timeout())?;
+        let upload = args.backend_upload.then(|| triton_config(args)).transpose()?;
+        Ok(Some(Arc::new(Self { settings: settings.clone(), client, upload })))
     }
 
     /// Waits for a backend that is down: an error here would stop the whole fleet's rollout.
@@ -61,17 +58,16 @@ impl Backend {
         Ok(remote)
     }
 
-    fn name(&self, bundle: &Bundle, role: Role) -> Name {
+    fn name(&self, bundle: &Bundle, role: Role) -> String {
         let template = match role {
-            Role::Model => &self.args.backend_model,
-            Role::Parity(_) => &self.args.backend_parity,
+            Role::Model => &self.settings.backend.backend_model,
+            Role::Parity(_) => &self.settings.backend.backend_parity,
         };
         let manifest = bundle.manifest();
-        let name = template
+        template
             .replace("{model}", &manifest.model)
             .replace("{version}", &manifest.version)
-            .replace("{digest}", &bundle.digest().to_string()[..16]);
-        Name::new(&name)
+            .replace("{digest}", &bundle.digest_hex()[..16])
     }
 }
 

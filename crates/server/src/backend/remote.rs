@@ -12,7 +12,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::client::{Name, Status, Unreachable};
+use super::client::{Status, Unreachable};
 use super::tensors::Job;
 use crate::engine::Engine;
 use crate::priority::Priority;
@@ -34,7 +34,7 @@ pub struct Remote {
 }
 
 struct Model {
-    name: Name,
+    name: String,
     file: &'static str,
     /// Held for each request, if a batch could mix its rows: so the backend never has two to batch.
     /// It says when one last went unanswered.
@@ -51,7 +51,7 @@ impl Remote {
         let model = |(role, file)| {
             let name = backend.name(&bundle, role);
             let mixes_rows = bundle.graph(role).mixes_rows.as_ref();
-            let alone = mixes_rows.filter(|_| !backend.args.backend_never_batches).map(|why| {
+            let alone = mixes_rows.filter(|_| !backend.settings.backend.backend_never_batches).map(|why| {
                 tracing::warn!(
                     "`{name}` gets one request at a time, as a batch's rows could affect each other: \
                      {why}; turn the backend's batching off and pass `--backend-never-batches`"
@@ -64,7 +64,7 @@ impl Remote {
         Self { backend, bundle, models, probes, binary: false.into(), is_known: false.into() }
     }
 
-    fn upload(&self, is_needed: impl Fn(&Name) -> bool) -> Result<()> {
+    fn upload(&self, is_needed: impl Fn(&str) -> bool) -> Result<()> {
         let Backend { client, upload: Some(config), .. } = &*self.backend else { return Ok(()) };
         for Model { name, file, .. } in self.models.iter().filter(|it| is_needed(&it.name)) {
             client.upload(name, config, &self.bundle.read_verified(file)?).with_context(|| {
@@ -76,7 +76,7 @@ impl Remote {
 
     fn check_one(&self, probe: &Probe) -> Result<()> {
         let ask = || with_tries(|| self.infer(probe.role, &probe.input));
-        probe.check(&self.bundle, self.backend.tolerance, ask).with_context(|| {
+        probe.check(&self.bundle, self.backend.settings.tolerance, ask).with_context(|| {
             let (name, version) = (&self.model(probe.role).name, &self.bundle.manifest().version);
             format!(
                 "the backend's `{name}` does not answer as version {version} does (load that \
@@ -135,7 +135,7 @@ impl Engine for Remote {
             self.binary.store(binary.context("cannot read the backend's metadata")?, SeqCst);
             self.upload(|name| !client.is_ready(name))?;
         }
-        for probes in probes.chunks(self.backend.lanes.into()) {
+        for probes in probes.chunks(self.backend.settings.lanes().into()) {
             thread::scope(|scope| {
                 let checks =
                     Vec::from_iter(probes.iter().map(|it| scope.spawn(|| self.check_one(it))));

@@ -156,15 +156,9 @@ impl Launcher {
             command.arg(format!("--work-log=/proc/{}/fd/{}", std::process::id(), log.as_raw_fd()));
         }
         command.args(service.batches.then_some("--batches"));
-        command.args(service.parity_cost.map(|cost| format!("--inject-parity-cost={cost}")));
         let seed = self.workload.seed.rotate_left(40) ^ (self.launches << 20) ^ index as u64;
         command.args([
-            format!("--inject-median-ms={}", service.median_ms),
-            format!("--inject-sigma={}", service.sigma),
-            format!("--inject-fixed-share={}", service.fixed_share),
-            format!("--inject-crowding={}", service.crowding),
-            format!("--inject-slow-share={}", service.slow_share),
-            format!("--inject-slow-factor={}", service.slow_factor),
+            format!("--inject-service={}", serde_json::json!(service)),
             format!("--seed={seed}"),
         ]);
     }

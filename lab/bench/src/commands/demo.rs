@@ -16,6 +16,7 @@ const RUNS: [(&str, &str); 3] =
     [("plain", "plain"), ("re-sending", "resend"), ("with parity", "auto")];
 /// Twice the margin that a frontend keeps for the way to its client and back.
 const BUSY_LAG_MS: f64 = 5.0;
+const PLOT: &str = "demo-latency.svg";
 const ROWS: [&str; 13] = [
     "missed",
     "good",
@@ -36,11 +37,8 @@ const ROWS: [&str; 13] = [
 pub struct Args {
     /// Another workload to compare the policies on [default: workloads/demo.toml].
     workload: Option<PathBuf>,
-    /// Where to save the latency plot.
-    #[arg(long, value_name = "FILE", default_value = "demo-latency.svg")]
-    plot: PathBuf,
     /// Instead, keep a fleet running behind a web page where you can freeze servers and send photos.
-    #[arg(long, conflicts_with_all = ["workload", "plot"])]
+    #[arg(long, conflicts_with = "workload")]
     live: bool,
     #[command(flatten)]
     page: crate::live::Args,
@@ -96,12 +94,9 @@ pub fn run(args: Args) -> Result<()> {
         })
         .collect();
     println!("\n{}\n{}", table(&columns), plot::text(&curves, workload.deadline()));
-    std::fs::write(&args.plot, plot::svg(&curves, workload.deadline())?)
-        .with_context(|| format!("cannot write `{}`", args.plot.display()))?;
-    println!(
-        "Every answer was checked against the model. The plot is also in {}",
-        args.plot.display()
-    );
+    std::fs::write(PLOT, plot::svg(&curves, workload.deadline())?)
+        .with_context(|| format!("cannot write `{PLOT}`"))?;
+    println!("Every answer was checked against the model. The plot is also in {PLOT}");
     let lags = reports.iter().map(|(_, report)| report.generator_lag_p999_ms);
     let lag_ms = lags.fold(0.0, f64::max);
     if lag_ms > BUSY_LAG_MS {
