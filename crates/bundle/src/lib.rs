@@ -26,7 +26,7 @@ mod tensor;
 
 pub use bundle::{Bundle, BundleError};
 pub use coding::InputTensor;
-pub use dataset::{Dataset, Split};
+pub use dataset::Dataset;
 pub use demo::demo_dir;
 pub use graph::Graph;
 pub use input::Input;

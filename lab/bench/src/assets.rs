@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use tailcut_bundle::{Bundle, Dataset, Manifest, Size, Split, demo_dir};
+use tailcut_bundle::{Bundle, Dataset, Manifest, Size, demo_dir};
 use tailcut_workload::Workload;
 
 use crate::stamp::Stamp;
@@ -101,14 +101,14 @@ pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<By
         let draw = |_| tensor(input.row_from_interleaved(&patchwork(input.size(), &mut rng)));
         return Ok((0..SYNTHETIC_IMAGES.min(most)).map(draw).collect());
     };
-    let dataset = Dataset::open(dir, bundle, Split::Test)?;
+    let dataset = Dataset::open(dir, bundle)?;
     let chosen = shuffled(&dataset).take(most);
     chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()
 }
 
 /// The photos in `dir` as they are.
 fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<Bytes>> {
-    let dataset = Dataset::open(dir, bundle, Split::Test)?;
+    let dataset = Dataset::open(dir, bundle)?;
     // The checker holds each one's pixels too.
     let (pixels, mut photos, mut bytes) = (bundle.manifest().input.size().values(), Vec::new(), 0);
     for index in shuffled(&dataset) {

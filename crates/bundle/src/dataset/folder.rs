@@ -4,19 +4,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use super::{Images, Split, entries, name};
+use super::{Found, Image, entries, name};
 use crate::manifest::OutputSpec;
 
 const EXTENSIONS: [&str; 4] = ["jpg", "jpeg", "png", "webp"];
 
-pub(super) fn open(
-    dir: &Path,
-    split: Split,
-    output: &OutputSpec,
-) -> Result<(Images, Option<Vec<usize>>)> {
+pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     let mut photos = Vec::new();
     let mut folders = Vec::new();
-    for path in entries(&part(dir, split))? {
+    for path in entries(&test_part(dir))? {
         let before = photos.len();
         collect_photos(&path, &mut photos)?;
         if path.is_dir() && photos.len() > before {
@@ -30,27 +26,22 @@ pub(super) fn open(
         classes.into_iter().zip(counts).flat_map(|(class, n)| vec![class; n]).collect::<Vec<_>>()
     });
     let labels = labels.filter(|labels| labels.len() == photos.len());
-    Ok((Images::Photos(photos), labels))
+    Ok((photos, labels))
 }
 
-/// Where a folder is divided into `train` and `test` (or `val`), the part for `split`.
-fn part(dir: &Path, split: Split) -> PathBuf {
-    let train = dir.join("train");
+/// All of a folder, unless it is divided into `train` and `test` (or `val`).
+fn test_part(dir: &Path) -> PathBuf {
     let test = ["test", "val"].into_iter().map(|name| dir.join(name)).find(|path| path.is_dir());
-    match (split, test) {
-        (Split::Train, Some(_)) if train.is_dir() => train,
-        (Split::Test, Some(test)) if train.is_dir() => test,
-        _ => dir.to_path_buf(),
-    }
+    test.filter(|_| dir.join("train").is_dir()).unwrap_or(dir.to_path_buf())
 }
 
-fn collect_photos(path: &Path, photos: &mut Vec<PathBuf>) -> Result<()> {
+fn collect_photos(path: &Path, photos: &mut Vec<Image>) -> Result<()> {
     if path.is_dir() {
         return entries(path)?.iter().try_for_each(|entry| collect_photos(entry, photos));
     }
     let extension = path.extension().unwrap_or_default();
     if EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
-        photos.push(path.to_path_buf());
+        photos.push(Image::File(path.to_path_buf()));
     }
     Ok(())
 }

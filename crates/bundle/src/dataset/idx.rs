@@ -6,44 +6,36 @@ use std::path::Path;
 
 use anyhow::Result;
 use flate2::read::MultiGzDecoder;
-use image::DynamicImage;
 
-use super::{Split, entries, name, unusable};
+use super::{Found, Image, entries, name, unusable};
 use crate::photo;
 
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 const UNSIGNED_BYTE: u8 = 0x08;
 
-type Found = (super::Images, Option<Vec<usize>>);
-
-/// The images and labels of `split`, or `None` if `dir` holds no IDX files.
-pub(super) fn open(dir: &Path, split: Split, classes: Option<usize>) -> Result<Option<Found>> {
+/// The images and labels of the test set, or `None` if `dir` holds no IDX files.
+pub(super) fn open(dir: &Path, classes: Option<usize>) -> Result<Option<Found>> {
     let mut files = entries(dir)?;
     files.retain(|path| name(path).contains("-ubyte"));
     if files.is_empty() {
         return Ok(None);
     }
-    let parts: &[&str] = match split {
-        Split::Train => &["train"],
-        Split::Test => &["t10k", "test"],
-    };
     let find = |kind: &str| {
         let wanted = |path: &Path, part| name(path).contains(&format!("{part}-{kind}"));
-        files.iter().find(|path| parts.iter().any(|part| wanted(path, part)))
+        files.iter().find(|path| ["t10k", "test"].iter().any(|part| wanted(path, part)))
     };
     let Some(path) = find("images") else {
-        let problem = format!("it has IDX files, but no `{}-images-idx3-ubyte`", parts[0]);
-        return Err(unusable(dir, problem));
+        return Err(unusable(dir, "it has IDX files, but no `t10k-images-idx3-ubyte`"));
     };
     let images = read_images(path)?;
     let labels = find("labels").zip(classes);
     let labels =
         labels.map(|(path, classes)| read_labels(path, images.len(), classes)).transpose()?;
-    Ok(Some((super::Images::Idx(images), labels)))
+    Ok(Some((images, labels)))
 }
 
 /// They are of one size, and grey or with interleaved colours.
-fn read_images(path: &Path) -> Result<Vec<DynamicImage>> {
+fn read_images(path: &Path) -> Result<Vec<Image>> {
     let (shape, pixels) = read(path).map_err(|problem| unusable(path, problem))?;
     let (height, width, channels) = match *shape {
         [_, height @ (1..), width @ (1..)] => (height, width, 1),
@@ -53,7 +45,8 @@ fn read_images(path: &Path) -> Result<Vec<DynamicImage>> {
         _ => return Err(unusable(path, format!("its shape {shape:?} is not a list of images"))),
     };
     let images = pixels.chunks((height as usize * width as usize).saturating_mul(channels));
-    Ok(images.flat_map(|pixels| photo::image_of(width, height, channels, pixels.into())).collect())
+    let images = images.flat_map(|pixels| photo::image_of(width, height, channels, pixels.into()));
+    Ok(images.map(Image::Pixels).collect())
 }
 
 fn read_labels(path: &Path, images: usize, classes: usize) -> Result<Vec<usize>> {

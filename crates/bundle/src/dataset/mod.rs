@@ -1,4 +1,4 @@
-//! Images on disk, as inputs for one bundle's model.
+//! Images on disk, as inputs for one bundle's model. Of a data set that has parts, it is the test set.
 
 mod folder;
 mod idx;
@@ -15,25 +15,21 @@ use image::metadata::Orientation;
 use crate::manifest::InputSpec;
 use crate::{Bundle, Photo, photo};
 
-/// Which part of a data set to read, where it has parts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Split {
-    Train,
-    Test,
-}
-
 /// A folder of IDX files, or of photos with or without a subfolder for each class. Photos are read
 /// when they are asked for, so a data set may be larger than memory.
 pub struct Dataset {
     input: InputSpec,
-    images: Images,
+    images: Vec<Image>,
     labels: Option<Vec<usize>>,
 }
 
-enum Images {
-    Idx(Vec<DynamicImage>),
-    Photos(Vec<PathBuf>),
+enum Image {
+    Pixels(DynamicImage),
+    File(PathBuf),
 }
+
+/// The images, and their classes if those are known.
+type Found = (Vec<Image>, Option<Vec<usize>>);
 
 fn unusable(path: &Path, problem: impl Display) -> Error {
     anyhow!("cannot use `{}`: {problem}", path.display())
@@ -41,30 +37,25 @@ fn unusable(path: &Path, problem: impl Display) -> Error {
 
 impl Dataset {
     /// Fails unless `dir` holds at least one image.
-    pub fn open(dir: impl AsRef<Path>, bundle: &Bundle, split: Split) -> Result<Self> {
+    pub fn open(dir: impl AsRef<Path>, bundle: &Bundle) -> Result<Self> {
         let (dir, manifest) = (dir.as_ref(), bundle.manifest());
         // A label gives a photo one class, which is no measure of a tagger or an embedding.
         let has_classes = !manifest.output.is_absent() && !manifest.output.form.is_tags();
         let classes = has_classes.then_some(manifest.output.classes);
-        let (images, labels) = match idx::open(dir, split, classes)? {
+        let (images, labels) = match idx::open(dir, classes)? {
             Some(found) => found,
-            None => folder::open(dir, split, &manifest.output)?,
+            None => folder::open(dir, &manifest.output)?,
         };
-        let dataset =
-            Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) };
-        if dataset.is_empty() {
+        if images.is_empty() {
             let problem = "it holds no images\nhint: pass a folder of JPEG, PNG or WebP files, \
                            or of IDX files such as `t10k-images-idx3-ubyte.gz`";
             return Err(unusable(dir, problem));
         }
-        Ok(dataset)
+        Ok(Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) })
     }
 
     pub fn len(&self) -> usize {
-        match &self.images {
-            Images::Idx(images) => images.len(),
-            Images::Photos(paths) => paths.len(),
-        }
+        self.images.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,14 +64,12 @@ impl Dataset {
 
     /// Image `index` as one row for the model, prepared just as a frontend prepares a photo.
     pub fn input(&self, index: usize) -> Result<Bytes> {
-        match &self.images {
-            Images::Idx(images) => {
-                let image = images[index].clone();
+        match &self.images[index] {
+            Image::Pixels(image) => {
                 let size = (image.width(), image.height());
-                Ok(photo::fit(image, size, 1, Orientation::NoTransforms, &self.input))
+                Ok(photo::fit(image.clone(), size, 1, Orientation::NoTransforms, &self.input))
             }
-            Images::Photos(paths) => {
-                let path = &paths[index];
+            Image::File(path) => {
                 let file = fs::read(path).map_err(|error| unusable(path, error))?;
                 let row = Photo::open(&file, &self.input).and_then(|photo| photo.decode());
                 row.map_err(|error| unusable(path, error))
@@ -90,9 +79,9 @@ impl Dataset {
 
     /// The file that holds image `index` alone, unless this is a folder of IDX files.
     pub fn path(&self, index: usize) -> Option<&Path> {
-        match &self.images {
-            Images::Idx(_) => None,
-            Images::Photos(paths) => Some(&paths[index]),
+        match &self.images[index] {
+            Image::Pixels(_) => None,
+            Image::File(path) => Some(path),
         }
     }
 

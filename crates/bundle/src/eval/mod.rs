@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use rand_pcg::Pcg64;
 use tailcut_core::{Code, Role, SizeId};
 
-use crate::{Bundle, Dataset, Input, Runtime, Split};
+use crate::{Bundle, Dataset, Input, Runtime};
 pub use summary::{SizeSummary, Summary};
 
 #[derive(Debug, clap::Args)]
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(why) = bundle.why_exact_only(0.0) {
         bail!("there are no reconstructions to measure in `{}`: {why}", args.bundle.display());
     }
-    let data = Dataset::open(&args.data, &bundle, Split::Test)?;
+    let data = Dataset::open(&args.data, &bundle)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get().min(16));
     let summary = evaluate(&bundle, &data, args.seed, args.threads.map_or_else(cores, Into::into))?;
     if args.json {

@@ -4,7 +4,7 @@ use std::fs;
 
 use image::{GrayImage, Luma};
 use serde_json::{Value, json};
-use tailcut_bundle::{Dataset, Split};
+use tailcut_bundle::Dataset;
 use tempfile::TempDir;
 
 use crate::{Scratch, assert_refused};
@@ -13,7 +13,7 @@ use crate::{Scratch, assert_refused};
 fn open(dir: &TempDir, labels: Value) -> anyhow::Result<Dataset> {
     let output = json!({"name": "scores", "classes": 3, "form": "logits", "labels": labels});
     let bundle = Scratch::coded("sum", 2, [1, 1, 2]).set("/output", output).open().unwrap();
-    Dataset::open(dir, &bundle, Split::Test)
+    Dataset::open(dir, &bundle)
 }
 
 fn photos(paths: &[&str]) -> TempDir {

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 use tailcut_bundle::eval::{Summary, evaluate};
-use tailcut_bundle::{Bundle, Dataset, MODEL_FILE, Runtime, Split};
+use tailcut_bundle::{Bundle, Dataset, MODEL_FILE, Runtime};
 use tailcut_core::{Code, Role};
 
 use crate::{Scratch, assert_refused, demo, format_1};
@@ -42,7 +42,7 @@ fn models_that_do_not_fit_the_manifest_are_refused() {
 #[test]
 fn a_bundle_from_before_sizes_still_rebuilds() {
     let bundle = Bundle::open(format_1()).unwrap();
-    let data = Dataset::open(demo("images"), &bundle, Split::Test).unwrap();
+    let data = Dataset::open(demo("images"), &bundle).unwrap();
     let summary = evaluate(&bundle, &data, 0, 2).unwrap();
     // What the release that wrote it measured.
     assert!((summary.agreement - 0.9535).abs() < 0.002, "{summary}");
@@ -71,7 +71,7 @@ fn a_model_swapped_after_opening_is_not_run() {
 #[test]
 fn an_evaluation_does_not_depend_on_its_threads() {
     let bundle = Bundle::open(demo("bundles/1")).unwrap();
-    let data = Dataset::open(demo("images"), &bundle, Split::Test).unwrap();
+    let data = Dataset::open(demo("images"), &bundle).unwrap();
     let with = |threads| {
         let mut summary = evaluate(&bundle, &data, 7, threads).unwrap();
         summary.sizes.iter_mut().for_each(|size| size.parity_cost = 0.0);
