@@ -31,6 +31,7 @@ from fleets import (
     running_fleet,
     wait_until,
 )
+from operators import Operator
 from proxies import Relay, addresses, counter, running_proxy
 from secured import Secured
 from test_triton_api import stream
@@ -163,6 +164,21 @@ def test_the_callers_timeout_holds_when_every_frontend_is_frozen(start_fleet, tr
         started = time.monotonic()
         with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException) as raised:
             client.infer(images[:1], timeout=200_000)
+        assert raised.value.message().startswith("deadline: no frontend answered")
+        assert time.monotonic() - started < 30
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_models_own_deadline_holds_with_no_word_from_a_frontend(start_fleet, transport, images):
+    """The frontends' own is a minute, and the proxy was running before the model got another."""
+    fleet = start_fleet(policy="plain", deadline_ms=60_000, median_ms=300)
+    with running_proxy([fleet.http]) as proxy, Triton(proxy, transport) as client:
+        Operator(fleet).ok("configure", "fashion", "--default-deadline-ms=100")
+        with pytest.raises(InferenceServerException):
+            client.infer(images[:1])
+        started = time.monotonic()
+        with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException) as raised:
+            client.infer(images[:1])
         assert raised.value.message().startswith("deadline: no frontend answered")
         assert time.monotonic() - started < 30
 

@@ -1,5 +1,6 @@
 //! The `tailcut` command. Each subcommand lives in the crate that does its work.
 
+mod allocator;
 #[cfg_attr(not(feature = "lab"), path = "no_lab.rs")]
 mod lab;
 mod log;
@@ -45,6 +46,7 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    allocator::start()?;
     match command {
         Command::Lab(command) => lab::run(command),
         Command::Train(args) => train::run(args),
@@ -84,7 +86,8 @@ fn parse() -> anyhow::Result<Command> {
 
 fn main() -> ExitCode {
     let command = parse();
-    let serves_queries = matches!(command, Ok(Command::Server(_) | Command::Frontend(_)));
+    let serves_queries =
+        matches!(command, Ok(Command::Server(_) | Command::Frontend(_) | Command::Proxy(_)));
     let result = log::start(serves_queries).and_then(|()| run(command?));
     let result = result.inspect_err(log::fatal);
     tailcut_observe::log::flush();

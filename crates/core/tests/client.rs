@@ -146,11 +146,21 @@ fn a_call_without_a_receipt_moves_while_there_is_time_to_run_it() {
 #[test]
 fn a_slow_frontend_that_answers_pings_keeps_its_call() {
     let mut scene = Scene::new(3);
-    scene.call(None);
-    // As for a large photo, whose decoding does not count against the usual deadline.
+    scene.call(Some(Duration::from_millis(510)));
+    // As for a large photo, which has no receipt until it is decoded.
     scene.wait_ms(500);
     scene.respond(0, "answer", None);
     assert_eq!((scene.sent.len(), &scene.outcomes[..]), (1, &[Ok("answer")][..]));
+}
+
+#[test]
+fn a_frontend_that_answers_pings_and_sends_no_receipt_cannot_make_a_call_late() {
+    for timeout in [None, Some(DEADLINE)] {
+        let mut scene = Scene::new(3);
+        scene.call(timeout);
+        scene.wait_ms(59);
+        assert_eq!(scene.outcomes, [Err(Refusal::Deadline)]);
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
@@ -11,6 +12,7 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::Refusal;
 use tailcut_fleet::{Defaults, Served};
 use tailcut_transport::error::{Error, Reason};
+use tokio::sync::watch;
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
 /// request never sees half of a change.
@@ -18,6 +20,8 @@ use tailcut_transport::error::{Error, Reason};
 pub struct Catalog {
     contents: Arc<ArcSwap<Contents>>,
     preferred: Option<Digest>,
+    /// The default deadlines that have been configured, by model. Proxies must hear of a change.
+    pub deadlines: Arc<watch::Sender<BTreeMap<String, Option<Duration>>>>,
 }
 
 #[derive(Default)]
@@ -90,14 +94,19 @@ impl Model {
 impl Catalog {
     /// Requests under way keep the bundle that they were given.
     pub fn replace(&self, models: &[Served], missing: &[String]) {
-        let named = |served: &Served| (served.default.manifest().model.clone(), Model::new(served));
+        let name = |served: &Served| served.default.manifest().model.clone();
+        let oldest = models.iter().filter(|it| it.is_oldest).map(|it| (String::new(), it));
+        let all = models.iter().map(|it| (name(it), it)).chain(oldest);
+        let new = BTreeMap::from_iter(all.map(|(name, it)| (name, it.defaults.deadline())));
+        self.deadlines.send_if_modified(|old| std::mem::replace(old, new) != *old);
+        let named = |served: &Served| (name(served), Model::new(served));
         let (models, missing) = (models.iter().map(named).collect(), missing.to_vec());
         self.contents.store(Arc::new(Contents { models, missing }));
     }
 
     /// The same list, but a request that names no version gets this bundle if its model has it.
     pub fn preferring(&self, preferred: Option<Digest>) -> Self {
-        Self { contents: self.contents.clone(), preferred }
+        Self { preferred, ..self.clone() }
     }
 
     /// The bundle for one request, all of its rows included.

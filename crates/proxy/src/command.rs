@@ -9,10 +9,9 @@ use tailcut_core::client::Config;
 use tailcut_secure::{CallerTls, EdgeTls, Exposure};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::memory::Memory;
-use tailcut_transport::{Door, Limits, Port, Protocol, runtime};
+use tailcut_transport::{Door, Limits, Listener, Port, Protocol, runtime};
 use tokio::time::{sleep, timeout};
 
-use crate::address::Address;
 use crate::driver::Driver;
 use crate::names::{Name, Names, resolve};
 use crate::requests::Proxy;
@@ -31,10 +30,10 @@ pub struct Args {
     /// Where HTTP callers connect: an address, `unix:PATH`, or `unix:@NAME` for an abstract socket
     /// that serves only this user. Port 0 picks a free one, which the ready line on stdout names.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8000")]
-    http: Address,
+    http: String,
     /// Where gRPC callers connect.
     #[arg(long, value_name = "ADDR")]
-    grpc: Option<Address>,
+    grpc: Option<String>,
     /// The share of a request's time for which a frontend may leave a ping unanswered. With 0, it
     /// is left only when its connection ends or a request on it runs out of time.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_PATIENCE)]
@@ -68,17 +67,22 @@ async fn serve(args: Args) -> Result<()> {
     let Args { patience, limits, .. } = args;
     ensure!((0.0..1.0).contains(&patience), "`--patience` is {patience}; pass 0 or more, below 1");
     let mut ports = Vec::new();
-    let mut listen = |address: &Address, flag, protocol: Protocol| {
-        match address {
-            Address::Tcp(it) => args.exposure.check(*it, &[("--tls", args.tls.is_some())])?,
-            Address::Unix(_) => ensure!(args.tls.is_none(), "`--tls` is not for a Unix socket"),
-        }
-        let tls = args.tls.as_ref().map(|dir| EdgeTls::new(dir, protocol.alpn())).transpose()?;
-        let (listener, address) = address.listen().with_context(|| {
+    let mut listen = |address: &str, flag, protocol| {
+        let listening = if let Some(path) = address.strip_prefix("unix:") {
+            ensure!(args.tls.is_none(), "`--tls` is not for a Unix socket");
+            Listener::unix(path).map(|listener| (listener, address.to_owned()))
+        } else {
+            let advice = || format!("`{flag}` is `{address}`; write `IP:PORT` or `unix:PATH`");
+            let address = address.parse().with_context(advice)?;
+            args.exposure.check(address, &[("--tls", args.tls.is_some())])?;
+            Listener::tcp(address).map(|(listener, address)| (listener, address.to_string()))
+        };
+        let (listener, address) = listening.with_context(|| {
             format!("cannot listen on {address}; pass another address to `{flag}`")
         })?;
-        ports.push(Port { listener, protocol, tls });
-        Ok(address.to_string())
+        let tls = args.tls.as_ref().map(|dir| EdgeTls::new(dir, Protocol::alpn(protocol)));
+        ports.push(Port { listener, protocol, tls: tls.transpose()? });
+        Ok(address)
     };
     let http = listen(&args.http, "--http", Protocol::Http)?;
     let grpc = args.grpc.as_ref().map(|it| listen(it, "--grpc", Protocol::Grpc)).transpose()?;
@@ -97,7 +101,7 @@ async fn serve(args: Args) -> Result<()> {
     client.set_frontends(names.found());
     tokio::spawn(names.follow(move |found| follower.set_frontends(found)));
     let connected = async {
-        while client.status().await.is_connecting {
+        while client.status().is_connecting {
             sleep(Duration::from_millis(1)).await;
         }
     };

@@ -1,221 +1,206 @@
-//! The task that owns the core's client: hands it what happened, and does what it asks.
+//! Owns the core's client: hands it what happened, and does what it asks.
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tailcut_core::Time;
 use tailcut_core::client::{
-    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Status,
+    Action, CallId, Client, Config, Event, FromClient, Payload, Reply, Status,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_secure::CallerTls;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
+use tailcut_transport::relay::{Deadlines, RequestHead, ToProxy};
 use tailcut_wire::{Timer, now};
-use tokio::io::unix::AsyncFd;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::link;
 use crate::names::Found;
-use crate::payload::{Outcome, Relayed, Request};
 
-const COMMANDS_PER_TURN: usize = 128;
+/// What the core's client carries for us, and never looks into.
+pub struct Relayed;
 
-enum Command {
-    Event(Event<Relayed>),
-    LinkEnded(LinkId, io::Error),
-    Frontends(Found),
-    Status(oneshot::Sender<Status>),
+impl Payload for Relayed {
+    type Caller = oneshot::Sender<Result<Reply<Self>, Error>>;
+    /// Its caller owns it, so one that has ended is neither kept for a frozen frontend nor sent.
+    type Request = Weak<(RequestHead, Bytes)>;
+    type Receipt = Bytes;
+    type Response = link::Response;
 }
 
-/// How everyone else reaches the task.
-#[derive(Clone)]
-pub struct Handle {
-    commands: mpsc::UnboundedSender<Command>,
-    last_call: Arc<AtomicU64>,
-}
-
-impl Handle {
-    /// Dropping the future cancels the call.
-    pub async fn call(
-        &self,
-        request: Request,
-        arrived: Time,
-        timeout: Option<Duration>,
-    ) -> Outcome {
-        let id = CallId(self.last_call.fetch_add(1, Relaxed));
-        let ((caller, outcome), owned) = (oneshot::channel(), Arc::new(request));
-        let request = Arc::downgrade(&owned);
-        self.send(Command::Event(Event::Call { id, caller, request, arrived, timeout }));
-        let mut waiting = Waiting { handle: self, id: Some(id) };
-        let outcome = outcome.await.expect("the core ends every call");
-        waiting.id = None;
-        outcome
-    }
-
-    pub fn set_frontends(&self, found: Found) {
-        self.send(Command::Frontends(found));
-    }
-
-    pub async fn status(&self) -> Status {
-        let (reply, status) = oneshot::channel();
-        self.send(Command::Status(reply));
-        status.await.expect("the task outlives its handles")
-    }
-
-    fn send(&self, command: Command) {
-        _ = self.commands.send(command);
-    }
-}
-
-struct Waiting<'a> {
-    handle: &'a Handle,
-    id: Option<CallId>,
-}
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        if let Some(id) = self.id {
-            self.handle.send(Command::Event(Event::HungUp(id)));
-        }
-    }
-}
-
-struct Link {
-    address: Arc<str>,
-    outbox: mpsc::UnboundedSender<FromClient<Relayed>>,
-    task: AbortHandle,
-}
-
+/// All of the proxy shares one thread, so nobody ever waits for its lock.
 pub struct Driver {
-    core: Client<Relayed>,
-    handle: Handle,
+    state: Mutex<State>,
+    last_call: AtomicU64,
+    /// The core may want its next tick at another time.
+    has_changed: Notify,
     tls: Option<CallerTls>,
     /// It must be told the usual deadline, which only frontends know.
     gate: Arc<Gate>,
+}
+
+struct State {
+    core: Client<Relayed>,
     frontends: Found,
     links: HashMap<LinkId, Link>,
     /// Why each frontend that is out of reach is so. Only a change is logged.
     troubles: HashMap<Arc<str>, String>,
+    deadlines: Deadlines,
+}
+
+struct Link {
+    outbox: mpsc::UnboundedSender<FromClient<Relayed>>,
+    task: AbortHandle,
+}
+
+/// Cancels a call if it is dropped before its outcome has come.
+struct Waiting<'a>(&'a Arc<Driver>, CallId);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.tell(Event::HungUp(self.1));
+    }
 }
 
 impl Driver {
-    /// Spawns the task, with no frontends until [`Handle::set_frontends`].
-    pub fn start(config: Config, tls: Option<CallerTls>, gate: Arc<Gate>) -> io::Result<Handle> {
-        let timer = Timer::new()?;
-        let alarm = tailcut_transport::runtime::watch(&timer)?;
-        let (commands, inbox) = mpsc::unbounded_channel();
-        let handle = Handle { commands, last_call: Arc::default() };
-        let driver = Self {
-            core: Client::new(config),
-            handle: handle.clone(),
-            tls,
-            gate,
-            frontends: Found::new(),
-            links: HashMap::new(),
-            troubles: HashMap::new(),
-        };
-        tokio::spawn(driver.run(inbox, timer, alarm));
-        Ok(handle)
+    /// It has no frontends until [`set_frontends`](Self::set_frontends).
+    pub fn start(config: Config, tls: Option<CallerTls>, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
+        let (frontends, links, troubles, deadlines) = Default::default();
+        let state = State { core: Client::new(config), frontends, links, troubles, deadlines };
+        let (last_call, has_changed) = Default::default();
+        let driver = Arc::new(Self { state: Mutex::new(state), last_call, has_changed, tls, gate });
+        tokio::spawn(driver.clone().keep_time()?);
+        Ok(driver)
     }
 
     /// Tokio's own timers are a millisecond late on average, which is all of a refusal's margin.
-    async fn run(
-        mut self,
-        mut inbox: mpsc::UnboundedReceiver<Command>,
-        mut timer: Timer,
-        alarm: AsyncFd<OwnedFd>,
-    ) {
-        let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
-        loop {
-            timer.set(self.core.next_tick()).expect("any time can be set");
-            tokio::select! {
-                biased;
-                Ok(mut ready) = alarm.readable() => {
-                    ready.clear_ready();
-                    timer.fired();
-                    // This polls the sockets, so that whatever is waiting there is heard first.
-                    tokio::task::yield_now().await;
-                    while let Ok(command) = inbox.try_recv() {
-                        self.apply(command);
+    fn keep_time(self: Arc<Self>) -> io::Result<impl Future<Output = ()>> {
+        let mut timer = Timer::new()?;
+        let alarm = tailcut_transport::runtime::watch(&timer)?;
+        Ok(async move {
+            loop {
+                let next_tick = self.state.lock().unwrap().core.next_tick();
+                timer.set(next_tick).expect("any time can be set");
+                tokio::select! {
+                    biased;
+                    Ok(mut ready) = alarm.readable() => {
+                        ready.clear_ready();
+                        timer.fired();
+                        // This polls the sockets, so that whatever is waiting there is heard first.
+                        tokio::task::yield_now().await;
+                        self.tell(Event::Tick);
                     }
-                    self.tell(Event::Tick);
-                }
-                _ = inbox.recv_many(&mut commands, COMMANDS_PER_TURN) => {
-                    commands.drain(..).for_each(|command| self.apply(command));
+                    () = self.has_changed.notified() => {}
                 }
             }
-        }
+        })
     }
 
-    fn apply(&mut self, command: Command) {
-        match command {
-            Command::Event(event) => {
-                if let Event::Message { link, message } = &event
-                    && let FromFrontend::Alive { usual_timeout, .. } = message
-                    && let Some(Link { address, .. }) = self.links.get(link)
-                {
-                    usual_timeout.inspect(|&it| self.gate.set_deadline(it));
-                    if self.troubles.remove(address).is_some() {
-                        tracing::info!("frontend {address} is in reach");
-                    }
-                }
-                self.tell(event);
-            }
-            Command::LinkEnded(link, error) => {
-                let Some(Link { address, .. }) = self.links.remove(&link) else { return };
-                let why = error.to_string();
-                if self.troubles.insert(address.clone(), why.clone()).as_ref() != Some(&why) {
-                    tracing::warn!("frontend {address} is out of reach: {why}");
-                }
-                self.tell(Event::LinkDown(link));
-            }
-            Command::Frontends(found) if found == self.frontends => {}
-            Command::Frontends(found) => {
-                self.troubles.retain(|address, _| found.contains_key(address));
-                self.frontends = found;
-                self.tell(Event::Frontends(self.frontends.keys().cloned().collect()));
-            }
-            Command::Status(reply) => _ = reply.send(self.core.status(now())),
-        }
+    /// Dropping the future cancels the call.
+    pub async fn call(
+        self: &Arc<Self>,
+        request: (RequestHead, Bytes),
+        arrived: Time,
+        timeout: Option<Duration>,
+    ) -> Result<Reply<Relayed>, Error> {
+        let id = CallId(self.last_call.fetch_add(1, Relaxed));
+        let ((caller, outcome), owned) = (oneshot::channel(), Arc::new(request));
+        self.tell(Event::Call { id, caller, request: Arc::downgrade(&owned), arrived, timeout });
+        let waiting = Waiting(self, id);
+        let outcome = outcome.await.expect("the core ends every call");
+        std::mem::forget(waiting);
+        outcome
     }
 
-    fn tell(&mut self, event: Event<Relayed>) {
-        self.core.handle(event, now());
-        while let Some(action) = self.core.poll_action() {
+    /// What a request to this model is allowed if it does not say, as a frontend last told us.
+    pub fn deadline_of(&self, model: &str) -> Option<Duration> {
+        self.state.lock().unwrap().deadlines.get(model).copied()
+    }
+
+    pub fn set_frontends(self: &Arc<Self>, found: Found) {
+        let addresses = found.keys().cloned().collect();
+        let mut state = self.state.lock().unwrap();
+        state.troubles.retain(|address, _| found.contains_key(address));
+        state.frontends = found;
+        drop(state);
+        self.tell(Event::Frontends(addresses));
+    }
+
+    pub fn status(&self) -> Status {
+        self.state.lock().unwrap().core.status(now())
+    }
+
+    fn tell(self: &Arc<Self>, event: Event<Relayed>) {
+        let state = &mut *self.state.lock().unwrap();
+        state.core.handle(event, now());
+        while let Some(action) = state.core.poll_action() {
             match action {
-                Action::Connect { link, address } => self.connect(link, address),
-                Action::Disconnect(link) => _ = self.links.remove(&link).map(|it| it.task.abort()),
+                Action::Connect { link, address } => {
+                    let name = state.frontends.get(&address).filter(|name| name.tls);
+                    let host = name.map(|name| name.host.clone());
+                    state.links.insert(link, self.clone().connect(link, address, host));
+                }
+                Action::Disconnect(link) => _ = state.links.remove(&link).map(|it| it.task.abort()),
                 Action::Send { link, message } => {
-                    _ = self.links.get(&link).map(|link| link.outbox.send(message));
+                    _ = state.links.get(&link).map(|link| link.outbox.send(message));
                 }
                 Action::Respond { caller, outcome } => {
-                    _ = caller.send(outcome.map_err(|refusal| self.explain(refusal)));
+                    _ = caller.send(outcome.map_err(|refusal| state.explain(refusal)));
                 }
             }
         }
+        self.has_changed.notify_one();
     }
 
-    fn connect(&mut self, id: LinkId, address: Arc<str>) {
-        let name = self.frontends.get(&address).filter(|name| name.tls);
-        let tls = self.tls.clone().zip(name.map(|name| name.host.clone()));
-        let ((outbox, outgoing), handle) = (mpsc::unbounded_channel(), self.handle.clone());
-        let target = address.clone();
+    /// With the name that its certificate must have, it speaks TLS.
+    fn connect(self: Arc<Self>, link: LinkId, address: Arc<str>, host: Option<String>) -> Link {
+        let (outbox, outgoing) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
-            let hear = |message| handle.send(Command::Event(Event::Message { link: id, message }));
-            if let Err(error) = link::run(target, tls, outgoing, hear).await {
-                handle.send(Command::LinkEnded(id, error));
+            let hear = |head, body| self.hear(link, &address, head, body);
+            let ended = link::run(&address, self.tls.clone().zip(host), outgoing, hear).await;
+            let Err(why) = ended.map_err(|error| error.to_string()) else { return };
+            let mut state = self.state.lock().unwrap();
+            state.links.remove(&link);
+            if state.troubles.insert(address.clone(), why.clone()).as_ref() != Some(&why) {
+                tracing::warn!("frontend {address} is out of reach: {why}");
             }
+            drop(state);
+            self.tell(Event::LinkDown(link));
         });
-        self.links.insert(id, Link { address, outbox, task: task.abort_handle() });
+        Link { outbox, task: task.abort_handle() }
     }
 
+    fn hear(
+        self: &Arc<Self>,
+        link: LinkId,
+        address: &str,
+        head: ToProxy,
+        body: Bytes,
+    ) -> io::Result<()> {
+        if let ToProxy::Alive { ready, usual_timeout, .. } = head {
+            self.gate.set_deadline(usual_timeout);
+            let mut state = self.state.lock().unwrap();
+            // One that is not ready may have yet to hear of any model.
+            if ready && let Ok(deadlines) = postcard::from_bytes(&body) {
+                state.deadlines = deadlines;
+            }
+            if state.troubles.remove(address).is_some() {
+                tracing::info!("frontend {address} is in reach");
+            }
+        }
+        self.tell(Event::Message { link, message: link::decode(head, body)? });
+        Ok(())
+    }
+}
+
+impl State {
     fn explain(&self, refusal: Refusal) -> Error {
         let advice = match (refusal, self.troubles.iter().next()) {
             (Refusal::Deadline, _) => {

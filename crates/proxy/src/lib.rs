@@ -1,17 +1,15 @@
 //! `tailcut proxy`: runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
 //!
-//! A request comes in at an [`address`], and becomes a call in [`requests`] (or one for each of its
+//! A request comes in by the door, and becomes a call in [`requests`] (or one for each of its
 //! messages, if it is a stream). The [`driver`] hands it to the core's client, which picks among the
 //! frontends that [`names`] has found, and sends it on a [`link`]. No body is changed on the way.
 //!
 //! All of it shares one thread.
 
-mod address;
 mod command;
 mod driver;
 mod link;
 mod names;
-mod payload;
 mod requests;
 
 pub use command::{Args, run};

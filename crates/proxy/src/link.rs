@@ -1,9 +1,9 @@
 //! One connection to a frontend: the core's messages as frames, both ways.
 
 use std::io;
-use std::sync::Arc;
 
 use bytes::Bytes;
+use hyper::{HeaderMap, StatusCode};
 use tailcut_core::Point;
 use tailcut_core::client::{CallId, FromClient, FromFrontend};
 use tailcut_core::frontend::Refusal;
@@ -16,29 +16,36 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::payload::{Relayed, Response};
+use crate::driver::Relayed;
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
 
+pub struct Response {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+    pub trailers: Option<HeaderMap>,
+}
+
 /// Runs until the connection fails. `tls` comes with the name that the certificate must have.
 pub async fn run(
-    address: Arc<str>,
+    address: &str,
     tls: Option<(CallerTls, String)>,
     outgoing: UnboundedReceiver<FromClient<Relayed>>,
-    hear: impl Fn(FromFrontend<Relayed>),
+    hear: impl Fn(ToProxy, Bytes) -> io::Result<()>,
 ) -> io::Result<()> {
-    let socket = TcpStream::connect(&*address).await?;
+    let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let mut socket: Box<dyn Io> = match tls {
         None => Box::new(socket),
         Some((tls, host)) => Box::new(tls.connect(&host, socket).await?),
     };
-    upgrade(&mut socket, &address).await?;
+    upgrade(&mut socket, address).await?;
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
         let mut reader = Reader::new(reader);
         loop {
-            hear(decode(reader.head().await?, reader.body().await?)?);
+            hear(reader.head().await?, reader.body().await?)?;
         }
     };
     tokio::select! {
@@ -78,10 +85,9 @@ async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<()> {
 fn encode(message: FromClient<Relayed>) -> Option<(FromProxy, Bytes)> {
     Some(match message {
         FromClient::Call { id: CallId(id), request, receipt, arrived, sent_at } => {
-            let request = request.upgrade()?;
-            let (arrived, sent_at, body) = (arrived.as_nanos(), sent_at.as_nanos(), &request.body);
-            let request = request.head.clone();
-            (FromProxy::Call { id, arrived, sent_at, receipt, request }, body.clone())
+            let (request, body) = (*request.upgrade()?).clone();
+            let (arrived, sent_at) = (arrived.as_nanos(), sent_at.as_nanos());
+            (FromProxy::Call { id, arrived, sent_at, receipt, request }, body)
         }
         FromClient::Cancel(CallId(id)) => (FromProxy::Cancel { id }, Bytes::new()),
         FromClient::Ping { sent_at } => {
@@ -90,7 +96,7 @@ fn encode(message: FromClient<Relayed>) -> Option<(FromProxy, Bytes)> {
     })
 }
 
-fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
+pub fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
     Ok(match head {
         ToProxy::Alive { ready, usual_timeout, point } => {
             FromFrontend::Alive { ready, usual_timeout: Some(usual_timeout), point: Point(point) }

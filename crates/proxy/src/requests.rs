@@ -15,13 +15,14 @@ use tailcut_observe::{metrics, web};
 use tailcut_transport::body::{self, Encoding};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::grpc::stream::{Reader, Responded};
+use tailcut_transport::grpc::Peeked;
+use tailcut_transport::grpc::stream::Reader;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
 use tailcut_transport::{Limits, Origin, Protocol, Service, grpc, http};
 
-use crate::driver::Handle;
-use crate::payload::{self, Response};
+use crate::driver::Driver;
+use crate::link::Response;
 
 /// The address of the frontend that responded.
 static FRONTEND: HeaderName = HeaderName::from_static("tailcut-frontend");
@@ -30,7 +31,7 @@ pub struct Proxy {
     pub limits: Limits,
     pub memory: Arc<Memory>,
     pub gate: Arc<Gate>,
-    pub client: Handle,
+    pub client: Arc<Driver>,
 }
 
 impl Service for Proxy {
@@ -46,7 +47,7 @@ impl Service for Proxy {
                 return web::ok("application/json", r#"{"live":true}"#);
             }
             (&Method::GET, "/metrics") => {
-                return web::ok(metrics::CONTENT_TYPE, self.metrics().await);
+                return web::ok(metrics::CONTENT_TYPE, self.metrics());
             }
             _ => {}
         }
@@ -80,10 +81,6 @@ impl Service for Proxy {
             _ => self.unary(head, body, origin).await,
         };
         outcome.unwrap_or_else(|error| grpc::describe(&error))
-    }
-
-    async fn catch_up(&self) {
-        self.client.status().await;
     }
 }
 
@@ -122,17 +119,16 @@ impl Proxy {
         head: Arc<Parts>,
         message: Bytes,
         origin: Origin,
-    ) -> Responded {
+    ) -> Frame<Bytes> {
         let id = grpc::stream::id_of(&message);
-        let frame = match self.call(Protocol::Grpc, &head, message, &origin).await {
+        match self.call(Protocol::Grpc, &head, message, &origin).await {
             Ok(it) if it.body.is_empty() => Frame::trailers(it.trailers.unwrap_or(it.headers)),
             Ok(it) => Frame::data(it.body),
             Err(error) if head.uri.path().ends_with(grpc::stream::METHOD) => {
-                return Responded::new(id, Err(error));
+                grpc::stream::response(id, Err(error))
             }
             Err(error) => grpc::ending(Err(&error)),
-        };
-        Responded { frame, has_id: !id.is_empty() }
+        }
     }
 
     async fn call(
@@ -146,7 +142,7 @@ impl Proxy {
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed("proxy").because(Cause::Client));
         }
-        let request = payload::Request { head: RequestHead::new(protocol, head), body };
+        let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         let Reply { frontend, mut response } = self.client.call(request, arrived, timeout).await?;
         let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
@@ -154,16 +150,22 @@ impl Proxy {
         Ok(response)
     }
 
-    /// The timeout that a request names. A mistake in it is for the frontend to explain.
+    /// The timeout that a request names, or else its model's. A mistake in either is for the
+    /// frontend to explain.
     async fn timeout(&self, protocol: Protocol, head: &Parts, body: &Bytes) -> Option<Duration> {
+        let path = head.uri.path();
         if protocol == Protocol::Http {
             let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
-            return http::peek_timeout(head, &self.plain(body.clone(), encoding).await?);
+            let named = http::peek_timeout(head, &self.plain(body.clone(), encoding).await?);
+            let model = path.strip_prefix("/v2/models/").and_then(|it| it.split('/').next());
+            return named.or_else(|| self.client.deadline_of(model.unwrap_or_default()));
         }
         let (message, encoding) = grpc::unframe(&head.headers, body.clone()).ok()?;
         let message = self.plain(message, encoding).await?;
-        let named = head.uri.path().ends_with("Infer").then(|| grpc::peek(&message).timeout);
-        named.flatten().into_iter().chain(grpc::call_timeout(&head.headers).ok()?).min()
+        let Peeked { model, timeout, .. } =
+            if path.ends_with("Infer") { grpc::peek(&message) } else { Peeked::default() };
+        let named = timeout.into_iter().chain(grpc::call_timeout(&head.headers).ok()?).min();
+        named.or_else(|| self.client.deadline_of(&model))
     }
 
     async fn plain(&self, body: Bytes, encoding: Encoding) -> Option<Bytes> {
@@ -175,8 +177,8 @@ impl Proxy {
         decoding.await.ok()?.ok()?
     }
 
-    async fn metrics(&self) -> String {
-        let status = self.client.status().await;
+    fn metrics(&self) -> String {
+        let status = self.client.status();
         let Stats { calls, pings, silences, collected, resent } = status.stats;
         metrics::render(move |text| {
             text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")

@@ -65,10 +65,13 @@ async fn collect(
         if whole.is_empty() && body.is_end_stream() {
             return lease.attach(chunk);
         }
+        // Growing by steps would copy it again and again. Much is set aside only once much has come.
+        let most = if whole.len() > SMALL_BYTES { limit } else { SMALL_BYTES };
+        if whole.len() + chunk.len() > whole.capacity() {
+            whole.reserve(chunk.len() + most.min(body.size_hint().lower() as usize));
+        }
         whole.extend_from_slice(&chunk);
         if whole.len() > SMALL_BYTES {
-            // Growing by steps would copy it again and again, and leave holes in the heap.
-            whole.reserve_exact(body.size_hint().lower() as usize);
             // A fast uploader must not keep the thread from other queries.
             tokio::task::yield_now().await;
         }

@@ -23,11 +23,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::activity::{Activity, Observer, State};
 use crate::error::{Error, Reason};
 use crate::gate::{Gate, Turn};
 use crate::hangup::SharedSocket;
-use crate::origin::Line;
+use crate::origin::{Activity, Line};
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::{Limits, Origin, Protocol, grpc, http, runtime};
 
@@ -35,7 +34,6 @@ use crate::{Limits, Origin, Protocol, grpc, http, runtime};
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
 /// Between two new connections while the gate is crowded. Health checks must still get in.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
-/// More in a row would hold up the requests that are under way.
 const ACCEPTED_AT_ONCE: u64 = 8;
 /// Longer than load balancers keep theirs, so that it is the client who closes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -85,8 +83,10 @@ pub trait Service: Send + Sync + 'static {
     /// There was no room for a connection, and so for the request that it was opened for.
     fn turned_away(&self, _error: &Error) {}
 
-    /// Ends once all requests so far have been sent on their way.
-    fn catch_up(&self) -> impl Future<Output = ()> + Send;
+    /// Ends once all requests so far have been sent on their way, if another task does that.
+    fn catch_up(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 }
 
 pub struct Port {
@@ -141,7 +141,10 @@ impl<S: Service> Door<S> {
         // Connections that wait in a backlog may hold requests, so they are served.
         for port in ports {
             let waiting = (0..BACKLOG).map_while(|_| port.listener.accept_waiting().ok());
-            waiting.for_each(|socket| door.admit(socket, &port));
+            for (socket, accepted) in waiting.zip(1..) {
+                door.admit(socket, &port);
+                pace(accepted).await;
+            }
         }
         wait_for_requests(Instant::now() + LAST_REQUESTS).await;
         door.stop.send_replace(true);
@@ -150,7 +153,7 @@ impl<S: Service> Door<S> {
     }
 
     async fn accept(self: &Arc<Self>, port: &Port) {
-        for accepted in 1_u64.. {
+        for accepted in 1.. {
             match port.listener.accept().await {
                 Ok(socket) => self.admit(socket, port),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -161,9 +164,8 @@ impl<S: Service> Door<S> {
             }
             if self.gate.is_crowded() {
                 sleep(CROWDED_PAUSE).await;
-            } else if accepted.is_multiple_of(ACCEPTED_AT_ONCE) {
-                tokio::task::yield_now().await;
             }
+            pace(accepted).await;
         }
     }
 
@@ -177,7 +179,7 @@ impl<S: Service> Door<S> {
         }
         let line = Arc::new(Line {
             arrival: socket.arrival.clone(),
-            activity: Arc::default(),
+            activity: Mutex::new((Activity::Idle, Instant::now())),
             gate: self.gate.clone(),
             stopping: self.stop.subscribe(),
         });
@@ -239,7 +241,7 @@ impl<S: Service> Door<S> {
     }
 
     async fn converse_in_http(&self, socket: &mut impl Io, line: &Arc<Line>) {
-        let mut socket = &SharedSocket::new(socket, line.activity.clone());
+        let mut socket = &SharedSocket::new(socket, line.clone());
         let (wind_down, is_upgraded) = (Notify::new(), AtomicBool::new(false));
         let connection = async {
             loop {
@@ -262,7 +264,7 @@ impl<S: Service> Door<S> {
                 }
             }
         };
-        let ending = self.supervise(connection, |_| wind_down.notify_one(), &line.activity).await;
+        let ending = self.supervise(connection, |_| wind_down.notify_one(), line).await;
         if is_upgraded.load(Relaxed) {
             Box::pin(self.service.upgraded(socket, self.stopping())).await;
         } else if let Ending::StalledHead = ending {
@@ -286,7 +288,7 @@ impl<S: Service> Door<S> {
     ) -> bool {
         let first_turn = Mutex::new(Some(turn));
         let service = service_fn(|request| {
-            let (mut origin, busy) = (Origin::on(line), line.activity.start_request());
+            let (mut origin, busy) = (Origin::on(line), line.busy());
             let first_turn = first_turn.lock().unwrap().take();
             async move {
                 let _busy = busy;
@@ -308,7 +310,7 @@ impl<S: Service> Door<S> {
             .auto_date_header(false)
             .max_buf_size(READ_BUFFER_BYTES)
             .serve_connection(TokioIo::new(socket), service);
-        let is_idle = || line.activity.state() == State::Idle && !socket.is_backed_up();
+        let is_idle = || line.activity().0 == Activity::Idle && !socket.is_backed_up();
         let is_open = poll_fn(|cx| {
             // Only in a second poll does hyper close a connection whose body was left unread.
             for _ in 0..2 {
@@ -329,7 +331,7 @@ impl<S: Service> Door<S> {
 
     async fn converse_in_grpc(&self, socket: &mut impl Io, line: &Arc<Line>) {
         let service = service_fn(|request| {
-            let busy = line.activity.start_request();
+            let busy = line.busy();
             self.service.clone().grpc(request, Origin::on(line)).map(move |response| {
                 drop(busy);
                 Ok::<_, Infallible>(response)
@@ -342,7 +344,7 @@ impl<S: Service> Door<S> {
             // default twenty would close the connection, and take its live calls along.
             .max_pending_accept_reset_streams(STREAMS as usize)
             .serve_connection(TokioIo::new(socket), service);
-        self.supervise(connection, |c| c.graceful_shutdown(), &line.activity).await;
+        self.supervise(connection, |c| c.graceful_shutdown(), line).await;
     }
 
     async fn stopping(&self) {
@@ -355,11 +357,10 @@ impl<S: Service> Door<S> {
         &self,
         connection: C,
         wind_down: impl Fn(Pin<&mut C>),
-        activity: &Activity,
+        line: &Line,
     ) -> Ending {
         let patience = self.limits.read_timeout();
         let mut connection = pin!(connection);
-        let mut observer = Observer::new();
         let opened = Instant::now();
         let mut stop = pin!(async {
             self.stopping().await;
@@ -374,22 +375,32 @@ impl<S: Service> Door<S> {
             }
             let crowded = self.places.available_permits() <= self.few_places;
             let idle_timeout = if crowded { patience } else { IDLE_TIMEOUT };
-            match observer.look(activity) {
-                (State::ReadingHead, time) if time >= patience => return Ending::StalledHead,
-                (State::Idle, time) if time >= idle_timeout => break,
+            match line.activity() {
+                (Activity::ReadingHead, time) if time >= patience => return Ending::StalledHead,
+                (Activity::Idle, time) if time >= idle_timeout => break,
                 _ => {}
             }
         }
         wind_down(connection.as_mut());
         // Requests end by their deadlines, but a client that does not read could keep us forever.
-        let mut observer = Observer::new();
+        let wound_down = Instant::now();
         while timeout(LINGER, &mut connection).await.is_err() {
-            let (state, time) = observer.look(activity);
-            if state != State::Busy && time >= 4 * LINGER {
+            let (activity, time) = line.activity();
+            if !matches!(activity, Activity::Busy(_))
+                && time.min(wound_down.elapsed()) >= 4 * LINGER
+            {
                 break;
             }
         }
         Ending::Closed
+    }
+}
+
+/// Many new connections at once would hold up the requests that are under way, and would all be
+/// served as late as the last of them.
+async fn pace(accepted: u64) {
+    if accepted.is_multiple_of(ACCEPTED_AT_ONCE) {
+        tokio::task::yield_now().await;
     }
 }
 
@@ -412,7 +423,7 @@ async fn wait_for_requests(until: Instant) {
 
 /// Writes an error for a client whose request hyper never got to see.
 async fn send_error(socket: &mut impl Io, error: &Error) {
-    let (status, _) = error.reason.statuses();
+    let (_, status, _) = error.reason.codes();
     let body = error.to_json();
     let response = format!(
         "HTTP/1.1 {status}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\

@@ -33,49 +33,41 @@ pub enum Reason {
 }
 
 impl Reason {
-    /// The word that programs read.
-    pub fn word(self) -> &'static str {
+    /// The word that programs read, and the status by each transport.
+    pub fn codes(self) -> (&'static str, StatusCode, Code) {
+        use StatusCode as Http;
         match self {
-            Self::Refused(refusal) => refusal.reason(),
-            Self::Unauthenticated => "unauthenticated",
-            Self::BadInput => "bad_input",
-            Self::TooLarge => "too_large",
-            Self::Stalled => "stalled",
-            Self::Gone => "gone",
-            Self::UnknownModel => "unknown_model",
-            Self::UnknownVersion => "unknown_version",
-            Self::UnknownPath => "unknown_path",
-            Self::WrongMethod => "wrong_method",
-            Self::UnknownEncoding => "unknown_encoding",
-            Self::Unsupported => "unsupported",
+            Self::Refused(refusal) => {
+                let (status, code) = match refusal {
+                    Refusal::Overloaded => (Http::TOO_MANY_REQUESTS, Code::ResourceExhausted),
+                    Refusal::Deadline => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+                    Refusal::ModelFailed => (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition),
+                    Refusal::Unavailable | Refusal::Quarantined => {
+                        (Http::SERVICE_UNAVAILABLE, Code::Unavailable)
+                    }
+                };
+                (refusal.reason(), status, code)
+            }
+            Self::Unauthenticated => ("unauthenticated", Http::UNAUTHORIZED, Code::Unauthenticated),
+            Self::BadInput => ("bad_input", Http::BAD_REQUEST, Code::InvalidArgument),
+            // Not `ResourceExhausted`, which would invite a retry that cannot succeed.
+            Self::TooLarge => ("too_large", Http::PAYLOAD_TOO_LARGE, Code::OutOfRange),
+            Self::Stalled => ("stalled", Http::REQUEST_TIMEOUT, Code::Aborted),
+            Self::Gone => ("gone", Http::REQUEST_TIMEOUT, Code::Aborted),
+            Self::UnknownModel => ("unknown_model", Http::NOT_FOUND, Code::NotFound),
+            Self::UnknownVersion => ("unknown_version", Http::NOT_FOUND, Code::NotFound),
+            Self::UnknownPath => ("unknown_path", Http::NOT_FOUND, Code::Unimplemented),
+            Self::WrongMethod => ("wrong_method", Http::METHOD_NOT_ALLOWED, Code::Unimplemented),
+            Self::UnknownEncoding => {
+                ("unknown_encoding", Http::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented)
+            }
+            // Not 501, which a load balancer would hold against this frontend.
+            Self::Unsupported => ("unsupported", Http::BAD_REQUEST, Code::Unimplemented),
         }
     }
 
-    pub fn statuses(self) -> (StatusCode, Code) {
-        use StatusCode as Http;
-        match self {
-            Self::Refused(Refusal::Overloaded) => {
-                (Http::TOO_MANY_REQUESTS, Code::ResourceExhausted)
-            }
-            Self::Refused(Refusal::Unavailable | Refusal::Quarantined) => {
-                (Http::SERVICE_UNAVAILABLE, Code::Unavailable)
-            }
-            Self::Refused(Refusal::Deadline) => (Http::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
-            Self::Refused(Refusal::ModelFailed) => {
-                (Http::UNPROCESSABLE_ENTITY, Code::FailedPrecondition)
-            }
-            Self::Unauthenticated => (Http::UNAUTHORIZED, Code::Unauthenticated),
-            Self::BadInput => (Http::BAD_REQUEST, Code::InvalidArgument),
-            // Not `ResourceExhausted`, which would invite a retry that cannot succeed.
-            Self::TooLarge => (Http::PAYLOAD_TOO_LARGE, Code::OutOfRange),
-            Self::Stalled | Self::Gone => (Http::REQUEST_TIMEOUT, Code::Aborted),
-            Self::UnknownModel | Self::UnknownVersion => (Http::NOT_FOUND, Code::NotFound),
-            Self::UnknownPath => (Http::NOT_FOUND, Code::Unimplemented),
-            Self::WrongMethod => (Http::METHOD_NOT_ALLOWED, Code::Unimplemented),
-            Self::UnknownEncoding => (Http::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented),
-            // Not 501, which a load balancer would hold against this frontend.
-            Self::Unsupported => (Http::BAD_REQUEST, Code::Unimplemented),
-        }
+    pub fn word(self) -> &'static str {
+        self.codes().0
     }
 }
 

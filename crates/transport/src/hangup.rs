@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::activity::Activity;
+use crate::origin::Line;
 
 const RESPONSE_START: &[u8] = b"HTTP/1.";
 /// All of a small request, so that it takes no second read.
@@ -27,7 +27,7 @@ pub struct SharedSocket<S>(Mutex<State<S>>);
 
 struct State<S> {
     socket: S,
-    activity: Arc<Activity>,
+    line: Arc<Line>,
     /// The start of the next request.
     read_early: Bytes,
     /// How much of the next response has been sent.
@@ -37,15 +37,9 @@ struct State<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
-    pub fn new(socket: S, activity: Arc<Activity>) -> Self {
-        let state = State {
-            socket,
-            activity,
-            read_early: Bytes::new(),
-            sent_early: 0,
-            is_backed_up: false,
-        };
-        Self(Mutex::new(state))
+    pub(crate) fn new(socket: S, line: Arc<Line>) -> Self {
+        let (read_early, sent_early, is_backed_up) = Default::default();
+        Self(Mutex::new(State { socket, line, read_early, sent_early, is_backed_up }))
     }
 
     /// The start of the next request, which hyper will read again. It is empty if there is none.
@@ -109,7 +103,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SharedSocket<S> {
             0 => ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?,
             length => buf.put_slice(&state.read_early.split_to(length)),
         }
-        state.activity.bytes_came();
+        state.line.bytes_came();
         Poll::Ready(Ok(()))
     }
 }

@@ -27,9 +27,9 @@ pub fn json_response(status: StatusCode, body: Vec<u8>) -> Response {
 }
 
 pub fn describe(error: &Error) -> Response {
-    let (status, _) = error.reason.statuses();
+    let (word, status, _) = error.reason.codes();
     let mut response = json_response(status, error.to_json().into());
-    response.headers_mut().insert("reason", HeaderValue::from_static(error.reason.word()));
+    response.headers_mut().insert("reason", HeaderValue::from_static(word));
     if error.reason == Reason::Unauthenticated {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }

@@ -12,7 +12,6 @@
 //!
 //! A proxy passes it on to a frontend by the [`relay`].
 
-mod activity;
 pub mod body;
 mod connection;
 pub mod error;

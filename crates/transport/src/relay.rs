@@ -4,6 +4,7 @@
 //! From then on each frame is two lengths of four little-endian bytes, a head in postcard's
 //! encoding, and a body: that of the request or the response that the head describes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -34,6 +35,10 @@ pub enum FromProxy {
     Cancel { id: u64 },
     Ping { sent_at: u64 },
 }
+
+/// The body of an `Alive`: each model's deadline for a request that names none. The model that
+/// answers at `/classify` is also there with an empty name. Release 0.2 sends no body.
+pub type Deadlines = BTreeMap<String, Duration>;
 
 #[derive(Serialize, Deserialize)]
 pub enum ToProxy {

@@ -10,7 +10,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub fn build() -> io::Result<Runtime> {
-    keep_freed_buffers();
     Builder::new_current_thread().enable_all().build()
 }
 
@@ -48,10 +47,4 @@ pub fn shutdown_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
-}
-
-/// glibc gives freed memory back so eagerly that each photo's buffers are faulted in anew. Once it
-/// has seen a large block freed it keeps up to twice that much: see `M_MMAP_THRESHOLD` in mallopt(3).
-fn keep_freed_buffers() {
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(4 << 20)));
 }

@@ -7,7 +7,9 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::net::UnixListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixListener, UnixStream};
+use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
@@ -48,17 +50,26 @@ impl Listener {
         socket.bind(address)?;
         let listener = socket.listen(BACKLOG)?.into_std()?;
         let address = listener.local_addr()?;
-        Ok((
-            Self { fd: register(listener.into(), Interest::READABLE)?, is_private: false },
-            address,
-        ))
+        let fd = register(listener.into(), Interest::READABLE)?;
+        Ok((Self { fd, is_private: false }, address))
     }
 
-    /// An abstract socket has no file, whose permissions would keep other users out, so we do.
-    pub fn unix(listener: UnixListener) -> io::Result<Self> {
+    /// `@NAME` is an abstract socket. It has no file, whose permissions would keep other users out,
+    /// so we do.
+    pub fn unix(path: &str) -> io::Result<Self> {
+        let listener = if let Some(name) = path.strip_prefix('@') {
+            UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(name)?)?
+        } else {
+            // One that was killed leaves its socket behind.
+            let refused = |error: io::Error| error.kind() == ErrorKind::ConnectionRefused;
+            if UnixStream::connect(path).is_err_and(refused) && !Path::new(path).is_file() {
+                std::fs::remove_file(path)?;
+            }
+            UnixListener::bind(path)?
+        };
         listener.set_nonblocking(true)?;
-        let is_private = listener.local_addr()?.as_pathname().is_none();
-        Ok(Self { fd: register(listener.into(), Interest::READABLE)?, is_private })
+        let fd = register(listener.into(), Interest::READABLE)?;
+        Ok(Self { fd, is_private: path.starts_with('@') })
     }
 
     pub(crate) async fn accept(&self) -> io::Result<Socket> {

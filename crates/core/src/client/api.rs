@@ -27,7 +27,7 @@ pub enum Event<C: Payload> {
         caller: C::Caller,
         request: C::Request,
         arrived: Time,
-        /// `None` leaves the deadline to the frontends.
+        /// With `None` it is the frontends' usual one, unless a receipt names another by then.
         timeout: Option<Duration>,
     },
     /// The caller no longer waits. Its call ends without an [`Action::Respond`].

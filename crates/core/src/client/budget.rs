@@ -37,7 +37,7 @@ impl Budget {
 
     /// When several frontends in a row say nothing, and no other does, it is our own path that has
     /// stalled. More pings, and the moves that follow, would only lengthen its queue.
-    pub fn hears_nobody(&self) -> bool {
+    fn hears_nobody(&self) -> bool {
         self.unanswered >= MOST_TRIES
     }
 

@@ -13,7 +13,7 @@ pub struct Call<C: Payload> {
     pub caller: C::Caller,
     pub request: C::Request,
     pub arrived: Time,
-    /// The caller's own, or else the one from a receipt.
+    /// The one that it came with, or else the one from a receipt.
     pub timeout: Option<Duration>,
     /// With the server that it names last.
     pub receipt: Option<(C::Receipt, Point)>,

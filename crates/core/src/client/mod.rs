@@ -74,10 +74,8 @@ struct Schedule {
     /// On a quick path.
     patience: Duration,
     response_due: Time,
-    /// `None` while only its frontend knows.
-    expires: Option<Time>,
-    /// When to stop waiting for a frontend that is silent.
-    last_hope: Time,
+    /// When it is refused, whatever its frontend is doing.
+    expires: Time,
 }
 
 /// Whatever has misled an estimate of the round trip, it cannot cost a call much of its time.
@@ -248,7 +246,7 @@ impl<C: Payload> Client<C> {
         for link in self.frontends.upkeep(now, &mut self.actions) {
             // It may be all that a call with a long deadline has.
             let mut calls = self.calls.open_on(link).into_iter();
-            if calls.all(|id| self.schedule(id).last_hope <= now + WORTH_WAITING) {
+            if calls.all(|id| self.schedule(id).expires <= now + WORTH_WAITING) {
                 self.actions.push_back(Action::Disconnect(link));
                 self.link_down(link, now);
             }
@@ -257,27 +255,18 @@ impl<C: Payload> Client<C> {
 
     /// Looks at a call and its frontend, as was `due`. It ends the call, or sets its next check.
     fn check(&mut self, id: CallId, due: Time, now: Time) {
-        let schedule @ Schedule { response_due, expires, last_hope, .. } = self.schedule(id);
+        let schedule @ Schedule { response_due, expires, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("only open calls are checked");
         let link = *call.open.last().expect("a call with no frontend has ended");
         let frontend = self.frontends.get_mut(link).expect("it has an open call");
         let patience = schedule.ping_wait(frontend.round_trip);
-        if expires.is_some_and(|expires| now >= expires) {
+        if now >= expires {
             // Without pings, this is the only sign: it should have refused the call by now.
             let is_silent = self.patience.is_none() && frontend.last_heard <= response_due;
             if is_silent && frontend.pinged_at.is_none() {
                 self.actions.push_back(frontend.ping(now));
                 frontend.fall_silent();
             }
-            return self.finish(id, Err(Refusal::Deadline), now);
-        }
-        // Its deadline may be later than the usual one, but only a frontend that speaks can say so.
-        let is_doubted = call.tried.len() > 1 || self.budget.hears_nobody();
-        if is_doubted
-            && frontend.last_heard <= call.sent_at
-            && call.sent_at < last_hope
-            && now >= last_hope
-        {
             return self.finish(id, Err(Refusal::Deadline), now);
         }
         if frontend.health(now) == Health::Silent {
@@ -291,8 +280,7 @@ impl<C: Payload> Client<C> {
                 self.actions.push_back(frontend.ping(now));
                 now + patience
             }
-            None if now < last_hope => now + patience,
-            None => return self.finish(id, Err(Refusal::Deadline), now),
+            None => now + patience,
             Some(pinged_at) if now < pinged_at + patience => pinged_at + patience,
             Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
             Some(_) => {
@@ -301,16 +289,15 @@ impl<C: Payload> Client<C> {
                 return calls.into_iter().for_each(|id| self.check(id, now, now));
             }
         };
-        self.calls.check_at(id, if now < last_hope { next.min(last_hope) } else { next });
+        self.calls.check_at(id, next.min(expires));
     }
 
     /// Finds a frontend for a call that has none to count on. Silent ones may still answer first.
     fn move_on(&mut self, id: CallId, now: Time) {
-        let Schedule { patience, expires, last_hope, .. } = self.schedule(id);
+        let Schedule { patience, expires, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("it is open");
         let has_none = call.open.is_empty();
-        let has_time = now < last_hope || (expires.is_none() && has_none);
-        let has_hope = call.refusal.is_none() && has_time;
+        let has_hope = call.refusal.is_none() && now < expires;
         let worst = if has_none { Health::Silent } else { Health::Resting };
         // Taking over from a frontend that has gone adds no load.
         if has_hope && (has_none || self.budget.can_move()) && self.send(id, worst, now) {
@@ -319,18 +306,18 @@ impl<C: Payload> Client<C> {
             }
             return;
         }
-        if now >= last_hope {
+        if now >= expires {
             self.finish(id, Err(Refusal::Deadline), now);
         } else if has_none {
             self.finish(id, Err(Refusal::Unavailable), now);
         } else {
-            self.calls.check_at(id, last_hope.min(now + patience));
+            self.calls.check_at(id, expires.min(now + patience));
         }
     }
 
     /// Returns whether there was a frontend for it.
     fn send(&mut self, id: CallId, worst: Health, now: Time) -> bool {
-        let schedule @ Schedule { last_hope, .. } = self.schedule(id);
+        let schedule @ Schedule { expires, .. } = self.schedule(id);
         let call = self.calls.get_mut(id).expect("it is open");
         let (receipt, server) = call.receipt.clone().unzip();
         let Some(frontend) = self.frontends.choose(&call.tried, worst, server, now) else {
@@ -352,16 +339,14 @@ impl<C: Payload> Client<C> {
         let message = FromClient::Call { id, request, receipt, arrived, sent_at: now };
         self.actions.push_back(Action::Send { link: frontend.link, message });
         let receipt_due = now + schedule.receipt_wait(frontend.round_trip);
-        self.calls
-            .check_at(id, if now < last_hope { receipt_due.min(last_hope) } else { receipt_due });
+        self.calls.check_at(id, receipt_due.min(expires));
         true
     }
 
     fn schedule(&mut self, id: CallId) -> Schedule {
         let call = self.calls.get_mut(id).expect("it is open");
         let timeout = call.timeout.unwrap_or(self.usual_timeout);
-        let last_hope = call.arrived + timeout - MARGIN.min(timeout / 8);
-        let expires = call.timeout.map(|_| last_hope);
+        let expires = call.arrived + timeout - MARGIN.min(timeout / 8);
         let (patience, response_due) = match self.patience {
             None => (2 * timeout, timeout / 2),
             Some(share) => {
@@ -370,20 +355,14 @@ impl<C: Payload> Client<C> {
                 (patience, timeout.saturating_sub(kept).min(patience * RESPONSE_DUE))
             }
         };
-        Schedule {
-            timeout,
-            patience,
-            response_due: call.arrived + response_due,
-            expires,
-            last_hope,
-        }
+        Schedule { timeout, patience, response_due: call.arrived + response_due, expires }
     }
 
     /// The only way for a call to leave the table. A frontend that wakes finds the cancellation
     /// right behind the call, unless that has expired anyway.
     fn withdraw(&mut self, id: CallId, now: Time) -> Option<Call<C>> {
         let call = self.calls.remove(id)?;
-        let has_expired = call.timeout.is_some_and(|it| now + MARGIN >= call.arrived + it);
+        let has_expired = now + MARGIN >= call.arrived + call.timeout.unwrap_or(self.usual_timeout);
         for &link in &call.open {
             self.frontends.get_mut(link).expect("it has an open call").open_calls -= 1;
             if !has_expired {
@@ -396,7 +375,7 @@ impl<C: Payload> Client<C> {
     fn finish(&mut self, id: CallId, outcome: Result<Reply<C>, Refusal>, now: Time) {
         let Some(call) = self.withdraw(id, now) else { return };
         // If we were paused ourselves, an answer may be waiting that is no longer wanted.
-        let is_late = call.timeout.is_some_and(|timeout| now > call.arrived + timeout);
+        let is_late = now > call.arrived + call.timeout.unwrap_or(self.usual_timeout);
         let outcome = if is_late { Err(Refusal::Deadline) } else { outcome };
         let outcome = outcome.or_else(|ours| call.refusal.ok_or(ours));
         self.actions.push_back(Action::Respond { caller: call.caller, outcome });

@@ -1,36 +1,73 @@
-//! Turns a batch into queries, and their outcomes into a reply. All transports come through here.
+//! Turns a request into queries, and their outcomes into a reply. All transports come through here.
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Cause, Miss};
 use tailcut_fleet::Defaults;
+use tailcut_transport::error::Error;
 
-use super::batch::Batch;
-use super::question::Question;
 use super::reply::Reply;
+use super::request::Request;
 use super::selection::reserve;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
-use crate::dispatch::{Prediction, Request};
-use tailcut_transport::error::Error;
+use crate::dispatch::{self, Prediction};
 
 /// A response that takes longer than this to write is large work.
 const SMALL_WRITING: Duration = Duration::from_millis(5);
 
 impl Edge {
-    /// Gives the response that `write` makes of the reply, on a worker if that takes long.
-    pub(super) async fn infer<T: Send + 'static>(
+    /// Gives the response that `write` makes of the reply to a request, which came in `body`.
+    pub(super) async fn answer<T: Send + 'static>(
         &self,
-        batch: Batch,
-        caller: &Caller,
+        mut request: Request,
+        body: Bytes,
+        mut caller: Caller,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let Question { bundle, options, selection, .. } = &batch.question;
-        caller.entry.is_for(bundle, batch.rows());
-        let lease = reserve(self.memory_of(caller.tenant), bundle.manifest(), batch.rows())?;
-        let deadline = self.deadline(bundle, caller.arrived, options.timeout);
-        let writing = selection.time_to_write(bundle.manifest(), batch.rows());
+        // A photo may take longer to upload than the whole deadline, so that does not count. But a
+        // call's own deadline counts from its start, as its client counts it.
+        if request.is_photos && caller.timeout.is_none() {
+            caller.arrived = caller.uploaded;
+        }
+        let timeout = request.options.timeout.into_iter().chain(caller.timeout).min();
+        let deadline = caller.arrived + timeout.unwrap_or_else(|| self.timeout_of(&request.bundle));
+        caller.entry.is_for(&request.bundle, request.rows.len());
+        request.hold(self.memory_of(caller.tenant), body)?;
+        let answering = async {
+            if request.is_photos {
+                let (bundle, files) = (&request.bundle, std::mem::take(&mut request.rows));
+                request.rows =
+                    Box::pin(self.decode_photos(bundle, files, &caller, deadline)).await?;
+            }
+            self.infer(request, &caller, deadline, write).await
+        };
+        // Dispatching ends in time by itself, unless it has another thread and that one is held up.
+        let overdue = async {
+            tokio::time::sleep_until(deadline.into()).await;
+            // If we were both paused, it will know the cause better.
+            tokio::task::yield_now().await;
+        };
+        tokio::select! {
+            biased;
+            response = answering => response,
+            () = overdue => Err(Error::too_late("dispatched")),
+        }
+    }
+
+    /// It writes the response on a worker, if that takes long.
+    async fn infer<T: Send + 'static>(
+        &self,
+        request: Request,
+        caller: &Caller,
+        deadline: Instant,
+        write: impl FnOnce(Reply) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (manifest, count) = (request.bundle.manifest(), request.rows.len());
+        let lease = reserve(self.memory_of(caller.tenant), manifest, count)?;
+        let writing = request.selection.time_to_write(manifest, count);
         let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
         caller.shed(deadline)?;
         if due <= Instant::now() {
@@ -39,17 +76,17 @@ impl Edge {
             return Err(Error::too_late("read").because(cause));
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
-        let rows = self.ask(&batch, caller, due).await;
-        self.compare_versions(&batch, &rows, due - caller.arrived);
+        let rows = self.ask(&request, caller, due).await;
+        self.compare_versions(&request, &rows, due - caller.arrived);
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             caller.entry.end(&rows, caller.arrived.elapsed());
-            return Reply::new(batch.question, rows, lease).map(write).map_err(explain);
+            return Reply::new(request, rows, lease).map(write).map_err(explain);
         };
 
         let answered = rows.clone();
         let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
-        let job = move || Ok(Reply::new(batch.question, answered, lease).map(write));
+        let job = move || Ok(Reply::new(request, answered, lease).map(write));
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
@@ -63,20 +100,20 @@ impl Edge {
 
     async fn ask(
         &self,
-        batch: &Batch,
+        request: &Request,
         caller: &Caller,
         deadline: Instant,
     ) -> Vec<Result<Prediction, Miss>> {
-        let Question { bundle, options, .. } = &batch.question;
+        let Request { bundle, options, .. } = request;
         let (defaults, delay) = (self.defaults(bundle), caller.delay(deadline));
         let submit = |input: Input| {
-            self.dispatcher.submit(Request {
+            self.dispatcher.submit(dispatch::Request {
                 bundle: bundle.clone(),
                 tracking: caller
                     .proxy_call
                     .as_ref()
                     .map(|it| it.track(bundle, caller.tenant, &input)),
-                opens_batch: (input.row == 0).then(|| batch.rows()),
+                opens_batch: (input.row == 0).then_some(request.rows.len()),
                 input,
                 tenant: caller.tenant,
                 deadline,
@@ -84,11 +121,11 @@ impl Edge {
                 exact_only: options.exact_only,
                 min_confidence: options.min_confidence.unwrap_or(defaults.min_confidence),
                 most_rebuilt: defaults.most_rebuilt(),
-                trace_parent: options.trace_parent,
+                trace_parent: caller.trace_parent,
             })
         };
         // Every row is queued before the first is awaited.
-        let pending: Vec<_> = batch.inputs().map(submit).collect();
+        let pending: Vec<_> = request.inputs().map(submit).collect();
         let mut rows = Vec::with_capacity(pending.len());
         for row in pending {
             rows.push(row.await);
@@ -96,18 +133,12 @@ impl Edge {
         rows
     }
 
-    /// When a batch is due that came at `arrived`.
-    pub(super) fn deadline(
-        &self,
-        bundle: &Bundle,
-        arrived: Instant,
-        timeout: Option<Duration>,
-    ) -> Instant {
-        let timeout = timeout.or_else(|| self.defaults(bundle).deadline());
-        arrived + timeout.unwrap_or_else(|| self.settings.deadline())
+    /// For a request that names none.
+    pub(super) fn timeout_of(&self, bundle: &Bundle) -> Duration {
+        self.defaults(bundle).deadline().unwrap_or_else(|| self.settings.deadline())
     }
 
-    pub(super) fn defaults(&self, bundle: &Bundle) -> Defaults {
+    fn defaults(&self, bundle: &Bundle) -> Defaults {
         self.catalog.defaults_of(&bundle.manifest().model)
     }
 

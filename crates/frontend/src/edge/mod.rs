@@ -7,7 +7,7 @@
 //! 2. [`body`] reads its bytes, within its tenant's memory.
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
 //!    would take long.
-//! 4. [`batch`], [`options`] and [`selection`] check the [`request`] against the model. Bad input
+//! 4. The [`request`], with its [`options`] and [`selection`], is checked against the model. Bad input
 //!    gets no further, so it can never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
 //!    During a rollout, [`trial`] compares the two versions on them.
@@ -16,7 +16,6 @@
 //! to.
 
 mod access;
-mod batch;
 mod body;
 mod grpc;
 mod http;
@@ -24,7 +23,6 @@ mod infer;
 mod metadata;
 mod options;
 mod photo;
-mod question;
 mod receipt;
 mod relay;
 mod reply;
@@ -44,11 +42,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
-use hyper::Request;
 use hyper::body::Incoming;
+use hyper::{HeaderMap, Request};
 pub use settings::Settings;
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Tenant};
+use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::http::closing;
@@ -72,8 +71,6 @@ struct Edge {
     draining: AtomicBool,
     /// For those who watch gRPC's health service.
     readiness: watch::Sender<bool>,
-    /// Somebody has begun to.
-    watched: tokio::sync::Notify,
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
@@ -85,7 +82,6 @@ struct Edge {
 }
 
 /// Whose request it is, and how it came.
-#[derive(Clone)]
 struct Caller {
     tenant: Tenant,
     /// The deadline counts from this.
@@ -95,19 +91,24 @@ struct Caller {
     turn: Turn,
     entry: Arc<Entry>,
     proxy_call: Option<Arc<ProxyCall>>,
+    /// That of a gRPC call, which holds beside the request's own.
+    timeout: Option<Duration>,
+    trace_parent: Option<Parent>,
 }
 
 impl Caller {
     /// For a request that has just been read.
     fn new(
         tenant: Tenant,
+        headers: &HeaderMap,
         origin: &Origin,
         entry: &Arc<Entry>,
         proxy_call: Option<Arc<ProxyCall>>,
     ) -> Self {
         let Origin { arrived, uploaded, turn, .. } = *origin;
-        let (read, entry) = (Instant::now(), entry.clone());
-        Self { tenant, arrived, uploaded, read, turn, entry, proxy_call }
+        let (read, entry, trace_parent) = (Instant::now(), entry.clone(), Parent::of(headers));
+        let timeout = None;
+        Self { tenant, arrived, uploaded, read, turn, entry, proxy_call, timeout, trace_parent }
     }
 
     /// Where its time has gone so far.
@@ -124,11 +125,6 @@ impl Caller {
     fn shed(&self, deadline: Instant) -> Result<(), Error> {
         let is_shed = self.turn.is_shed(deadline - self.arrived);
         if is_shed { Err(Error::shed("frontend")) } else { Ok(()) }
-    }
-
-    /// A photo may take longer to upload than the whole deadline, so that does not count.
-    fn of_photo(self) -> Self {
-        Self { arrived: self.uploaded, ..self }
     }
 }
 
@@ -207,7 +203,6 @@ pub async fn serve(
         gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
-        watched: Default::default(),
         overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
         memory,

@@ -3,11 +3,10 @@
 
 use std::time::Duration;
 
-use tailcut_observe::trace::Parent;
-
-use super::unsupported::Extension;
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::Error;
+
+use super::unsupported;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -18,8 +17,6 @@ pub struct Options {
     pub allow_partial: bool,
     /// The request named its version.
     pub pinned: bool,
-    /// This one is a header.
-    pub trace_parent: Option<Parent>,
 }
 
 impl Options {
@@ -43,7 +40,7 @@ impl Options {
             "sequence_id" | "sequence_start" | "sequence_end"
                 if !["", "0", "false"].contains(&value) =>
             {
-                return Err(Extension::Sequences.into());
+                return Err(unsupported::error(unsupported::SEQUENCES));
             }
             _ => {
                 if let Some(ours) = Self::NAMES.iter().find(|ours| is_near_miss(name, ours)) {

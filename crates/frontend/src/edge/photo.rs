@@ -3,18 +3,17 @@
 //! A photo has one deadline, from its last byte, and decoding comes out of it. Its header says how
 //! long that will take, so no time is spent on a photo that could not be answered.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_bundle::{Bundle, PhotoError};
 use tailcut_core::frontend::{Cause, Refusal};
+use tailcut_transport::error::{Error, Reason};
 
-use super::batch::Batch;
-use super::question::Question;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
-use tailcut_transport::error::{Error, Reason};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p
 /// JPEG's time, and the second above a phone camera's.
@@ -27,12 +26,12 @@ impl Edge {
     /// Turns files into rows for the model, and leaves the model time to answer them.
     pub(super) async fn decode_photos(
         &self,
-        question: Question,
+        bundle: &Arc<Bundle>,
         files: Vec<Bytes>,
         caller: &Caller,
-    ) -> Result<Batch, Error> {
-        let (bundle, count) = (&question.bundle, files.len());
-        caller.entry.is_for(bundle, count);
+        deadline: Instant,
+    ) -> Result<Vec<Bytes>, Error> {
+        let count = files.len();
         let in_row = move |index: usize, error: PhotoError| match describe(error) {
             Error { reason, message, .. } if count > 1 => {
                 Error::new(reason, format!("in row {index}, {message}"))
@@ -48,13 +47,12 @@ impl Edge {
         let shared = times.iter().sum::<Duration>() / at_once as u32;
         let decoding = times.iter().copied().fold(shared, Duration::max);
 
-        let deadline = self.deadline(bundle, caller.arrived, question.options.timeout);
         caller.shed(deadline)?;
         let (timeout, model) = (deadline - caller.arrived, self.model_time(bundle).await);
         // A model that is too slow by itself is no fault of the photo's. The core will say so.
         let kept = if model + 2 * TIMER_SLACK < timeout { model } else { Duration::ZERO };
         let too_slow = || {
-            let usual = self.deadline(bundle, caller.arrived, None) - caller.arrived;
+            let usual = self.timeout_of(bundle);
             too_slow(decoding, timeout, (CAUTION * decoding + usual).max(2 * (decoding + model)))
         };
         let decode = async |(index, (file, takes)): (usize, (Bytes, Duration))| {
@@ -80,8 +78,7 @@ impl Edge {
             return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
         }
         let files = stream::iter(files.into_iter().zip(times).enumerate());
-        let rows = files.map(decode).buffered(at_once).try_collect().await?;
-        Ok(Batch::of_photos(question, rows))
+        files.map(decode).buffered(at_once).try_collect().await
     }
 
     /// The best that the model's median has been. If this rose while servers were slow, photos

@@ -19,7 +19,8 @@ use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
 use tailcut_core::{PeerClock, Time};
 use tailcut_transport::relay::{
-    FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed, write_all,
+    Deadlines, FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed,
+    write_all,
 };
 use tailcut_transport::{Io, MAX_TIMEOUT, Origin, Protocol};
 use tokio::io::AsyncRead;
@@ -164,13 +165,21 @@ impl Session<'_> {
     }
 
     async fn answer_pings(&self) -> Infallible {
+        let mut configured = self.edge.catalog.deadlines.subscribe();
         loop {
-            self.pinged.notified().await;
+            tokio::select! {
+                () = self.pinged.notified() => {}
+                _ = configured.changed() => {}
+            }
             let (ready, usual_timeout) =
                 (self.edge.is_ready().await, self.edge.settings.deadline());
+            let deadlines: Deadlines = (configured.borrow().iter())
+                .map(|(model, deadline)| (model.clone(), deadline.unwrap_or(usual_timeout)))
+                .collect();
+            let body = postcard::to_stdvec(&deadlines).expect("it is plain data").into();
             let alive =
                 ToProxy::Alive { ready, usual_timeout, point: self.edge.dispatcher.point.0 };
-            _ = self.outbox.send(Outgoing::Frame(alive, Bytes::new(), self.take_place().await));
+            _ = self.outbox.send(Outgoing::Frame(alive, body, self.take_place().await));
         }
     }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Miss;
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::memory::Lease;
 
-use super::question::Question;
+use super::request::Request;
 use super::selection::Source;
 use super::tensors::Tensor;
 use crate::dispatch::{Prediction, Reconstructed};
-use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::memory::Lease;
 
 type Row = Result<Prediction, Miss>;
 
@@ -35,8 +35,8 @@ pub enum Parameter<'a> {
 impl Reply {
     /// A refused row refuses the whole request unless the client allowed otherwise: one that
     /// takes the argmax of every row would read a row of NaN as class 0, which is a guess.
-    pub fn new(question: Question, rows: Vec<Row>, lease: Option<Lease>) -> Result<Self, Error> {
-        let Question { bundle, id, options, selection } = question;
+    pub fn new(request: Request, rows: Vec<Row>, lease: Option<Lease>) -> Result<Self, Error> {
+        let Request { bundle, id, options, selection, .. } = request;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
         match refusals().next() {
             Some(&miss) if refusals().count() == rows.len() => return Err(miss.into()),

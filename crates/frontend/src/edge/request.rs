@@ -1,63 +1,222 @@
-//! An inference request that has been parsed, whichever transport brought it.
+//! A request that has been checked against its model, whichever transport brought it.
 
-use std::time::Duration;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tailcut_observe::trace::Parent;
+use tailcut_bundle::manifest::InputSpec;
+use tailcut_bundle::others::Element;
+use tailcut_bundle::{Bundle, Datatype, Input};
+use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::memory::Memory;
 
-use super::batch::Batch;
 use super::options::Options;
-use super::question::Question;
-use super::reply::Reply;
-use super::{Caller, Edge};
-use tailcut_transport::error::Error;
+use super::selection::Selection;
 
-pub enum Request {
-    Rows(Batch),
-    /// Their files.
-    Photos(Question, Vec<Bytes>),
+/// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
+const WILDEST_PIXEL: f32 = 2048.0;
+/// What may join a group: true pixels, with room for a resize that overshoots.
+const ORDINARY_PIXELS: [f32; 2] = [-16.0, 271.0];
+/// An id is kept while its query lives, and is written to the audit log.
+const MAX_ID_BYTES: usize = 256;
+
+pub struct Request {
+    pub bundle: Arc<Bundle>,
+    pub id: Option<Arc<str>>,
+    pub options: Options,
+    pub selection: Selection,
+    pub rows: Vec<Bytes>,
+    /// Its rows are still files, which must be decoded.
+    pub is_photos: bool,
+}
+
+/// What a request's input holds.
+pub enum Images {
+    /// This many rows, in little-endian.
+    Tensor(usize, Bytes),
+    Photos(Vec<Bytes>),
+}
+
+/// What a request says about its input tensor.
+pub struct Declared<'a> {
+    pub name: &'a str,
+    pub datatype: &'a str,
+    pub shape: &'a [i64],
+}
+
+impl Declared<'_> {
+    /// Whether it holds photos' files, and not their pixels.
+    pub fn is_photos(&self) -> bool {
+        self.datatype == "BYTES"
+    }
 }
 
 impl Request {
-    pub fn options(&mut self) -> &mut Options {
-        let (Self::Rows(Batch { question, .. }) | Self::Photos(question, _)) = self;
-        &mut question.options
-    }
-}
-
-/// What a transport says of a request from outside its `body`.
-pub struct Envelope {
-    pub body: Bytes,
-    pub caller: Caller,
-    pub timeout: Option<Duration>,
-    pub trace_parent: Option<Parent>,
-}
-
-impl Edge {
-    /// Gives the response that `write` makes of the request's reply.
-    pub(super) async fn answer<T: Send + 'static>(
-        &self,
-        mut request: Request,
-        envelope: Envelope,
-        write: impl FnOnce(Reply) -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        let Envelope { body, caller, timeout, trace_parent } = envelope;
-        let options = request.options();
-        options.timeout = options.timeout.into_iter().chain(timeout).min();
-        options.trace_parent = trace_parent;
-        let (batch, caller) = match request {
-            Request::Rows(mut batch) => {
-                batch.hold(self.memory_of(caller.tenant), body)?;
-                (batch, caller)
-            }
-            Request::Photos(question, files) => {
-                // A call's own deadline counts from its start, as its client counts it.
-                let caller = if timeout.is_some() { caller } else { caller.of_photo() };
-                let batch = Box::pin(self.decode_photos(question, files, &caller)).await?;
-                drop(body);
-                (batch, caller)
+    /// The number of `images` must come from [`count_rows`].
+    pub fn new(
+        bundle: Arc<Bundle>,
+        id: Option<&str>,
+        mut options: Options,
+        selection: Selection,
+        images: Images,
+    ) -> Result<Self, Error> {
+        if id.is_some_and(|id| id.len() > MAX_ID_BYTES) {
+            let advice = format!("the `id` is too long; keep it to {MAX_ID_BYTES} bytes");
+            return Err(Error::bad_input(advice));
+        }
+        options.exact_only |= selection.needs_exact();
+        let (spec, is_photos) = (&bundle.manifest().input, matches!(images, Images::Photos(_)));
+        let rows = match images {
+            Images::Photos(files) => files,
+            Images::Tensor(rows, data) => {
+                check_length(spec, rows, &data)?;
+                if spec.datatype != Datatype::Uint8 && !is_ordinary(spec, &data) {
+                    check_floats(spec, &data)?;
+                    // The encoder clamps such values and the model does not, so the decoder would
+                    // subtract an output that the parity never held.
+                    options.exact_only = true;
+                }
+                let tensors = data.chunks(spec.row_bytes());
+                // All or none, since one slice of `data` would keep the whole of it in memory.
+                let packed: Option<_> = tensors.clone().map(|tensor| spec.pack(tensor)).collect();
+                packed.unwrap_or_else(|| tensors.map(|row| data.slice_ref(row)).collect())
             }
         };
-        self.infer(batch, &caller, write).await
+        let id = id.filter(|id| !id.is_empty()).map(Arc::from);
+        Ok(Self { bundle, id, options, selection, rows, is_photos })
     }
+
+    /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
+    pub fn hold(&mut self, memory: &Arc<Memory>, body: Bytes) -> Result<(), Error> {
+        let counted = body.as_ptr_range();
+        drop(body);
+        for row in self.rows.iter_mut().filter(|row| !counted.contains(&row.as_ptr())) {
+            *row = memory.hold(std::mem::take(row))?;
+        }
+        Ok(())
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = Input> {
+        self.rows.iter().zip(0..).map(|(data, row)| Input::new(data.clone(), self.id.clone(), row))
+    }
+}
+
+/// The one tensor that a request must hold.
+pub fn only_input<'a, T>(spec: &InputSpec, inputs: &'a [T]) -> Result<&'a T, Error> {
+    let [input] = inputs else {
+        let (count, name) = (inputs.len(), &spec.name);
+        return Err(Error::bad_input(format!(
+            "the request has {count} inputs; send exactly one, named `{name}`"
+        )));
+    };
+    Ok(input)
+}
+
+/// Checks a tensor's name, type and shape, before any work is spent on its data.
+pub fn count_rows(spec: &InputSpec, input: &Declared, max_batch: u32) -> Result<usize, Error> {
+    let Declared { name, datatype, shape } = *input;
+    let is_row = |row: &[i64]| match input.is_photos() {
+        true => matches!(row, [] | [1]),
+        false => row == spec.shape.map(|size| size as i64),
+    };
+    if name != spec.name {
+        let expected = &spec.name;
+        return Err(Error::bad_input(format!(
+            "the model has no input `{name:.64}`; name it `{expected}`"
+        )));
+    }
+    if datatype != spec.datatype.name() && !input.is_photos() {
+        let expected = spec.datatype.name();
+        return Err(Error::bad_input(format!(
+            "`{name}` has datatype {datatype:.16}; send it as {expected}, or photos as BYTES"
+        )));
+    }
+    match shape {
+        [rows, row @ ..] if *rows > 0 && is_row(row) => {
+            if *rows > max_batch.into() {
+                let advice = format!(
+                    "the batch has {rows} rows; send at most {max_batch} in a request, \
+                     or raise `--max-batch`"
+                );
+                return Err(Error::new(Reason::TooLarge, advice));
+            }
+            Ok(*rows as usize)
+        }
+        _ if input.is_photos() => Err(Error::bad_input(format!(
+            "`{name}` has the wrong shape for BYTES; send [N] or [N, 1] for N photos, N at least 1"
+        ))),
+        _ => {
+            let (shown, [a, b, c]) = (&shape[..shape.len().min(8)], spec.shape);
+            Err(Error::bad_input(format!(
+                "`{name}` has shape {shown:?}; send [N, {a}, {b}, {c}] for N images, N at least 1"
+            )))
+        }
+    }
+}
+
+/// The files in a raw BYTES tensor of this many `rows`.
+pub fn split_photos(rows: usize, raw: &Bytes) -> Result<Images, Error> {
+    let files: Vec<_> =
+        Element::Bytes.values(raw).take(rows).map(|file| raw.slice_ref(file)).collect();
+    if files.len() != rows || files.iter().map(|file| 4 + file.len()).sum::<usize>() != raw.len() {
+        return Err(Error::bad_input(format!(
+            "the BYTES input does not hold {rows} files; put each one's length before it, in four \
+             bytes, little-endian"
+        )));
+    }
+    Ok(Images::Photos(files))
+}
+
+fn check_length(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error> {
+    let (name, size) = (&spec.name, spec.datatype.size());
+    let values = rows * spec.size().values();
+    if data.len() != values * size {
+        return Err(Error::bad_input(format!(
+            "`{name}` has {} bytes of data; its shape needs {values} values, {} bytes",
+            data.len(),
+            values * size
+        )));
+    }
+    Ok(())
+}
+
+fn floats(data: &[u8]) -> impl Iterator<Item = f32> {
+    data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
+}
+
+fn is_ordinary(spec: &InputSpec, data: &[u8]) -> bool {
+    let (least, most) = ordinary_values(spec).into_inner();
+    // A loop that never stops early vectorises.
+    floats(data).fold(true, |all, value| all & (least <= value) & (value <= most))
+}
+
+/// [`ORDINARY_PIXELS`] as the model takes them, by the most lenient channel.
+fn ordinary_values(spec: &InputSpec) -> RangeInclusive<f32> {
+    let scaled = |pixel: f32| {
+        let channels = (0..spec.size().channels).map(|channel| spec.normalisation(channel));
+        channels.map(move |(mean, std)| (pixel - mean) / std)
+    };
+    let [least, most] = ORDINARY_PIXELS.map(scaled);
+    least.fold(f32::MAX, f32::min).max(f32::MIN)..=most.fold(f32::MIN, f32::max).min(f32::MAX)
+}
+
+fn check_floats(spec: &InputSpec, data: &[u8]) -> Result<(), Error> {
+    let (name, largest) = (&spec.name, largest_value(spec));
+    match floats(data).enumerate().find(|(_, value)| value.is_nan() || value.abs() > largest) {
+        None => Ok(()),
+        Some((index, value)) => Err(Error::bad_input(format!(
+            "row {} of `{name}` holds {value:e}; send finite values, as (pixel - mean) / std \
+             with mean {:?} and std {:?}. Random bytes will not do: give perf_analyzer `-z`",
+            index / spec.size().values(),
+            spec.mean,
+            spec.std
+        ))),
+    }
+}
+
+/// The bound on a float's magnitude, by the most lenient channel.
+fn largest_value(spec: &InputSpec) -> f32 {
+    let mean = spec.mean.iter().map(|mean| mean.abs()).fold(0.0, f32::max);
+    let std = spec.std.iter().copied().fold(f32::MAX, f32::min);
+    ((WILDEST_PIXEL + mean) / std).min(f32::MAX)
 }

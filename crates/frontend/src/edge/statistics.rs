@@ -3,7 +3,7 @@
 use tailcut_bundle::Bundle;
 
 use super::Edge;
-use super::unsupported::Extension;
+use super::unsupported;
 use crate::dispatch::{Requests, Usage};
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::{
@@ -18,7 +18,7 @@ impl Edge {
         version: Option<&str>,
     ) -> Result<ModelStatisticsResponse, Error> {
         if self.access.has_tenants() {
-            return Err(Extension::StatisticsAmongTenants.into());
+            return Err(unsupported::error(unsupported::STATISTICS));
         }
         if let Some(model) = model {
             self.catalog.resolve(model, version)?;

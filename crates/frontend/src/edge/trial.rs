@@ -10,9 +10,8 @@ use tailcut_fleet::Served;
 use tailcut_fleet::rollout::Trial;
 
 use super::Edge;
-use super::batch::Batch;
-use super::question::Question;
-use crate::dispatch::{Prediction, Request};
+use super::request::Request;
+use crate::dispatch::{self, Prediction};
 
 /// Nothing is mirrored for this long after a query was refused as overloaded.
 const MIRROR_PAUSE: Duration = Duration::from_secs(1);
@@ -22,8 +21,8 @@ type Row = Result<Prediction, Miss>;
 impl Edge {
     /// Takes note of how a batch ended that was given `allowed` to run. One that pinned a version
     /// says nothing of the other, and would let any tenant have a canary rolled back.
-    pub(super) fn compare_versions(&self, batch: &Batch, rows: &[Row], allowed: Duration) {
-        let Question { bundle, options, .. } = &batch.question;
+    pub(super) fn compare_versions(&self, batch: &Request, rows: &[Row], allowed: Duration) {
+        let Request { bundle, options, .. } = batch;
         let served = self.catalog.on_trial(&bundle.manifest().model).filter(|_| !options.pinned);
         let Some(Served { other: Some(new), trial: Some(trial), mirror_share, .. }) = served else {
             return;
@@ -48,7 +47,7 @@ impl Edge {
     /// exact on both sides, or the decoder's mistakes would pass for the new version's.
     fn mirror(
         &self,
-        batch: &Batch,
+        batch: &Request,
         rows: &[Row],
         new: &Arc<Bundle>,
         trial: &Arc<Trial>,
@@ -56,7 +55,7 @@ impl Edge {
     ) {
         for (input, row) in batch.inputs().zip(rows) {
             let Ok(Prediction { scores: served, reconstructed: None }) = row else { continue };
-            let copy = self.dispatcher.submit(Request {
+            let copy = self.dispatcher.submit(dispatch::Request {
                 bundle: new.clone(),
                 input,
                 tenant: Tenant::default(),
@@ -69,7 +68,7 @@ impl Edge {
                 tracking: None,
                 opens_batch: None,
             });
-            let (old, served) = (batch.question.bundle.clone(), served.clone());
+            let (old, served) = (batch.bundle.clone(), served.clone());
             let (new, trial) = (new.clone(), trial.clone());
             tokio::spawn(async move {
                 let copy = copy.await.map_err(|miss| miss.refusal);

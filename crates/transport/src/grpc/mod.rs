@@ -35,9 +35,9 @@ const PREFIX_BYTES: usize = 5;
 const PEEK_BYTES: usize = 1 << 10;
 
 pub fn describe(error: &Error) -> Response {
-    let (_, code) = error.reason.statuses();
+    let (word, _, code) = error.reason.codes();
     let mut status = tonic::Status::new(code, error.to_string());
-    status.metadata_mut().insert("reason", MetadataValue::from_static(error.reason.word()));
+    status.metadata_mut().insert("reason", MetadataValue::from_static(word));
     status.metadata_mut().insert("cause", MetadataValue::from_static(error.cause.name()));
     status.into_http()
 }
@@ -79,6 +79,7 @@ pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding)
 }
 
 /// What the start of an inference request says, for one that is not to be parsed here.
+#[derive(Default)]
 pub struct Peeked {
     pub model: String,
     pub id: String,

@@ -1,6 +1,5 @@
 //! `ModelStreamInfer`: many requests in one call, each with its own deadline and its own outcome.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -8,12 +7,12 @@ use std::task::Poll;
 use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Frame;
 use tailcut_core::frontend::Refusal;
 use tokio::sync::mpsc;
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use super::proto::infer_parameter::Choice;
 use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
@@ -27,25 +26,15 @@ pub const METHOD: &str = "ModelStreamInfer";
 /// Beyond this many requests without a response, the next is left unread.
 const AT_ONCE: usize = 1024;
 
-/// What answers one message. Trailers end the stream.
-pub struct Responded {
-    pub frame: Frame<Bytes>,
-    pub has_id: bool,
-}
-
-impl Responded {
-    /// As in Triton, a request's failure is a message, and the stream goes on.
-    pub fn new(id: String, outcome: Result<ModelInferResponse, Error>) -> Self {
-        let (mut response, error_message) = match outcome {
-            Ok(response) => (response, String::new()),
-            Err(error) => (ModelInferResponse { id, ..Default::default() }, error.to_string()),
-        };
-        let yes = InferParameter { choice: Some(Choice::BoolParam(true)) };
-        response.parameters.insert("triton_final_response".into(), yes);
-        let has_id = !response.id.is_empty();
-        let message = ModelStreamInferResponse { error_message, infer_response: Some(response) };
-        Self { frame: frame(&message), has_id }
-    }
+/// As in Triton, a request's failure is a message, and the stream goes on.
+pub fn response(id: String, outcome: Result<ModelInferResponse, Error>) -> Frame<Bytes> {
+    let (mut response, error_message) = match outcome {
+        Ok(response) => (response, String::new()),
+        Err(error) => (ModelInferResponse { id, ..Default::default() }, error.to_string()),
+    };
+    let yes = InferParameter { choice: Some(Choice::BoolParam(true)) };
+    response.parameters.insert("triton_final_response".into(), yes);
+    frame(&ModelStreamInferResponse { error_message, infer_response: Some(response) })
 }
 
 /// The `id` of a message that still has its prefix. That of a compressed one cannot be seen.
@@ -54,7 +43,7 @@ pub fn id_of(framed: &Bytes) -> String {
 }
 
 /// Calls `answer` with each message and its prefix, and `failed` if the stream as a whole does.
-pub fn serve<F: Future<Output = Responded> + Send>(
+pub fn serve<F: Future<Output = Frame<Bytes>> + Send>(
     reader: Reader<impl RequestBody>,
     answer: impl Fn(Bytes, Origin) -> F + Send + 'static,
     failed: impl FnOnce(&Error) + Send + 'static,
@@ -71,91 +60,49 @@ pub fn serve<F: Future<Output = Responded> + Send>(
 }
 
 /// However the stream ends, the requests that were read get their responses first.
-async fn run<F: Future<Output = Responded>>(
+async fn run<F: Future<Output = Frame<Bytes>>>(
     reader: Reader<impl RequestBody>,
     answer: impl Fn(Bytes, Origin) -> F,
     client: mpsc::Sender<Frame<Bytes>>,
 ) -> Result<(), Error> {
-    let (mut stop, patience) = (pin!(reader.origin.stopping()), reader.limits.read_timeout());
     // The reader goes at the end of its input, when the connection must not look idle yet.
-    let _busy = reader.origin.of_message(Instant::now());
-    let mut messages = pin!(stream::try_unfold(reader, Reader::next).enumerate());
-    let (mut running, mut outbox, mut ending) = (FuturesUnordered::new(), Outbox::new(), None);
+    let (origin, patience) =
+        (reader.origin.of_message(Instant::now()), reader.limits.read_timeout());
+    let (mut stop, mut ending) = (pin!(origin.stopping()), None);
+    let mut messages = pin!(stream::try_unfold(reader, Reader::next));
+    // A response with an `id` leaves at once, so that a straggler holds up nobody. A client can tell
+    // the others apart only by their order, so they keep it.
+    let (mut named, mut nameless) = (FuturesUnordered::new(), FuturesOrdered::new());
 
-    while ending.is_none() || running.len() + outbox.len() > 0 {
-        let is_reading = ending.is_none() && running.len() + outbox.len() < AT_ONCE;
-        tokio::select! {
+    while ending.is_none() || named.len() + nameless.len() > 0 {
+        let is_reading = ending.is_none() && named.len() + nameless.len() < AT_ONCE;
+        let response = tokio::select! {
             biased;
             () = client.closed() => break,
-            Ok(place) = client.reserve(), if outbox.has_ready() => place.send(outbox.pop()),
-            Some((place, response)) = running.next() => outbox.push(place, response),
+            Some(response) = nameless.next() => response,
+            Some(response) = named.next() => response,
             () = &mut stop, if ending.is_none() => {
                 let advice = "this process is stopping; open another stream, and send again \
                               whatever has had no response";
                 ending = Some(Err(Error::new(Reason::Refused(Refusal::Unavailable), advice)));
+                continue;
             }
-            message = messages.next(), if is_reading => match message {
-                Some((place, Ok((message, origin)))) => {
-                    running.push(answer(message, origin).map(move |response| (place, response)));
+            message = messages.next(), if is_reading => {
+                match message {
+                    Some(Ok((it, origin))) if id_of(&it).is_empty() => nameless.push_back(answer(it, origin)),
+                    Some(Ok((it, origin))) => named.push(answer(it, origin)),
+                    Some(Err(error)) => ending = Some(Err(error)),
+                    None => ending = Some(Ok(())),
                 }
-                Some((_, Err(error))) => ending = Some(Err(error)),
-                None => ending = Some(Ok(())),
-            },
-            () = sleep_until((outbox.moved_at + patience).into()), if outbox.has_ready() => {
-                let advice = "the stream's responses were left unread; read them as they come";
-                return Err(Error::new(Reason::Stalled, advice));
+                continue;
             }
+        };
+        if timeout(patience, client.send(response)).await.is_err() {
+            let advice = "the stream's responses were left unread; read them as they come";
+            return Err(Error::new(Reason::Stalled, advice));
         }
     }
     ending.unwrap_or(Ok(()))
-}
-
-/// Responses on their way out. One with an `id` leaves at once, so that a straggler holds up nobody.
-/// A client can tell the others apart only by their order, so they keep it.
-struct Outbox {
-    ready: VecDeque<Frame<Bytes>>,
-    /// By place in the stream. `None` marks one that has gone ahead.
-    early: BTreeMap<usize, Option<Frame<Bytes>>>,
-    held: usize,
-    next_place: usize,
-    moved_at: Instant,
-}
-
-impl Outbox {
-    fn new() -> Self {
-        let (ready, early) = Default::default();
-        Self { ready, early, held: 0, next_place: 0, moved_at: Instant::now() }
-    }
-
-    fn len(&self) -> usize {
-        self.held
-    }
-
-    fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
-    }
-
-    fn push(&mut self, place: usize, Responded { frame, has_id }: Responded) {
-        if self.ready.is_empty() {
-            self.moved_at = Instant::now();
-        }
-        self.held += 1;
-        if has_id {
-            self.early.insert(place, None);
-            self.ready.push_back(frame);
-        } else {
-            self.early.insert(place, Some(frame));
-        }
-        while let Some(response) = self.early.remove(&self.next_place) {
-            self.ready.extend(response);
-            self.next_place += 1;
-        }
-    }
-
-    fn pop(&mut self) -> Frame<Bytes> {
-        (self.held, self.moved_at) = (self.held - 1, Instant::now());
-        self.ready.pop_front().expect("one was ready")
-    }
 }
 
 /// Cuts a body into messages, each within the bounds of size, time and memory that a body has.

@@ -1,45 +1,45 @@
-//! Converts `ModelInfer`'s messages to a batch and from a reply.
+//! Converts `ModelInfer`'s messages to a request and from a reply.
 
 use bytes::Bytes;
-use hyper::HeaderMap;
 use tailcut_bundle::Datatype;
-use tailcut_observe::trace::Parent;
-use tailcut_transport::grpc::{Peeked, peek};
-
-use super::{Call, census, decode, given};
-use crate::catalog::Catalog;
-use crate::edge::Edge;
-use crate::edge::batch::{self, Batch, Declared};
-use crate::edge::options::Options;
-use crate::edge::question::Question;
-use crate::edge::reply::{Parameter, Reply};
-use crate::edge::request::{Envelope, Request};
-use crate::edge::selection::{Asked, Selection};
-use crate::edge::unsupported::Extension;
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::infer_parameter::Choice;
 use tailcut_transport::grpc::proto::{
     InferParameter, ModelInferRequest, ModelInferResponse, RequestedOutput, Tensor,
 };
+use tailcut_transport::grpc::{Peeked, peek};
+
+use super::{LIGHT_BYTES, census, decode, given};
+use crate::catalog::Catalog;
+use crate::edge::options::Options;
+use crate::edge::reply::{Parameter, Reply};
+use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
+use crate::edge::selection::{Asked, Selection};
+use crate::edge::unsupported;
+use crate::edge::workers::Work;
+use crate::edge::{Caller, Edge};
+
+/// Up to this size, parsing takes a few milliseconds.
+const SMALL_BYTES: usize = 4 << 20;
 
 /// Gives the response that `write` makes of the request's reply.
 pub(super) async fn answer<T: Send + 'static>(
     edge: &Edge,
-    headers: &HeaderMap,
-    call: Call,
+    message: Bytes,
+    caller: Caller,
     write: impl FnOnce(Reply) -> T + Send + 'static,
 ) -> Result<T, Error> {
-    let (work, Call { message, caller, timeout }) = (call.work(), call);
+    let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
+    let work = (message.len() > LIGHT_BYTES).then_some(size);
     let (catalog, whole, max_batch) =
         (edge.catalog_for(&caller), message.clone(), edge.settings.max_batch);
     let sooner = || {
         let Peeked { model, timeout: own, .. } = peek(&message);
-        own.into_iter().chain(timeout).min().or(edge.catalog.defaults_of(&model).deadline())
+        own.into_iter().chain(caller.timeout).min().or(edge.catalog.defaults_of(&model).deadline())
     };
     let request =
         edge.parse(work, &caller, sooner, move || request(&catalog, whole, max_batch)).await?;
-    let envelope = Envelope { body: message, caller, timeout, trace_parent: Parent::of(headers) };
-    edge.answer(request, envelope, write).await
+    edge.answer(request, message, caller, write).await
 }
 
 fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request, Error> {
@@ -52,25 +52,24 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
     for (name, value) in &request.parameters {
         options.set(name, &value.text())?;
     }
-    let tensor = batch::only_input(&manifest.input, &request.inputs)?;
+    let tensor = only_input(&manifest.input, &request.inputs)?;
     let mut parameters =
         request.outputs.iter().map(|it| &it.parameters).chain([&tensor.parameters]);
     if parameters.any(|it| it.contains_key("shared_memory_region")) {
-        return Err(Extension::SharedMemory.into());
+        return Err(unsupported::error(unsupported::SHARED_MEMORY));
     }
     let asked: Vec<_> = request.outputs.iter().map(asked).collect::<Result<_, _>>()?;
     let selection = Selection::new(manifest, asked.into_iter(), true)?;
 
     let declared =
         Declared { name: &tensor.name, datatype: &tensor.datatype, shape: &tensor.shape };
-    let (is_photos, datatype) = (declared.is_photos(), manifest.input.datatype);
-    let rows = batch::count_rows(&manifest.input, declared, max_batch)?;
-    let question = Question::new(bundle, Some(&request.id), options, selection)?;
-    if is_photos {
-        return Ok(Request::Photos(question, files(rows, tensor, &request.raw_input_contents)?));
-    }
-    Batch::new(question, rows, data(datatype, tensor, &request.raw_input_contents)?)
-        .map(Request::Rows)
+    let (rows, raw) =
+        (count_rows(&manifest.input, &declared, max_batch)?, &request.raw_input_contents);
+    let images = match declared.is_photos() {
+        true => files(rows, tensor, raw)?,
+        false => Images::Tensor(rows, data(manifest.input.datatype, tensor, raw)?),
+    };
+    Request::new(bundle, Some(&request.id), options, selection, images)
 }
 
 fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {
@@ -82,10 +81,10 @@ fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {
     Ok(Asked { name: &output.name, binary: true, classes })
 }
 
-fn files(rows: usize, tensor: &Tensor, raw: &[Bytes]) -> Result<Vec<Bytes>, Error> {
+fn files(rows: usize, tensor: &Tensor, raw: &[Bytes]) -> Result<Images, Error> {
     match (raw, tensor.contents.as_ref().map_or(&[][..], |contents| &contents.bytes_contents)) {
-        ([raw], []) => batch::split_photos(rows, raw),
-        ([], files) if files.len() == rows => Ok(files.to_vec()),
+        ([raw], []) => split_photos(rows, raw),
+        ([], files) if files.len() == rows => Ok(Images::Photos(files.to_vec())),
         _ => Err(Error::bad_input(format!(
             "give `{}` either one entry in `raw_input_contents`, or {rows} in `bytes_contents`",
             tensor.name

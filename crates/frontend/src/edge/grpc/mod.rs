@@ -6,38 +6,28 @@ mod infer;
 mod reflection;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::HeaderMap;
+use hyper::body::Frame;
 use prost::Message;
 use tailcut_core::frontend::Tenant;
 use tailcut_transport::Origin;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::grpc::stream::{self, Reader, Responded};
+use tailcut_transport::grpc::stream::{self, Reader};
 use tailcut_transport::grpc::{
     self, RequestBody, Response, call_timeout, describe, ending, frame, peek, proto, unframe,
 };
 
 use self::health::Probe;
 use super::receipt::ProxyCall;
-use super::unsupported::Extension;
-use super::workers::Work;
+use super::unsupported;
 use super::{Caller, Edge};
 use crate::dispatch::Entry;
 
 const SERVICE: &str = "inference.GRPCInferenceService";
 /// Up to this size, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_BYTES: usize = 16 << 10;
-/// Up to this one, it takes a few milliseconds.
-const SMALL_BYTES: usize = 4 << 20;
-
-/// One request's message, decompressed.
-struct Call {
-    message: Bytes,
-    caller: Caller,
-    timeout: Option<Duration>,
-}
 
 pub async fn handle(
     edge: &Arc<Edge>,
@@ -80,17 +70,17 @@ async fn respond(
         }
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
-            let (framed, timeout) =
-                (edge.read_body(body, tenant, &mut origin).await?, call_timeout(&head.headers)?);
+            let framed = edge.read_body(body, tenant, &mut origin).await?;
             origin.take_turn().await;
-            let caller = Caller::new(tenant, &origin, entry, proxy_call);
-            let call = unpack(edge, &head.headers, framed, caller, timeout).await?;
+            let mut caller = Caller::new(tenant, &head.headers, &origin, entry, proxy_call);
+            caller.timeout = call_timeout(&head.headers)?;
+            let message = unpack(edge, &head.headers, framed, &caller).await?;
             match method {
                 "ModelInfer" => {
                     let write = |reply| ok(infer::response(reply));
-                    Box::pin(infer::answer(edge, &head.headers, call, write)).await
+                    Box::pin(infer::answer(edge, message, caller, write)).await
                 }
-                _ => Box::pin(inform(edge, method, call)).await,
+                _ => Box::pin(inform(edge, method, message)).await,
             }
         }
         (reflection::SERVICE | reflection::OLD_SERVICE, _) => {
@@ -108,51 +98,47 @@ async fn answer_message(
     framed: Bytes,
     origin: Origin,
     proxy_call: Option<Arc<ProxyCall>>,
-) -> Responded {
+) -> Frame<Bytes> {
     let (mut id, entry) = (stream::id_of(&framed), edge.entry(&origin, true));
     let outcome = async {
         // The token may have been withdrawn since the stream began.
-        let caller = Caller::new(edge.access.tenant(&headers)?, &origin, &entry, proxy_call);
+        let tenant = edge.access.tenant(&headers)?;
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
-        let call = unpack(&edge, &headers, framed, caller, None).await?;
-        id = peek(&call.message).id;
-        infer::answer(&edge, &headers, call, infer::response).await
+        let caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
+        let message = unpack(&edge, &headers, framed, &caller).await?;
+        id = peek(&message).id;
+        infer::answer(&edge, message, caller, infer::response).await
     };
     let outcome = outcome.await.inspect_err(|error| entry.fail(error));
-    Responded::new(id, outcome)
+    stream::response(id, outcome)
 }
 
 /// The methods that run no model.
-async fn inform(edge: &Edge, method: &str, call: Call) -> Result<Response, Error> {
+async fn inform(edge: &Edge, method: &str, message: Bytes) -> Result<Response, Error> {
+    if message.len() > LIGHT_BYTES {
+        return Err(Error::bad_input("the message is too long; send only a name and a version"));
+    }
+    // Each method about a model has a message of its own, and all have the same two fields.
+    let asked = || decode::<proto::ModelMetadataRequest>(message.clone());
+    let bundle = || asked().map(|it| edge.catalog.resolve(&it.name, given(&it.version)));
     match method {
         "ServerMetadata" => Ok(ok(edge.server_metadata())),
-        "ModelReady" => {
-            let asked: proto::ModelReadyRequest = call.parse(edge).await?;
-            let ready = match edge.catalog.resolve(&asked.name, given(&asked.version)) {
-                Ok(bundle) => edge.can_serve(&bundle).await,
-                Err(_) => false,
-            };
-            Ok(ok(proto::ModelReadyResponse { ready }))
-        }
-        "ModelMetadata" => {
-            let asked: proto::ModelMetadataRequest = call.parse(edge).await?;
-            let bundle = edge.catalog.resolve(&asked.name, given(&asked.version))?;
-            Ok(ok(edge.model_metadata(&bundle)))
-        }
+        "ModelReady" => Ok(ok(proto::ModelReadyResponse {
+            ready: if let Ok(bundle) = bundle()? { edge.can_serve(&bundle).await } else { false },
+        })),
+        "ModelMetadata" => Ok(ok(edge.model_metadata(&*bundle()??))),
         "ModelConfig" => {
-            let asked: proto::ModelConfigRequest = call.parse(edge).await?;
-            let bundle = edge.catalog.resolve(&asked.name, given(&asked.version))?;
-            Ok(ok(proto::ModelConfigResponse { config: Some(edge.model_config(&bundle)) }))
+            Ok(ok(proto::ModelConfigResponse { config: Some(edge.model_config(&*bundle()??)) }))
         }
         "ModelStatistics" => {
-            let asked: proto::ModelStatisticsRequest = call.parse(edge).await?;
+            let asked = asked()?;
             Ok(ok(edge.statistics(given(&asked.name), given(&asked.version))?))
         }
         "RepositoryIndex" => {
-            let asked: proto::RepositoryIndexRequest = call.parse(edge).await?;
+            let asked: proto::RepositoryIndexRequest = decode(message)?;
             Ok(ok(proto::RepositoryIndexResponse { models: edge.index(asked.ready).await }))
         }
-        _ => Err(Extension::of_method(method).map_or_else(|| no_method(method), Into::into)),
+        _ => Err(unsupported::method(method).unwrap_or_else(|| no_method(method))),
     }
 }
 
@@ -166,27 +152,11 @@ async fn unpack(
     edge: &Edge,
     headers: &HeaderMap,
     framed: Bytes,
-    caller: Caller,
-    timeout: Option<Duration>,
-) -> Result<Call, Error> {
+    caller: &Caller,
+) -> Result<Bytes, Error> {
     let (message, encoding) = unframe(headers, framed)?;
-    let read_by = caller.arrived + timeout.unwrap_or_else(|| edge.settings.limits.read_timeout());
-    let message = edge.decompress(message, encoding, caller.tenant, read_by).await?;
-    Ok(Call { message, caller, timeout })
-}
-
-impl Call {
-    fn work(&self) -> Option<Work> {
-        match self.message.len() {
-            ..=LIGHT_BYTES => None,
-            bytes if bytes <= SMALL_BYTES => Some(Work::Tensor),
-            _ => Some(Work::LargeTensor),
-        }
-    }
-
-    async fn parse<M: Message + Default + 'static>(self, edge: &Edge) -> Result<M, Error> {
-        edge.parse(self.work(), &self.caller, || self.timeout, move || decode(self.message)).await
-    }
+    let allowed = caller.timeout.unwrap_or_else(|| edge.settings.limits.read_timeout());
+    edge.decompress(message, encoding, caller.tenant, caller.arrived + allowed).await
 }
 
 fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {

@@ -9,15 +9,13 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use tailcut_bundle::Bundle;
+use tailcut_transport::error::Error;
 
 use super::parameters::Parameters;
 use super::values;
-use crate::edge::batch::{self, Batch, Declared};
-use crate::edge::question::Question;
-use crate::edge::request::Request;
+use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
 use crate::edge::selection::{Asked, Selection};
-use crate::edge::unsupported::Extension;
-use tailcut_transport::error::Error;
+use crate::edge::unsupported;
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object with `inputs`")]
@@ -92,31 +90,42 @@ pub fn request(
         return Err(mistake);
     }
 
-    let tensor = batch::only_input(&manifest.input, &request.inputs)?;
+    let tensor = only_input(&manifest.input, &request.inputs)?;
     let outputs = request.outputs.unwrap_or_default();
     let mut parameters = outputs.iter().map(|output| output.parameters).chain([tensor.parameters]);
     if parameters.any(|it| it.is_some_and(|it| it.shared_memory_region.is_some())) {
-        return Err(Extension::SharedMemory.into());
+        return Err(unsupported::error(unsupported::SHARED_MEMORY));
     }
     let binary = binary_data_output.unwrap_or_default();
     let selection = Selection::new(manifest, outputs.iter().map(|it| it.asked(binary)), binary)?;
 
     let declared =
         Declared { name: &tensor.name, datatype: &tensor.datatype, shape: &tensor.shape };
-    let is_photos = declared.is_photos();
-    let rows = batch::count_rows(&manifest.input, declared, max_batch)?;
-    let question = Question::new(bundle, request.id.as_deref(), options, selection)?;
-    let data = match (tensor.data(body.slice(json.len()..))?, is_photos) {
-        (Data::Raw(raw), true) => {
-            return Ok(Request::Photos(question, batch::split_photos(rows, &raw)?));
+    let rows = count_rows(&manifest.input, &declared, max_batch)?;
+    let (size, raw) =
+        (tensor.parameters.unwrap_or_default().binary_data_size, body.slice(json.len()..));
+    let images = match (tensor.data, size) {
+        (None, Some(size)) if size != raw.len() => {
+            return Err(Error::bad_input(format!(
+                "`binary_data_size` is {size}, but {} bytes follow the JSON; make them agree",
+                raw.len()
+            )));
         }
-        (Data::Json(text), true) => {
-            return Ok(Request::Photos(question, values::files(rows, text)?));
+        (None, Some(_)) if declared.is_photos() => split_photos(rows, &raw)?,
+        (None, Some(_)) => Images::Tensor(rows, raw),
+        (Some(data), None) if raw.is_empty() => match declared.is_photos() {
+            true => Images::Photos(values::files(rows, data.get())?),
+            false => Images::Tensor(rows, values::parse(&manifest.input, rows, data.get())?),
+        },
+        _ => {
+            return Err(Error::bad_input(format!(
+                "give `{}` either `data`, or the parameter `binary_data_size` and its bytes after \
+                 the JSON",
+                tensor.name
+            )));
         }
-        (Data::Raw(raw), false) => raw,
-        (Data::Json(text), false) => values::parse(&question.bundle.manifest().input, rows, text)?,
     };
-    Batch::new(question, rows, data).map(Request::Rows)
+    Request::new(bundle, request.id.as_deref(), options, selection, images)
 }
 
 impl Output<'_> {
@@ -126,30 +135,6 @@ impl Output<'_> {
             name: &self.name,
             binary: parameters.binary_data.unwrap_or(binary),
             classes: parameters.classification.unwrap_or_default(),
-        }
-    }
-}
-
-enum Data<'a> {
-    Json(&'a str),
-    Raw(Bytes),
-}
-
-impl Tensor<'_> {
-    /// The tensor's `data`, or else `raw`, which is what follows the JSON.
-    fn data(&self, raw: Bytes) -> Result<Data<'_>, Error> {
-        match (self.data, self.parameters.unwrap_or_default().binary_data_size) {
-            (None, Some(size)) if size == raw.len() => Ok(Data::Raw(raw)),
-            (None, Some(size)) => Err(Error::bad_input(format!(
-                "`binary_data_size` is {size}, but {} bytes follow the JSON; make them agree",
-                raw.len()
-            ))),
-            (Some(data), None) if raw.is_empty() => Ok(Data::Json(data.get())),
-            _ => Err(Error::bad_input(format!(
-                "give `{}` either `data`, or the parameter `binary_data_size` and its bytes \
-                 after the JSON",
-                self.name
-            ))),
         }
     }
 }

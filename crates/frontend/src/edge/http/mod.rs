@@ -17,20 +17,18 @@ use serde_json::json;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Cause, Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
-use tailcut_observe::trace::Parent;
 use tailcut_observe::web;
 use tailcut_transport::Origin;
+use tailcut_transport::body::Encoding;
+use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{
     JSON_LENGTH, Response, closing, describe, json_response, peek_timeout,
 };
 
 use super::receipt::ProxyCall;
-use super::request::Envelope;
-use super::unsupported::Extension;
+use super::unsupported;
 use super::workers::Work;
 use super::{Caller, Edge};
-use tailcut_transport::body::Encoding;
-use tailcut_transport::error::{Error, Reason};
 
 /// Up to these sizes, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_JSON_BYTES: usize = 8 << 10;
@@ -39,38 +37,22 @@ const LIGHT_BODY_BYTES: usize = 256 << 10;
 const SMALL_JSON_BYTES: usize = 256 << 10;
 const SMALL_BODY_BYTES: usize = 4 << 20;
 
-/// A request whose body has been read.
-struct Received {
-    head: Parts,
-    body: Bytes,
-    caller: Caller,
-}
-
 #[derive(Debug, PartialEq, Eq)]
-enum Route<'a> {
-    Live,
-    Ready,
-    ServerMetadata,
-    Metrics,
-    Index,
-    Statistics {
-        name: Option<&'a str>,
-        version: Option<&'a str>,
-    },
-    /// A photo for the only model there is.
-    Classify,
-    Model {
-        name: &'a str,
-        version: Option<&'a str>,
-        action: Action,
-    },
+struct Route<'a> {
+    action: Action,
+    model: Option<&'a str>,
+    version: Option<&'a str>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
+    Live,
+    Ready,
     Metadata,
     Config,
-    Ready,
+    Statistics,
+    Metrics,
+    Index,
     Infer,
     Classify,
 }
@@ -78,47 +60,33 @@ enum Action {
 impl<'a> Route<'a> {
     fn parse(path: &'a str) -> Option<Self> {
         let path = path.strip_suffix('/').unwrap_or(path);
-        let Some(rest) = path.strip_prefix("/v2/models/") else {
-            return match path {
-                "/v2" => Some(Self::ServerMetadata),
-                "/v2/health/live" => Some(Self::Live),
-                "/v2/health/ready" => Some(Self::Ready),
-                "/v2/repository/index" => Some(Self::Index),
-                "/metrics" => Some(Self::Metrics),
-                "/classify" => Some(Self::Classify),
-                _ => None,
-            };
-        };
-        if rest == "stats" {
-            return Some(Self::Statistics { name: None, version: None });
-        }
-        let split = |path: &'a str| path.split_once('/').unwrap_or((path, ""));
-        let (name, rest) = split(rest);
-        let (version, action) = match rest.strip_prefix("versions/").map(split) {
-            Some((version, action)) => (Some(version), action),
-            None => (None, rest),
-        };
-        let action = match action {
-            "" => Action::Metadata,
-            "config" => Action::Config,
-            "stats" => return Some(Self::Statistics { name: Some(name), version }),
-            "ready" => Action::Ready,
-            "infer" => Action::Infer,
-            "classify" => Action::Classify,
+        let split =
+            |path: &'a str| path.split_once('/').map_or((Some(path), ""), |it| (Some(it.0), it.1));
+        let of_model = path.strip_prefix("/v2/models/").filter(|&rest| rest != "stats");
+        let (model, rest) = of_model.map_or((None, path), split);
+        let (version, rest) = rest.strip_prefix("versions/").map_or((None, rest), split);
+        let action = match (model, rest) {
+            (None, "/v2/health/live") => Action::Live,
+            (None, "/v2/health/ready") | (Some(_), "ready") => Action::Ready,
+            (None, "/v2") | (Some(_), "") => Action::Metadata,
+            (Some(_), "config") => Action::Config,
+            (None, "/v2/models/stats") | (Some(_), "stats") => Action::Statistics,
+            (None, "/metrics") => Action::Metrics,
+            (None, "/v2/repository/index") => Action::Index,
+            (Some(_), "infer") => Action::Infer,
+            (None, "/classify") | (Some(_), "classify") => Action::Classify,
             _ => return None,
         };
-        Some(Self::Model { name, version, action })
+        Some(Self { action, model, version })
     }
 
     fn infers(&self) -> bool {
-        matches!(
-            self,
-            Self::Classify | Self::Model { action: Action::Infer | Action::Classify, .. }
-        )
+        matches!(self.action, Action::Infer | Action::Classify)
     }
 
-    fn method(&self) -> Method {
-        if self.infers() || *self == Self::Index { Method::POST } else { Method::GET }
+    /// Load balancers and kubelets send these without a token.
+    fn is_probe(&self) -> bool {
+        matches!(self.action, Action::Live | Action::Ready) && self.model.is_none()
     }
 }
 
@@ -140,10 +108,7 @@ pub async fn handle(
     };
     let tenant = match tenant {
         Ok(tenant) => tenant,
-        // Load balancers and kubelets probe without a token.
-        Err(_)
-            if matches!(route(&head), Ok(Route::Live | Route::Ready)) && body.is_end_stream() =>
-        {
+        Err(_) if route(&head).is_ok_and(|it| it.is_probe()) && body.is_end_stream() => {
             Tenant::default()
         }
         Err(stranger) => return fail(stranger),
@@ -153,56 +118,60 @@ pub async fn handle(
         Ok(body) => body,
         Err(error) => return closing(fail(error)),
     };
-    let request = Received { head, body, caller: Caller::new(tenant, &origin, &entry, proxy_call) };
+    let caller = Caller::new(tenant, &head.headers, &origin, &entry, proxy_call);
     tokio::select! {
         biased;
-        response = answer(edge, request) => response.unwrap_or_else(fail),
+        response = answer(edge, &head, body, caller) => response.unwrap_or_else(fail),
         () = gone => fail(Error::gone()),
     }
 }
 
-async fn answer(edge: &Edge, request: Received) -> Result<Response, Error> {
-    let (route, catalog) = (route(&request.head)?, edge.catalog_for(&request.caller));
-    let pinned = matches!(route, Route::Model { version: Some(_), .. });
-    let (action, bundle) = match route {
-        Route::Live => return Ok(ok(&json!({ "live": true }))),
-        Route::Ready => return Ok(readiness(edge.is_ready().await)),
-        Route::ServerMetadata => return Ok(ok(&edge.server_metadata())),
-        Route::Metrics if edge.access.has_tenants() => {
-            let advice =
-                "metrics would show you other tenants' traffic; scrape the `--metrics` port";
-            return Err(Error::new(Reason::UnknownPath, advice));
-        }
-        Route::Metrics => return Box::pin(metrics(edge)).await,
-        Route::Index => return Ok(ok(&Box::pin(edge.index(asks_for_ready(&request.body))).await)),
-        Route::Statistics { name, version } => return Ok(ok(&edge.statistics(name, version)?)),
-        Route::Classify => (Action::Classify, catalog.resolve(&catalog.oldest()?, None)?),
-        Route::Model { name, version, action } => (action, catalog.resolve(name, version)?),
+async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Result<Response, Error> {
+    let (Route { action, model, version }, catalog) = (route(head)?, edge.catalog_for(&caller));
+    let resolve = || match model {
+        Some(model) => catalog.resolve(model, version),
+        None => catalog.resolve(&catalog.oldest()?, None),
     };
+    let encoding = || Encoding::from_header(head.headers.get(CONTENT_ENCODING));
     match action {
-        Action::Infer => infer(edge, bundle, pinned, request).await,
-        Action::Classify => Box::pin(photo::classify(edge, bundle, pinned, request)).await,
-        Action::Metadata => Ok(ok(&edge.model_metadata(&bundle))),
-        Action::Config => Ok(ok(&edge.model_config(&bundle))),
-        Action::Ready => Ok(readiness(edge.can_serve(&bundle).await)),
+        Action::Live => Ok(ok(&json!({ "live": true }))),
+        Action::Ready if model.is_none() => Ok(readiness(edge.is_ready().await)),
+        Action::Ready => Ok(readiness(edge.can_serve(&*resolve()?).await)),
+        Action::Metadata if model.is_none() => Ok(ok(&edge.server_metadata())),
+        Action::Metadata => Ok(ok(&edge.model_metadata(&*resolve()?))),
+        Action::Config => Ok(ok(&edge.model_config(&*resolve()?))),
+        Action::Statistics => Ok(ok(&edge.statistics(model, version)?)),
+        Action::Metrics => Box::pin(metrics(edge)).await,
+        Action::Index => Ok(ok(&Box::pin(edge.index(asks_for_ready(&body))).await)),
+        Action::Infer => {
+            // Nobody can see the request's `timeout` yet.
+            let (bundle, by) = (resolve()?, caller.arrived + edge.settings.limits.read_timeout());
+            let body = edge.decompress(body, encoding()?, caller.tenant, by).await?;
+            infer(edge, bundle, version.is_some(), head, body, caller).await
+        }
+        Action::Classify => {
+            let bundle = resolve()?;
+            let by =
+                caller.uploaded + peek_timeout(head, &body).unwrap_or(edge.timeout_of(&bundle));
+            let file = edge.decompress(body, encoding()?, caller.tenant, by).await?;
+            Box::pin(photo::classify(edge, bundle, version.is_some(), head, file, caller)).await
+        }
     }
 }
 
 fn route(head: &Parts) -> Result<Route<'_>, Error> {
     let path = head.uri.path();
     let Some(route) = Route::parse(path) else {
-        if let Some(extension) = Extension::at_path(path) {
-            return Err(extension.into());
-        }
         let advice = format!(
             "nothing is at {path:.128}; POST a photo to /classify, or tensors to \
              /v2/models/MODEL/infer"
         );
-        return Err(Error::new(Reason::UnknownPath, advice));
+        return Err(unsupported::path(path).unwrap_or(Error::new(Reason::UnknownPath, advice)));
     };
-    if head.method != route.method() {
-        let advice = format!("use {} for {path:.128}", route.method());
-        return Err(Error::new(Reason::WrongMethod, advice));
+    let method =
+        if route.infers() || route.action == Action::Index { Method::POST } else { Method::GET };
+    if head.method != method {
+        return Err(Error::new(Reason::WrongMethod, format!("use {method} for {path:.128}")));
     }
     Ok(route)
 }
@@ -211,15 +180,11 @@ async fn infer(
     edge: &Edge,
     bundle: Arc<Bundle>,
     pinned: bool,
-    request: Received,
+    head: &Parts,
+    body: Bytes,
+    caller: Caller,
 ) -> Result<Response, Error> {
-    let Received { head, body, caller } = request;
-    let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
-    // Nobody can see the request's `timeout` yet.
-    let read_by = caller.arrived + edge.settings.limits.read_timeout();
-    let body = edge.decompress(body, encoding, caller.tenant, read_by).await?;
-
     let json = json_length.and_then(|length| body.get(..length)).unwrap_or(&body);
     let work = match (json.len(), body.len()) {
         (..=LIGHT_JSON_BYTES, ..=LIGHT_BODY_BYTES) => None,
@@ -229,12 +194,10 @@ async fn infer(
     let (whole, max_batch) = (body.clone(), edge.settings.max_batch);
     let model = bundle.clone();
     let parse = move || decode::request(model, &whole, json_length, max_batch);
-    let peek = || peek_timeout(&head, &body).or(edge.defaults(&bundle).deadline());
+    let peek = || peek_timeout(head, &body).or(Some(edge.timeout_of(&bundle)));
     let mut request = edge.parse(work, &caller, peek, parse).await?;
-    request.options().pinned = pinned;
-    let envelope =
-        Envelope { body, caller, timeout: None, trace_parent: Parent::of(&head.headers) };
-    edge.answer(request, envelope, encode::response).await
+    request.options.pinned = pinned;
+    edge.answer(request, body, caller, encode::response).await
 }
 
 /// The index's body is empty, or `{"ready": true}`.
@@ -245,6 +208,10 @@ fn asks_for_ready(body: &[u8]) -> bool {
 
 /// The same as on the metrics port, for scrapers that should come in as clients do.
 async fn metrics(edge: &Edge) -> Result<Response, Error> {
+    if edge.access.has_tenants() {
+        let advice = "metrics would show you other tenants' traffic; scrape the `--metrics` port";
+        return Err(Error::new(Reason::UnknownPath, advice));
+    }
     let snapshot =
         edge.dispatcher.snapshot().await.ok_or(Refusal::Unavailable.because(Cause::OwnPause))?;
     Ok(web::ok(metrics::CONTENT_TYPE, snapshot.into_text()))
@@ -271,7 +238,7 @@ mod tests {
 
     #[test]
     fn paths_name_a_model_a_version_and_an_action() {
-        let model = |version, action| Some(Route::Model { name: "m", version, action });
+        let model = |version, action| Some(Route { action, model: Some("m"), version });
         assert_eq!(Route::parse("/v2/models/m/infer"), model(None, Action::Infer));
         assert_eq!(Route::parse("/v2/models/m/"), model(None, Action::Metadata));
         assert_eq!(Route::parse("/v2/models/m/versions/2"), model(Some("2"), Action::Metadata));

@@ -3,30 +3,22 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hyper::StatusCode;
-use hyper::header::CONTENT_ENCODING;
+use hyper::http::request::Parts;
 use serde::Serialize;
 use tailcut_bundle::Bundle;
-use tailcut_observe::trace::Parent;
-
-use super::{Received, Response, json_response, to_json};
-use crate::edge::Edge;
-use crate::edge::options::Options;
-use crate::edge::question::Question;
-use crate::edge::reply::Reply;
-use crate::edge::selection::Selection;
-use crate::edge::tensors::best_first;
-use tailcut_transport::body::Encoding;
 use tailcut_transport::error::Error;
 
-const DEFAULT_TOP: usize = 5;
+use super::{Response, json_response, to_json};
+use crate::edge::options::Options;
+use crate::edge::reply::Reply;
+use crate::edge::request::{Images, Request};
+use crate::edge::selection::Selection;
+use crate::edge::tensors::best_first;
+use crate::edge::{Caller, Edge};
 
-/// The query string.
-struct Asked {
-    options: Options,
-    id: Option<String>,
-    top: usize,
-}
+const DEFAULT_TOP: usize = 5;
 
 #[derive(Serialize)]
 struct Classified<'a> {
@@ -53,12 +45,29 @@ pub async fn classify(
     edge: &Edge,
     bundle: Arc<Bundle>,
     pinned: bool,
-    request: Received,
+    head: &Parts,
+    file: Bytes,
+    caller: Caller,
 ) -> Result<Response, Error> {
-    let Received { head, body, caller } = request;
-    let Asked { mut options, id, top } = Asked::parse(head.uri.query().unwrap_or_default())?;
-    (options.pinned, options.trace_parent) = (pinned, Parent::of(&head.headers));
-    let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
+    let (mut options, mut id, mut top) =
+        (Options { pinned, ..Options::default() }, None, DEFAULT_TOP);
+    for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes()) {
+        match &*name {
+            "id" => id = Some(value),
+            "top" => {
+                top = value.parse().ok().filter(|&top| top > 0).ok_or_else(|| {
+                    Error::bad_input("`top` is how many labels you want; give 1 or more")
+                })?;
+            }
+            name if Options::NAMES.contains(&name) => options.set(name, &value)?,
+            _ => {
+                return Err(Error::bad_input(format!(
+                    "there is no parameter `{name:.64}`; use id, top, timeout, exact_only or \
+                     min_confidence"
+                )));
+            }
+        }
+    }
     if head.headers.get("content-type").is_some_and(|t| t.as_bytes().starts_with(b"multipart/")) {
         return Err(Error::bad_input(
             "the body is a form; send the bare photo, as `curl --data-binary @photo.jpg` does",
@@ -71,41 +80,14 @@ pub async fn classify(
             bundle.manifest().model
         )));
     }
-    let question = Question::new(bundle, id.as_deref(), options, Selection::nothing())?;
-    let caller = caller.of_photo();
-    let deadline = edge.deadline(&question.bundle, caller.arrived, options.timeout);
-    let file = edge.decompress(body, encoding, caller.tenant, deadline).await?;
-    let batch = edge.decode_photos(question, vec![file], &caller).await?;
+    let images = Images::Photos(vec![file.clone()]);
+    let request = Request::new(bundle, id.as_deref(), options, Selection::nothing(), images)?;
     let write = move |reply: Reply| {
         let mut body = to_json(&Classified::new(&reply, top));
         body.push(b'\n');
         json_response(StatusCode::OK, body)
     };
-    edge.infer(batch, &caller, write).await
-}
-
-impl Asked {
-    fn parse(query: &str) -> Result<Self, Error> {
-        let mut asked = Self { options: Options::default(), id: None, top: DEFAULT_TOP };
-        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-            match &*name {
-                "id" => asked.id = Some(value.into_owned()),
-                "top" => {
-                    asked.top = value.parse().ok().filter(|&top| top > 0).ok_or_else(|| {
-                        Error::bad_input("`top` is how many labels you want; give 1 or more")
-                    })?;
-                }
-                name if Options::NAMES.contains(&name) => asked.options.set(name, &value)?,
-                _ => {
-                    return Err(Error::bad_input(format!(
-                        "there is no parameter `{name:.64}`; use id, top, timeout, exact_only \
-                         or min_confidence"
-                    )));
-                }
-            }
-        }
-        Ok(asked)
-    }
+    edge.answer(request, file, caller, write).await
 }
 
 impl<'a> Classified<'a> {
