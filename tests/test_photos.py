@@ -15,6 +15,7 @@ from linear_bundle import Linear, random_pixels
 from monitoring import metric
 from nodes import ANY_PORT
 from test_bench import checked, workload
+from test_overload import memory_kb
 from test_upgrade import previous  # noqa: F401
 
 SHAPE = (3, 48, 64)
@@ -77,6 +78,16 @@ def test_a_server_of_the_previous_release_gives_the_same_answers(nodes, previous
 def as_file(pixels: np.ndarray, kind="PNG") -> bytes:
     Image.fromarray(np.moveaxis(pixels, 0, 2)).save(file := io.BytesIO(), kind)
     return file.getvalue()
+
+
+def test_a_small_photo_with_a_huge_colour_profile_stays_small(start_fleet):
+    fleet, photo = start_fleet(policy="plain"), Image.new("L", (28, 28), 99)
+    photo.save(plain := io.BytesIO(), "PNG")
+    photo.save(bomb := io.BytesIO(), "PNG", icc_profile=bytes(150 << 20))
+    expected, pid = request(fleet, "/classify", plain.getvalue()), fleet.pids("frontends")[0]
+    before = memory_kb(pid)
+    assert request(fleet, "/classify", bomb.getvalue()) == expected
+    assert memory_kb(pid) - before < 50_000
 
 
 def test_a_damaged_photo_never_spoils_a_group(start_fleet, tmp_path):

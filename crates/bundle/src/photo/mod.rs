@@ -145,8 +145,10 @@ impl<'a> Photo<'a> {
     fn decode_as(&self, format: ImageFormat) -> Result<DynamicImage, PhotoError> {
         let Header { width, height, .. } = self.header;
         let mut limits = Limits::default();
-        // This also stops bombs in the metadata, such as a PNG's compressed colour profile.
-        limits.max_alloc = Some(MAX_DECODED_BYTES);
+        // A PNG's colour profile is inflated up to this limit, and then ignored. So allow no more
+        // than the pixels and the file can need, or a tiny photo could take as long as a huge one.
+        let needed = 8 * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
+        limits.max_alloc = Some(needed.min(MAX_DECODED_BYTES));
         (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
         let mut reader = ImageReader::with_format(Cursor::new(self.file), format);
         reader.limits(limits);
