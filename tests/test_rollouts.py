@@ -51,6 +51,23 @@ def test_a_rollback_ends_though_half_of_the_servers_have_just_died(nodes):
     assert "rolled back 2 -> 1" in nodes.run("rollout", "rollback").stdout
 
 
+def test_a_rollback_that_cannot_load_says_so_and_can_be_ordered_again(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    [stored] = nodes.folder.glob("store/bundles/*/model.onnx")
+    nodes.run("deploy", SECOND)
+    (first := nodes.server()).ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    first.process.terminate()
+    first.process.wait()
+    stored.unlink()
+    stored.write_bytes(b"damaged")
+    nodes.server(f"--cache={nodes.folder}/empty").ready()
+    assert "error: going back was stopped" in nodes.run("rollout", "rollback", check=False).stderr
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    assert "rolled back 2 -> 1" in nodes.run("rollout", "rollback").stdout
+
+
 def test_canary_pin_promote_and_roll_back(start_fleet, images):
     fleet = start_fleet()
     operator = Operator(fleet)

@@ -151,7 +151,10 @@ async fn give(order: Order) -> Result<()> {
     }
     let line = status.rollout_line().unwrap_or_else(|| format!("version {goal} is serving"));
     let Model { current, rollout, .. } = &status.model;
-    ensure!(rollout.is_some() || current == goal, "{line}\nversion {current} is still serving");
+    // A way back that stops leaves no outcome of its own, and the line tells of the rollout before.
+    let is_going_back = model.rollout.as_ref().is_some_and(|rollout| rollout.reverts);
+    let why = if is_going_back { "going back was stopped; it can be ordered again" } else { &line };
+    ensure!(rollout.is_some() || current == goal, "{why}\nversion {current} is still serving");
     println!("{name}: {line}");
     Ok(())
 }

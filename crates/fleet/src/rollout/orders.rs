@@ -15,7 +15,12 @@ impl Model {
         self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to);
         match &self.rollout {
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => bail!(self.rolling_back()),
-            Some(rollout) if rollout.to == to => {}
+            Some(rollout) if rollout.to == to => ensure!(
+                (rollout.plan.mirror_share > 0.0) == (plan.mirror_share > 0.0),
+                "version `{to}` is already rolling out, and a second start cannot begin or end a \
+                 mirror\nhint: go on with `tailcut rollout promote`, or run `tailcut rollout \
+                 rollback` and start again"
+            ),
             Some(rollout) => bail!(
                 "`{}` is already rolling out version `{}`\n\
                  hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`",

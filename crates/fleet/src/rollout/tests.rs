@@ -71,6 +71,15 @@ fn it_loads_then_tries_a_canary_then_promotes() {
 }
 
 #[test]
+fn a_second_start_does_not_pass_a_canary_off_as_a_mirror() {
+    let mirror = Plan { canary_share: 0.0, mirror_share: 0.1, hold_s: None, ..Plan::DEFAULT };
+    assert!(started().start("2", mirror, 10).is_err());
+    let mirroring = deployed().start("2", mirror, 10).unwrap();
+    assert!(mirroring.clone().start("2", Plan::DEFAULT, 10).is_err());
+    assert_eq!(mirroring.clone().start("2", mirror, 10).unwrap(), mirroring);
+}
+
+#[test]
 fn it_waits_for_a_straggler_but_not_for_ever() {
     let model = started();
     let mut fleet = fleet(&model);
