@@ -8,6 +8,8 @@ use super::{Traffic, names, percent};
 const MOST_MISSED: f64 = 0.001;
 /// For what no deadline depends on: answers rebuilt for want of room, and clients' own mistakes.
 const MOST_OTHERWISE: f64 = 0.01;
+/// Stalls seldom call for more reconstructions than this.
+const MOST_REBUILT: f64 = 0.05;
 /// Beyond this, bursts queue.
 const BUSY: f64 = 0.7;
 
@@ -30,6 +32,12 @@ impl Traffic {
             )
         } else if !self.lost_servers.is_empty() {
             format!("Restart or replace {}, though the others are coping.", self.lost())
+        } else if self.share(self.per_second.reconstructed) > MOST_REBUILT {
+            format!(
+                "Allow a longer deadline, or see why servers are slow: {} of queries got a \
+                 reconstruction, because the model's own answer was late.",
+                percent(self.share(self.per_second.reconstructed))
+            )
         } else if let Some((name, _)) = self.busy_frontend() {
             format!("Add frontends, or spread clients more evenly, as {name} is nearly full.")
         } else if let Some(cause) = [Cause::Input, Cause::Client]
@@ -149,6 +157,13 @@ mod tests {
         assert_eq!(traffic(&[("no_room", 0.5)], 2.0).advice(&[]), "Nothing needs doing.");
         let advice = traffic(&[("no_room", 0.5)], 40.5).advice(&[]);
         assert_eq!(advice, "Add servers: they had no room for 4.1% of queries.");
+    }
+
+    #[test]
+    fn a_fleet_that_misses_nothing_by_rebuilding_everything_is_not_well() {
+        let mut traffic = traffic(&[], 0.0);
+        traffic.per_second.reconstructed = 990.0;
+        assert!(traffic.advice(&[]).contains("99% of queries got a reconstruction"));
     }
 
     #[test]
