@@ -149,12 +149,48 @@ def test_a_triton_model_folder_gives_the_name_and_the_version(nodes, tmp_path, p
     nodes.run(*deploy, "--resize=crop", f"--version={version}.1")
 
 
-def test_up_serves_an_onnx_file_and_suggests_a_photo_that_is_there(tmp_path):
-    up = [TAILCUT, "up", "--bundle", DEMO_BUNDLE / "model.onnx", "--form=logits"]
-    with subprocess.Popen(up, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as fleet:
+def test_a_numbered_folder_is_not_taken_for_something_else(nodes, tmp_path):
+    def refusal(path) -> str:
+        return nodes.run("deploy", path, check=False).stderr
+
+    (first := tmp_path / "resnet.v2/1").mkdir(parents=True)
+    shutil.copy(DEMO_BUNDLE / "model.onnx", first)
+    assert "version 1 of resnet.v2 " in nodes.run("deploy", first.parent).stdout
+
+    (second := first.with_name("2")).mkdir()
+    (second / "model.plan").touch()
+    assert "2` holds neither a bundle nor a file `model.onnx`" in refusal(first.parent)
+
+    half_copied = shutil.copytree(DEMO_BUNDLE, tmp_path / "fashion/1")
+    assert "a bundle is a whole folder" in refusal(half_copied.parent)
+    (half_copied / "manifest.json").unlink()
+    assert "a bundle is a whole folder" in refusal(half_copied)
+
+
+def follow_up(folder, *flags) -> tuple[str, dict]:
+    """What `tailcut up` says before its `curl` command, and the answer to that."""
+    up = [TAILCUT, "up", *flags]
+    with subprocess.Popen(up, cwd=folder, stderr=subprocess.PIPE, text=True) as fleet:
         try:
-            curl = next(line for line in fleet.stderr if "curl" in line).split()
-            answer = subprocess.check_output([*curl[:-1], f"{curl[-1]}?timeout=20000000"])
+            said = ""
+            while "curl" not in (line := next(fleet.stderr)):
+                said += line
+            *curl, url = line.split()
+            return said, json.loads(subprocess.check_output([*curl, f"{url}?timeout=20000000"]))
         finally:
             fleet.terminate()
-    assert json.loads(answer)["classes"][0] == 9
+
+
+def test_up_serves_an_onnx_file_and_suggests_a_photo_that_is_there(tmp_path):
+    _, answer = follow_up(tmp_path, "--bundle", DEMO_BUNDLE / "model.onnx", "--form=logits")
+    assert answer["classes"][0] == 9
+
+
+def test_up_points_to_what_it_was_given_in_a_fleet_that_has_served_before(tmp_path):
+    mine = ["--bundle", DEMO_BUNDLE / "model.onnx", "--form=logits", "--name=mine"]
+    follow_up(tmp_path)
+    said, answer = follow_up(tmp_path, *mine)
+    assert answer["model_name"] == "mine" and "rollout" not in said
+
+    said, answer = follow_up(tmp_path, *mine, "--version=1.1")
+    assert answer["model_version"] == "1" and "rollout start 1.1 --model mine" in said

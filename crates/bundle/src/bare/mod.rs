@@ -80,7 +80,7 @@ pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<Str
     if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
         return write(path, args, scratch);
     }
-    if let Some(file) = triton::model_file(path).filter(|_| !path.join(MANIFEST_FILE).exists()) {
+    if let Some(file) = triton::model_file(path)? {
         return write(&file, args, scratch);
     }
     ensure!(
@@ -121,7 +121,7 @@ fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<Str
     let output = outputs::scores(&mut session, &graph, &input, args, &mut notes)?;
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let (name, version) = triton::names(path).unwrap_or_else(|| (stem.into(), "1".into()));
-    let is_odd = |c: char| !c.is_ascii_alphanumeric() && c != '_';
+    let is_odd = |c: char| !c.is_ascii_alphanumeric() && !"._".contains(c);
     let manifest = Manifest {
         format: FORMAT,
         model: args.name.clone().unwrap_or_else(|| name.replace(is_odd, "-")),

@@ -60,10 +60,13 @@ pub fn run(args: Args) -> Result<()> {
     let mut model = bundles[0].manifest().model.clone();
     let stored = stored_models(&args.state)?;
     // Once deployed beside a user's own model, the demo's would stay for good.
-    if args.models.is_empty() && !stored.is_empty() && !stored.contains(&model) {
+    if args.models.is_empty() && !stored.is_empty() && stored.iter().all(|it| it.name != model) {
         bundles.clear();
-        model.clone_from(&stored[0]);
+        model.clone_from(&stored[0].name);
     }
+    // `/classify` stays with the model that came first, which may be the demo's.
+    let is_first = stored.first().is_none_or(|first| first.name == model);
+    let path = if is_first { String::new() } else { format!("/v2/models/{model}") };
     let fleet_file = args.state.join("fleet.json");
     // One left by a runner that was killed would tell a waiting script that we are ready.
     let _ = fs::remove_file(&fleet_file);
@@ -87,9 +90,20 @@ pub fn run(args: Args) -> Result<()> {
     let draft = fleet_file.with_extension("json.new");
     fs::write(&draft, format!("{:#}\n", cluster.describe(&setup, &model)))?;
     fs::rename(draft, &fleet_file)?;
+    if let Some(before) = stored.iter().find(|it| it.name == model && !args.models.is_empty())
+        && let given = &bundles[0].manifest().version
+        && before.current != *given
+    {
+        eprintln!(
+            "note: version {} of {model} still serves, as it did in this `--state` before\n\
+             hint: run `tailcut rollout start {given} --model {model} --store {}`",
+            before.current,
+            cluster.store(),
+        );
+    }
     eprintln!(
         "{} servers are ready, and `{}` lists them. Ctrl-C stops the fleet. Try:\n  \
-         curl --data-binary @{} http://{}/classify\n  \
+         curl --data-binary @{} http://{}{path}/classify\n  \
          tailcut status --store {}",
         setup.servers(),
         fleet_file.display(),
@@ -112,12 +126,13 @@ fn photo_to_try() -> PathBuf {
     photo.strip_prefix(here).unwrap_or(&photo).to_owned()
 }
 
-/// The models that were deployed to an earlier fleet in `dir`.
-fn stored_models(dir: &Path) -> Result<Vec<String>> {
+/// The models that were deployed to an earlier fleet in `dir`, oldest first.
+fn stored_models(dir: &Path) -> Result<Vec<Model>> {
     let store = Address::Folder(dir.join("store")).open()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let models = runtime.block_on(Model::list(&*store))?;
-    Ok(models.into_iter().map(|model| model.name).collect())
+    let mut models = runtime.block_on(Model::list(&*store))?;
+    models.sort_by_key(|model| model.rank);
+    Ok(models)
 }
 
 /// Keeps a second fleet out of the folder for as long as the result lives.
