@@ -35,10 +35,10 @@ pub struct Group<C: Code> {
 enum Parity<O> {
     /// The group is still taking members.
     Unsent,
+    /// It is sealed, and about to be encoded or dissolved.
+    Due,
     Running(SizeId),
     Arrived(SizeId, O),
-    /// It was not worth sending, or was lost.
-    Missing,
 }
 
 impl<C: Code> Group<C> {
@@ -67,9 +67,9 @@ impl<C: Code> Group<C> {
         matches!(self.parity, Parity::Unsent)
     }
 
-    /// Whether it has a parity output, or may yet get one.
-    pub fn may_rebuild(&self) -> bool {
-        !matches!(self.parity, Parity::Missing)
+    /// Whether it has its parity output, and no more is missing than the code covers.
+    pub fn can_rebuild(&self) -> bool {
+        matches!(self.parity, Parity::Arrived(..)) && self.lost() <= self.code.losses_covered()
     }
 
     pub fn lost(&self) -> usize {
@@ -102,6 +102,10 @@ impl<C: Code> Group<C> {
         self.code.encode(size, &self.inputs)
     }
 
+    pub fn parity_task(&self) -> Option<JobId> {
+        self.parity_task
+    }
+
     pub fn set_parity_task(&mut self, task: JobId) {
         self.parity_task = Some(task);
     }
@@ -109,10 +113,6 @@ impl<C: Code> Group<C> {
     /// Its members' tasks and its parity's, ended or not.
     pub fn tasks(&self) -> impl Iterator<Item = JobId> {
         self.members.iter().copied().chain(self.parity_task)
-    }
-
-    pub fn lose_parity(&mut self) {
-        self.parity = Parity::Missing;
     }
 
     /// Files the output of one of the group's tasks.
@@ -131,7 +131,7 @@ impl<C: Code> Group<C> {
 
     fn rebuild(&self, slot: usize) -> Option<Answer<C>> {
         let Parity::Arrived(size, ref parity) = self.parity else { return None };
-        if self.lost() > self.code.losses_covered() {
+        if !self.can_rebuild() {
             return None;
         }
         let rebuilt = self.code.decode(size, slot, parity, &self.outputs);
@@ -188,34 +188,35 @@ impl<C: Code> Groups<C> {
 
     /// Starts the tenant's next group. Seal the one that is filling first.
     pub fn open(&mut self, code: &Arc<C>, tenant: Tenant, trial: Option<SizeId>) -> GroupId {
-        let group = self.empty(code, tenant, Parity::Unsent, trial);
-        self.open.insert((code.digest(), tenant), group.id);
-        self.table.entry(group.id).or_insert(group).id
+        let id = self.add(code, tenant, Parity::Unsent, trial).id;
+        self.open.insert((code.digest(), tenant), id);
+        id
     }
 
-    /// A group of one whose parity output has come. Its task keeps all that there is to it, so we do not.
+    /// A group of one, whose parity output has come already.
     pub fn of_one(
         &mut self,
         code: &Arc<C>,
         tenant: Tenant,
         (member, input, fingerprint): (JobId, C::Input, Fingerprint),
-        (size, output): (SizeId, C::Output),
-    ) -> Group<C> {
-        let mut group = self.empty(code, tenant, Parity::Arrived(size, output), None);
+        size: SizeId,
+        output: C::Output,
+    ) -> GroupId {
+        let group = self.add(code, tenant, Parity::Arrived(size, output), None);
         group.join(member, input, fingerprint);
-        group
+        group.id
     }
 
-    fn empty(
+    fn add(
         &mut self,
         code: &Arc<C>,
         tenant: Tenant,
         parity: Parity<C::Output>,
         trial: Option<SizeId>,
-    ) -> Group<C> {
+    ) -> &mut Group<C> {
         self.last_id += 1;
         let (id, size) = (GroupId(self.last_id), code.group_size());
-        Group {
+        self.table.entry(id).or_insert(Group {
             id,
             code: code.clone(),
             tenant,
@@ -227,14 +228,14 @@ impl<C: Code> Groups<C> {
             trial,
             live_tasks: 0,
             parity_task: None,
-        }
+        })
     }
 
     /// Closes the group to new members. Returns it if it was open, and some member still waits.
     pub fn seal(&mut self, id: GroupId, waits: impl Fn(JobId) -> bool) -> Option<&Group<C>> {
         let group = self.table.get_mut(&id).filter(|group| group.is_open())?;
         self.open.remove(&(group.code.digest(), group.tenant));
-        group.parity = Parity::Missing;
+        group.parity = Parity::Due;
         if group.live_tasks == 0 {
             self.table.remove(&id);
         } else if !self.keep_answered {
@@ -243,9 +244,9 @@ impl<C: Code> Groups<C> {
         self.table.get(&id)
     }
 
-    /// Forgets a sealed group that has sent no parity, and returns its members.
-    pub fn dissolve(&mut self, id: GroupId) -> Vec<JobId> {
-        self.table.remove(&id).map_or_else(Vec::new, |group| group.members)
+    /// Forgets a sealed group that will have no parity output.
+    pub fn dissolve(&mut self, id: GroupId) -> Option<Group<C>> {
+        self.table.remove(&id)
     }
 
     /// Notes that one of the group's tasks has ended. Returns the group if that was its end too.

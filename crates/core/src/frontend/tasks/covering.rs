@@ -110,14 +110,18 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// A group for which no parity query runs was never one.
+    /// A group that will have no parity output is none, and its members must not wait for it.
     pub(super) fn dissolve(&mut self, id: GroupId, now: Time) {
-        for member in self.groups.dissolve(id) {
+        let Some(group) = self.groups.dissolve(id) else { return };
+        let parity = group.parity_task().and_then(|task| self.table.get(&task));
+        let was_harmless = !parity.is_some_and(Task::had_trouble);
+        for &member in group.members() {
             let Some(task) = self.table.get_mut(&member) else { continue };
-            (task.cover, task.servers_left) = (Cover::None, task.servers_left + 1);
-            // One that had only the group left may now have a smaller job.
+            task.cover = Cover::None;
+            task.servers_left += usize::from(was_harmless);
             if self.flights_of(member).next().is_none() {
-                self.try_again(member, Why::TurnedAway, Refusal::Overloaded, now);
+                let refusal = if was_harmless { Refusal::Overloaded } else { Refusal::Unavailable };
+                self.try_again(member, refusal, now);
             }
         }
     }

@@ -3,7 +3,8 @@
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::task::{Cover, Setback, Task};
+use super::sending::Why;
+use super::task::{Setback, Task};
 use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::groups::Group;
@@ -18,10 +19,6 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some(group) = group.and_then(|group| self.groups.get_mut(group)) {
             group.take_output(id, output.clone());
         }
-        if let Some(mut alone) = self.group_of_one(id) {
-            alone.take_output(id, output.clone());
-            self.group_ended(alone, now);
-        }
         self.finish(id, Ok(Answer { output, reconstruction: None }), now);
         let members = group.and_then(|group| self.groups.get(group)).map(Group::members);
         for member in SmallVec::<[JobId; 8]>::from(members.unwrap_or_default()) {
@@ -33,7 +30,6 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn release(&mut self, id: JobId, now: Time) {
         let is_time = self.table.contains_key(&id) && now >= self.hold_until(id);
         if is_time && let Some(answer) = self.reconstruction(id) {
-            self.group_of_one(id).into_iter().for_each(|alone| self.group_ended(alone, now));
             self.finish(id, Ok(answer), now);
         }
     }
@@ -45,8 +41,7 @@ impl<C: Code, T> Tasks<C, T> {
         if self.versions.get_or_add(&task.code).tenants.agreement_of(tenant).is_too_low() {
             return None;
         }
-        let alone = self.group_of_one(id);
-        let answer = alone.as_ref().or(self.group_of(id))?.rebuild_member(id)?;
+        let answer = self.group_of(id)?.rebuild_member(id)?;
         (answer.reconstruction.as_ref()?.confidence >= least).then_some(answer)
     }
 
@@ -62,54 +57,43 @@ impl<C: Code, T> Tasks<C, T> {
         holds.max().unwrap_or(schedule.began)
     }
 
-    /// What a query's smaller job has given, as the group that it is.
-    fn group_of_one(&mut self, id: JobId) -> Option<Group<C>> {
-        let Task { cover: Cover::Alone(Some(parity)), code, tenant, input, fingerprints, .. } =
-            self.table.get(&id)?
-        else {
-            return None;
-        };
-        Some(self.groups.of_one(
-            code,
-            (*tenant)?,
-            (id, input.clone(), fingerprints[0]),
-            parity.clone(),
-        ))
+    /// For a task that has lost a job or its cover. It gets another job, unless something that we
+    /// count on will answer it.
+    pub(super) fn try_again(&mut self, id: JobId, or_else: Refusal, now: Time) {
+        let Some(task) = self.table.get(&id) else { return };
+        let may_rebuild = task.tenant.is_some();
+        let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
+        let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
+            || may_rebuild && self.group_of(id).is_some_and(Group::can_rebuild);
+        // One failure may be the server's fault, so every policy asks again.
+        let has_failed = !task.failed_on.is_empty();
+        if !has_hope && (self.rules.resends || has_failed) && self.is_needed(id) {
+            let why = if has_failed || task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
+            _ = self.next_job(id, why, now);
+        }
+        self.give_up_if_hopeless(id, or_else, now);
     }
 
-    /// For a task that has lost a job. It turns to its cover, or is refused if nothing could answer it.
+    /// The task turns to its cover, or is refused if nothing could answer it.
     pub(super) fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
         self.release(id, now);
         let Some(task) = self.table.get(&id) else { return };
         if task.waiting.is_some() && self.hold_until(id) > now {
             self.timers.set(self.hold_until(id), Timer::Release(id));
         }
-        // A query that has lost its last job cannot wait for its group to fill.
-        let is_stranded = task.had_trouble() && self.flights_of(id).next().is_none();
-        let is_filling = !self.rules.is_blind && self.group_of(id).is_some_and(Group::is_open);
-        if let Some(group) = task.group().filter(|_| is_stranded && is_filling) {
-            self.seal(group, now);
-            return self.give_up_if_hopeless(id, refusal, now);
-        }
-        let is_covered = task.waiting.is_some()
-            && task.tenant.is_some()
-            && self.group_of(id).is_some_and(Group::may_rebuild);
-        if is_covered || self.flights_of(id).next().is_some() {
+        if self.flights_of(id).next().is_some() {
             return;
         }
-        match task.group().filter(|_| task.role.is_parity()) {
-            Some(group) if task.had_trouble() => {
-                self.groups.get_mut(group).into_iter().for_each(Group::lose_parity);
-                // Members that had only the parity left must not wait for it.
-                let members = self.groups.get(group).map(|it| it.members().to_vec());
-                for member in members.unwrap_or_default() {
-                    if self.flights_of(member).next().is_none() {
-                        self.job_in_trouble(member, true, now);
-                    }
+        match task.group() {
+            Some(group) if task.role.is_parity() => self.dissolve(group, now),
+            Some(group) if task.waiting.is_some() && task.tenant.is_some() => {
+                // It has only its group left, and so cannot wait for that to fill.
+                if task.had_trouble() && !self.rules.is_blind {
+                    self.seal(group, now);
                 }
+                return;
             }
-            Some(group) => self.dissolve(group, now),
-            None => {}
+            _ => {}
         }
         self.refuse(id, refusal, now);
     }
@@ -164,14 +148,9 @@ impl<C: Code, T> Tasks<C, T> {
             version.review(&mut outcome);
         }
         if let Some(group) = task.group().and_then(|group| self.groups.leave(group)) {
-            self.group_ended(group, now);
+            self.stats.count_losses(group.lost());
+            self.actions.extend(version.sample(group, now).map(Action::CrossedFloor));
         }
         self.actions.extend(task.waiting.map(|waiting| waiting.respond(outcome, now)));
-    }
-
-    fn group_ended(&mut self, group: Group<C>, now: Time) {
-        self.stats.count_losses(group.lost());
-        let crossed = self.versions.get_or_add(&group.code().clone()).sample(group, now);
-        self.actions.extend(crossed.map(Action::CrossedFloor));
     }
 }

@@ -8,7 +8,7 @@ use crate::frontend::plan::Sample;
 use crate::frontend::servers::{Disconnect, Flight};
 use crate::frontend::trust::Doubt;
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, ToServer, Update};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Digest, Role, SizeId, Time};
 
 impl<C: Code, T> Tasks<C, T> {
     pub fn hear(&mut self, link: LinkId, message: ToFrontend<C::Output>, now: Time) {
@@ -49,8 +49,10 @@ impl<C: Code, T> Tasks<C, T> {
         bundle: Digest,
         output: &C::Output,
     ) -> Option<Disconnect> {
-        let version = self.versions.get(bundle);
-        let is_plausible = |role| version.is_none_or(|it| it.code.is_plausible(role, output));
+        // A task keeps its code, though its version be dropped. Without either, nobody gets the output.
+        let code = self.table.get(&job).map(|task| &task.code);
+        let code = code.or_else(|| Some(&self.versions.get(bundle)?.code));
+        let is_plausible = |role| code.is_none_or(|code| code.is_plausible(role, output));
         match self.servers.flight(link, job) {
             Some((_, flight)) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
             Some((_, flight)) if is_plausible(flight.role) => None,
@@ -88,15 +90,8 @@ impl<C: Code, T> Tasks<C, T> {
         }
 
         let Some(task) = self.table.get_mut(&id) else { return };
-        if flight.role != task.role {
-            if let (Role::Parity(size), Cover::Alone(first)) = (flight.role, &mut task.cover) {
-                first.get_or_insert((size, output));
-            }
-            let why = if task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
-            if self.reconstruction(id).is_none() {
-                self.table.entry(id).and_modify(|task| task.tenant = None);
-            }
-            return self.try_again(id, why, Refusal::Deadline, now);
+        if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
+            return self.smaller_job_done(id, size, output, now);
         }
         // Now we know that the input was not what its other jobs failed on.
         for failed in std::mem::take(&mut task.failed_on) {
@@ -108,6 +103,20 @@ impl<C: Code, T> Tasks<C, T> {
         self.take_output(id, output, now);
     }
 
+    fn smaller_job_done(&mut self, id: JobId, size: SizeId, output: C::Output, now: Time) {
+        let task = self.table.get_mut(&id).expect("its job was just done");
+        if let (Cover::Alone, Some(tenant)) = (&task.cover, task.tenant) {
+            let member = (id, task.input.clone(), task.fingerprints[0]);
+            task.cover = Cover::Group(self.groups.of_one(&task.code, tenant, member, size, output));
+        }
+        self.release(id, now);
+        // If its client will not take this reconstruction, it has only its own job to hope for.
+        if self.table.contains_key(&id) && self.reconstruction(id).is_none() {
+            self.table.entry(id).and_modify(|task| task.tenant = None);
+        }
+        self.try_again(id, Refusal::Deadline, now);
+    }
+
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
         if why == DropReason::Lost {
@@ -117,14 +126,13 @@ impl<C: Code, T> Tasks<C, T> {
         self.pardon(link, flight, now);
         let Some(task) = self.table.get_mut(&id) else { return };
         let refusal = match why {
-            // One failure may be the server's fault, so every policy asks again.
             DropReason::Failed if flight.role == Role::Model => {
                 task.failed_on.push(link);
                 task.tenant = None;
                 if self.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
-                return self.try_again(id, Why::Trouble, Refusal::Deadline, now);
+                return self.try_again(id, Refusal::Deadline, now);
             }
             DropReason::Failed => return self.job_in_trouble(id, false, now),
             DropReason::Busy => Refusal::Overloaded,
@@ -143,24 +151,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn job_in_trouble(&mut self, id: JobId, is_stalled: bool, now: Time) {
         let Some(task) = self.table.get_mut(&id) else { return };
         task.suffer(if is_stalled { Setback::Stalled } else { Setback::Overdue });
-        if self.rules.resends {
-            self.try_again(id, Why::Trouble, Refusal::Unavailable, now);
-        } else {
-            self.give_up_if_hopeless(id, Refusal::Unavailable, now);
-        }
-    }
-
-    /// Sends another job, unless the task has one that we count on to answer it.
-    pub(super) fn try_again(&mut self, id: JobId, why: Why, or_else: Refusal, now: Time) {
-        let task = &self.table[&id];
-        let may_rebuild = task.tenant.is_some();
-        let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
-        let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
-            || may_rebuild && matches!(task.cover, Cover::Alone(Some(_)));
-        if !has_hope && self.is_needed(id) {
-            _ = self.next_job(id, why, now);
-        }
-        self.give_up_if_hopeless(id, or_else, now);
+        self.try_again(id, Refusal::Unavailable, now);
     }
 
     /// Closes a link that is stuck or talks nonsense.

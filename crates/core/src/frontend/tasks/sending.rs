@@ -147,7 +147,7 @@ impl<C: Code, T> Tasks<C, T> {
                 task.suffer(Setback::CrowdedOut);
             }
             if let Cover::None = task.cover {
-                task.cover = Cover::Alone(None);
+                task.cover = Cover::Alone;
                 self.stats.count_group(1);
             }
         }

@@ -9,7 +9,7 @@ use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
 use crate::protocol::{Keep, LinkId, Tag};
-use crate::{Code, Fingerprint, Role, SizeId, Time};
+use crate::{Code, Fingerprint, Role, Time};
 
 /// A query's prediction, or a group's parity. Its jobs share its id, as no server holds two.
 pub struct Task<C: Code, T> {
@@ -22,7 +22,7 @@ pub struct Task<C: Code, T> {
     pub plan: Plan,
     /// Whose groups it may join. `None` if it takes no reconstruction.
     pub tenant: Option<Tenant>,
-    pub cover: Cover<C::Output>,
+    pub cover: Cover,
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
     /// How many more may take it. One that turns it away has not.
@@ -38,12 +38,12 @@ pub struct Task<C: Code, T> {
 }
 
 /// What a query could be rebuilt from. It is one thing at most.
-pub enum Cover<O> {
+pub enum Cover {
     None,
     /// A parity query's task is in its own group.
     Group(GroupId),
-    /// The task has smaller jobs of its own, as a group of one, and this is the first output that they gave.
-    Alone(Option<(SizeId, O)>),
+    /// It has smaller jobs of its own. The first output that they give makes it a group of one.
+    Alone,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
