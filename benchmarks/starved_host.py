@@ -33,10 +33,10 @@ def steal(core: int, seconds: float):
 
 
 def run(count: int) -> dict:
-    changes = {"warmup_s": WARMUP_S, "duration_s": SECONDS, "faults.0.share": 0}
+    changes = {"warmup_s": WARMUP_S, "duration_s": SECONDS}
     changes |= {"fleet.frontends": count, "fleet.servers": 3 * count}
     changes |= {"traffic.qps": [[0, 600 * count]], "seed": random.getrandbits(24)}
-    command = [TAILCUT, "bench", "workloads/starved.toml", "--json"]
+    command = [TAILCUT, "bench", "workloads/slice.toml", "--json"]
     command += [f"--set={key}={value}" for key, value in changes.items()]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as bench:
         bench.stderr.readline()

@@ -44,6 +44,7 @@ struct Peer {
     clock: PeerClock,
     /// When it should hear from us again, if we hold a job that asked for heartbeats.
     heartbeat: Option<Heartbeat>,
+    thinks_full: bool,
 }
 
 /// Waking up costs about as much as the message does, so a heartbeat leaves a little early if we are
@@ -114,7 +115,7 @@ impl<I, O: Clone> Server<I, O> {
         match event {
             Event::Connected(id) => {
                 let clock = PeerClock::default();
-                self.peers.push(Peer { id, clock, heartbeat: None });
+                self.peers.push(Peer { id, clock, heartbeat: None, thinks_full: false });
                 self.announce(id, now);
             }
             Event::Disconnected(id) => {
@@ -263,6 +264,13 @@ impl<I, O: Clone> Server<I, O> {
             Err(why) => Update::Dropped { job, why },
         };
         self.tell(running.job.peer, update, now);
+        if crate::x!("PUSH", 0.0) > 0.0 && self.queue.is_empty() {
+            for index in 0..self.peers.len() {
+                if self.peers[index].thinks_full {
+                    self.tell(self.peers[index].id, Update::Heartbeat, now);
+                }
+            }
+        }
     }
 
     fn collect(&mut self, peer: PeerId, tag: Tag, now: Time) {
@@ -326,6 +334,7 @@ impl<I, O: Clone> Server<I, O> {
 
         let others = held().filter(|job| job.peer != to).count();
         let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);
+        peer.thinks_full = load.opening.is_some_and(|it| !it.is_batch && !it.wait.is_zero());
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 }

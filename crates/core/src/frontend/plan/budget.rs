@@ -28,6 +28,7 @@ pub struct Room {
     pub overflow: f32,
     /// Multiplies the price of work, which is nearly free on servers that are nearly idle.
     pub price: f32,
+    pub scarcity: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
 }
@@ -73,16 +74,17 @@ impl Budget {
         (self.usage.busy - self.usage.extra).max(0.01)
     }
 
-    pub fn room(&self) -> Room {
+    pub fn room(&self, own_load: f32) -> Room {
         // Slower jobs hold their lanes for longer, which slows them again.
         let mut crowding = self.usage.crowding.clamp(0.0, 0.8);
-        if self.usage.batch_rows > 0.0 {
+        if self.usage.batch_rows > 0.0 && crate::x!("NOROWS", 0.0) == 0.0 {
             crowding *= (self.usage.batch_rows / ROWS_WHEN_NEVER_IDLE).min(1.0).powi(2);
         }
         Room {
             allowance: self.allowance,
             spent: self.spent,
             overflow: self.overflow.share(),
+            scarcity: 1.0 + crate::x!("SCARCE", 0.0) * own_load.min(1.0).powf(crate::x!("POWER", 10.0)),
             price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
             crowding: crowding / (1.0 - crowding),
         }

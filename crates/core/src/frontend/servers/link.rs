@@ -46,6 +46,7 @@ pub struct Link {
     lapses: u32,
     next_probe: Time,
     queue: Queue,
+    shared: f32,
     /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
 }
@@ -175,6 +176,7 @@ impl Link {
             lapses: 0,
             next_probe: now,
             queue: Queue::default(),
+            shared: 0.0,
             alarm: None,
         }
     }
@@ -280,6 +282,7 @@ impl Link {
 
     pub fn heard(&mut self, load: Load, now: Time) {
         (self.last_heard, self.load) = (now, load);
+        self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
             self.queue = Queue::reported(opening, self.lanes, now);
         }
@@ -287,6 +290,12 @@ impl Link {
             self.state = State::Up;
         }
         self.set_alarm();
+    }
+
+    pub fn doubt(&self, turn: Duration, now: Time) -> Duration {
+        if crate::x!("DOUBT", 0.0) == 0.0 || self.runs_batches() || !self.flights.is_empty() || self.load.others + 1 < self.lanes { return Duration::ZERO; }
+        let age = (now - self.queue.opens()).min(turn.mul_f32(crate::x!("AGE", 1.0))).div_f32(crate::x!("AGE", 1.0));
+        age.mul_f32(crate::x!("DOUBT", 0.0) * self.shared.powf(crate::x!("SH", 1.0)) / f32::from(self.lanes))
     }
 
     pub fn last_heard(&self) -> Time {
@@ -356,14 +365,14 @@ impl Link {
         let mut others = f32::from(self.load.others);
         if self.flights.is_empty() {
             others *=
-                (1.0 - (now - self.last_heard).div_duration_f32(TURNS_TO_FADE * turn)).max(0.0);
+                (1.0 - (now - self.last_heard).div_duration_f32(turn.mul_f32(crate::x!("FADE", TURNS_TO_FADE as f32)))).max(0.0);
         }
         (others + self.flights.len() as f32) / f32::from(self.lanes)
     }
 
     /// What one more job would lose, and cost the others, by making the next batch larger.
     pub fn batch_toll(&self, turn: Duration, now: Time) -> Duration {
-        if !self.runs_batches() {
+        if !self.runs_batches() || crate::x!("NOTOLL", 0.0) > 0.0 {
             return Duration::ZERO;
         }
         let crowding = f32::from(self.load.crowding_percent.max(0)) / 100.0;
@@ -392,6 +401,7 @@ impl Link {
         }
         // If a lane should have come free and we have not heard so, it is not about to.
         let opens = self.queue.opens();
+        if crate::x!("LOST", 0.0) > 0.0 && self.flights.is_empty() && now > opens { return Some(Duration::ZERO); }
         Some((opens - now).max((now - opens).min(turn.mul_f32(excess))))
     }
 }

@@ -80,9 +80,9 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             leaving: !link.wanted,
             too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
+            delay: wait.map_or(turn.mul_f32(if link.runs_batches() { UNKNOWN_WAIT } else { crate::x!("UNK", UNKNOWN_WAIT) / f32::from(link.lanes) }), |wait| wait + toll + link.doubt(turn, now)),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            load: fullness + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
+            load: fullness + crate::x!("UNHEARD", UNHEARD) * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
         };
         (
             cost,

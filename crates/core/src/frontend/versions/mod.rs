@@ -42,6 +42,7 @@ pub struct Occasion<'a> {
     pub schedule: &'a Schedule,
     pub most_rebuilt: f32,
     pub stall_risk: f32,
+    pub own_load: f32,
     /// The size that the tenant's group is filling up to try, if any.
     pub trial: Option<SizeId>,
 }
@@ -142,7 +143,7 @@ impl<C: Code> Version<C> {
         }
         let arrivals = stream.arrivals();
         stream.plan(schedule.expires - now, exact_only, now, || {
-            let room = self.budget.room();
+            let room = self.budget.room(occasion.own_load);
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
             let tools =

@@ -248,8 +248,9 @@ impl Latency {
             Role::Model => Curve { median: queries.median, queries, own: None },
             Role::Parity(size) => {
                 let own = &self.sizes[size.index()].response;
-                let median = own.median.max(self.cost(role)) * self.service.median;
-                Curve { median, queries, own: Some(&own.shape) }
+                let median = (if crate::x!("NOSHAPE", 0.0) > 1.0 { 0.0 } else { own.median }).max(self.cost(role)) * self.service.median;
+                let n = crate::x!("NOSHAPE", 0.0);
+                Curve { median, queries, own: Some(&own.shape).filter(|_| n == 0.0) }
             }
         })
     }
