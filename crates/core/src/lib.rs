@@ -21,11 +21,3 @@ pub use code::{Code, Fingerprint, ParitySize, Rebuilt};
 pub use point::Point;
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;
-
-#[macro_export]
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($name).ok().map_or($default, |it| it.parse().unwrap()));
-        *V
-    }};
-}

@@ -10,6 +10,9 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// A server queues no more jobs than this. Only very long deadlines let a queue come near it.
+pub const QUEUED_PER_LANE: usize = 256;
+
 /// A version of this protocol. A link speaks the newest that both of its ends know.
 ///
 /// Each release also speaks its predecessor's, so that a fleet can be upgraded a node at a time.

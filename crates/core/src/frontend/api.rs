@@ -51,8 +51,6 @@ pub enum Event<C: Code, T> {
     Fleet(Arc<Ring>),
     /// All that the other frontends say in [`Action::Share`], whenever that changes.
     Suspects(Vec<Suspect>),
-    /// The recent share of time in which our own thread ran, or waited for a core.
-    Busy(f32),
     /// The time from [`Frontend::next_tick`](super::Frontend::next_tick) has come. Deliver any
     /// waiting messages first, or a pause of our own will look like every server's silence.
     Tick,

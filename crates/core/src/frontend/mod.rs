@@ -81,7 +81,6 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.upkeep(now);
             }
             Event::Suspects(suspects) => tasks.strikes.hear(suspects, now),
-            Event::Busy(share) => tasks.own_load = share,
             Event::Tick => {
                 collector.tick(now);
                 tasks.tick(now);

@@ -87,7 +87,7 @@ impl Lanes {
         self.busy.change(1, now);
         self.extra.change(job.extra.into(), now);
         let crowd = self.in_use();
-        let expected_end = now + if !self.batches && crate::x!("NOEXPECT", 0.0) > 0.0 { self.times.usual(kind) } else { self.times.expected(kind, crowd) };
+        let expected_end = now + self.times.expected(kind, crowd);
         self.slots[lane] = Some(Running { job, started: now, expected_end, kind, crowd });
         if self.batches {
             for row in self.slots.iter_mut().flatten() {

@@ -15,11 +15,11 @@ use lanes::{Held, Lanes, is_same_model};
 use retained::Retained;
 use times::Kind;
 
-use crate::protocol::{DropReason, Job, JobId, Keep, Tag, ToFrontend, ToServer, Update};
+use crate::protocol::{
+    DropReason, Job, JobId, Keep, QUEUED_PER_LANE, Tag, ToFrontend, ToServer, Update,
+};
 use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
-/// Deadlines keep the queue far shorter than this. The bound is for clients with very long ones.
-const QUEUED_PER_LANE: usize = 256;
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// No peer can ask for heartbeats faster than this.
@@ -44,7 +44,6 @@ struct Peer {
     clock: PeerClock,
     /// When it should hear from us again, if we hold a job that asked for heartbeats.
     heartbeat: Option<Heartbeat>,
-    thinks_full: bool,
 }
 
 /// Waking up costs about as much as the message does, so a heartbeat leaves a little early if we are
@@ -115,7 +114,7 @@ impl<I, O: Clone> Server<I, O> {
         match event {
             Event::Connected(id) => {
                 let clock = PeerClock::default();
-                self.peers.push(Peer { id, clock, heartbeat: None, thinks_full: false });
+                self.peers.push(Peer { id, clock, heartbeat: None });
                 self.announce(id, now);
             }
             Event::Disconnected(id) => {
@@ -264,13 +263,6 @@ impl<I, O: Clone> Server<I, O> {
             Err(why) => Update::Dropped { job, why },
         };
         self.tell(running.job.peer, update, now);
-        if crate::x!("PUSH", 0.0) > 0.0 && self.queue.is_empty() {
-            for index in 0..self.peers.len() {
-                if self.peers[index].thinks_full {
-                    self.tell(self.peers[index].id, Update::Heartbeat, now);
-                }
-            }
-        }
     }
 
     fn collect(&mut self, peer: PeerId, tag: Tag, now: Time) {
@@ -334,7 +326,6 @@ impl<I, O: Clone> Server<I, O> {
 
         let others = held().filter(|job| job.peer != to).count();
         let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);
-        peer.thinks_full = load.opening.is_some_and(|it| !it.is_batch && !it.wait.is_zero());
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 }

@@ -103,6 +103,31 @@ fn only_so_many_answers_are_rebuilt_for_want_of_room() {
 }
 
 #[test]
+fn a_burst_may_take_five_seconds_worth_of_smaller_jobs_and_lasting_overload_may_not() {
+    for (busy_percent, allowed) in [(50, 120..=150), (99, 40..=55)] {
+        let h = &mut Stream::new(32.0, CPU, Load { busy_percent, ..Load::default() }).settled();
+        fill(h, 30);
+        let mut smaller = 0;
+        for input in 0..300 {
+            h.query(input);
+            smaller += h.sent.pop().inspect(|sent| h.complete(sent)).into_iter().count();
+        }
+        assert!(allowed.contains(&smaller), "{smaller} at {busy_percent}% busy");
+    }
+}
+
+#[test]
+fn a_server_gets_no_more_patient_jobs_than_it_would_queue() {
+    let mut h = Harness::new(Policy::Plain, 1, 1);
+    h.warm_up(1);
+    for input in 0..3000 {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(60));
+    }
+    assert_eq!(h.sent.len(), 256 * usize::from(LANES) + 1);
+    assert_eq!(h.outcome(2999), Some(&Outcome::Refused(Refusal::Overloaded)));
+}
+
+#[test]
 fn a_query_leaves_a_queue_while_a_smaller_job_can_still_be_in_time() {
     let h = &mut full(CPU);
     fill(h, 10);
@@ -119,7 +144,7 @@ fn a_query_leaves_a_queue_while_a_smaller_job_can_still_be_in_time() {
 #[test]
 fn a_smaller_job_is_sent_from_a_queue_that_is_barely_short_enough_to_one_that_is_far_too_long() {
     let h = &mut full(CPU);
-    for (wait_ms, is_smaller) in [(18, false), (23, true), (100, true)] {
+    for (wait_ms, is_smaller) in [(23, false), (27, true), (100, true)] {
         fill(h, wait_ms);
         assert_eq!(
             ask(h, wait_ms as i64, |_| {})[0].job.role.is_parity(),
@@ -193,4 +218,16 @@ fn only_a_long_pause_of_our_own_takes_the_blame_for_a_miss() {
         h.causes[&1] == Cause::OwnPause
     };
     assert_eq!([15, 500].map(is_blamed), [false, true]);
+}
+
+#[test]
+fn a_miss_on_a_server_that_was_silent_already_is_no_fault_of_the_models() {
+    let mut h = Harness::new(Policy::Auto, 4, 4);
+    let start = h.warm_up(32);
+    let all = Vec::from_iter(h.servers.keys().copied());
+    for input in 1..=20 {
+        h.query(input);
+        h.run_until(start + 20 * input as u64, &all);
+    }
+    assert_eq!(h.causes[&15], Cause::StalledServer);
 }

@@ -103,6 +103,23 @@ fn where_it_is_not_groups_fill_at_once_whatever_the_bundle_says() {
 }
 
 #[test]
+fn a_frontend_that_is_short_of_cpu_sends_no_parity_and_one_that_was_paused_once_still_does() {
+    let seats_after = |pauses, pause_ms| {
+        let mut stream = Stream::new(32.0, ACCELERATOR, half_busy());
+        for _ in 0..pauses {
+            let due = stream.h.frontend.next_tick().expect("queries wait").as_nanos() / 1_000_000;
+            stream.h.pause(due.saturating_sub(stream.h.now_ms()) + pause_ms);
+            stream.play(1);
+        }
+        stream.started.clear();
+        stream.play(100);
+        stream.started.iter().filter(|sent| sent.job.role.is_parity()).count()
+    };
+    assert!(seats_after(1, 300) >= 20);
+    assert!(seats_after(100, 5) <= 2);
+}
+
+#[test]
 fn where_there_is_time_to_ask_twice_the_answer_is_exact() {
     let mut stream = Stream::new(10.0, ACCELERATOR, half_busy());
     assert!(stream.extra_work() < 0.01);

@@ -45,3 +45,21 @@ fn an_album_shares_one_batch_only_where_a_larger_batch_is_no_slower() {
         assert_eq!(BTreeSet::from_iter(h.sent.iter().map(|sent| sent.link)).len(), servers);
     }
 }
+
+#[test]
+fn a_server_that_is_not_heard_from_may_have_come_free_or_been_taken() {
+    // The first server is not heard from for a turn. The second will be free so soon.
+    for (others, wait_ms, chosen) in [(LANES, 5, 0), (LANES - 1, 0, 1)] {
+        let (mut h, links) = warm(2);
+        let report = |h: &mut Harness, link, others, wait: Duration| {
+            let opening = Some(Opening { wait, room: 1, is_batch: false });
+            h.load = Load { others, opening, ..Load::default() };
+            (0..50).for_each(|_| h.tell(link, Update::Heartbeat));
+        };
+        report(&mut h, links[0], if others == LANES { 2 * LANES } else { others }, Duration::ZERO);
+        h.pause(20);
+        report(&mut h, links[1], others, Duration::from_millis(wait_ms));
+        h.query(1);
+        assert_eq!(h.jobs(1)[0].link, links[chosen]);
+    }
+}

@@ -5,11 +5,9 @@
 //! thread, counting the time that it waits for a core, and the cores that it may decode on.
 
 use std::thread::available_parallelism;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-
-const WINDOW: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Demand {
@@ -22,7 +20,10 @@ pub struct Demand {
 impl Demand {
     /// Since the start. It must be asked every few seconds, as the fuller of the two may change.
     pub fn seconds(&mut self) -> f64 {
-        let thread_s = seconds_of("/proc/self").iter().sum::<f64>();
+        // Of the main thread: nanoseconds running, and waiting to. Some kernels do not say.
+        let text = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
+        let nanos = text.split(' ').take(2).filter_map(|field| field.parse::<f64>().ok());
+        let thread_s = nanos.sum::<f64>() / 1e9;
         let process = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
         let process_s = process.unwrap_or_default().as_secs_f64();
 
@@ -32,30 +33,4 @@ impl Demand {
         (self.thread_s, self.process_s) = (thread_s.max(self.thread_s), process_s);
         self.total_s
     }
-}
-
-/// The shares of a window in which a thread ran, and in which it waited for a core.
-#[derive(Clone, Copy)]
-pub struct Usage {
-    pub ran: f32,
-    pub waited: f32,
-}
-
-/// Gives the calling thread's usage once in each window, and `None` in between.
-pub fn gauge() -> impl FnMut() -> Option<Usage> {
-    let (mut since, mut before) = (Instant::now(), seconds_of("/proc/thread-self"));
-    move || {
-        let window = Some(since.elapsed()).filter(|&window| window >= WINDOW)?;
-        let now = seconds_of("/proc/thread-self");
-        let [ran, waited] = [0, 1].map(|it| ((now[it] - before[it]) / window.as_secs_f64()) as f32);
-        (since, before) = (Instant::now(), now);
-        Some(Usage { ran, waited })
-    }
-}
-
-/// For how long a thread has run, and waited to. On a kernel that does not say, both stay 0.
-fn seconds_of(thread: &str) -> [f64; 2] {
-    let text = std::fs::read_to_string(format!("{thread}/schedstat")).unwrap_or_default();
-    let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
-    [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
 }

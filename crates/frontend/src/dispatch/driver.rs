@@ -21,7 +21,6 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
-use super::demand::{Usage, gauge};
 use super::encoder::Encoder;
 use super::report::Reporter;
 use super::tracer::{Ticket, Tracer};
@@ -127,19 +126,11 @@ impl Driver {
         !self.is_open && self.core.is_idle()
     }
 
-    /// Runs until it is done, or `stop` says so of its thread's usage. It can go on in any runtime.
-    pub async fn run_until(&mut self, stop: impl Fn(Usage) -> bool) -> io::Result<()> {
+    /// Runs until it is done, or `stop` says so between two turns. It can go on in any runtime.
+    pub async fn run_until(&mut self, mut stop: impl FnMut() -> bool) -> io::Result<()> {
         let readiness = runtime::watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
-        let mut gauge = gauge();
-        while !self.is_done() {
-            if let Some(usage) = gauge() {
-                if tailcut_core::x!("LOGU", 0.0) > 0.0 { tracing::warn!("usage {:.2} {:.2}", usage.ran, usage.waited); }
-                self.handle(Event::Busy(usage.ran + usage.waited), now());
-                if stop(usage) {
-                    break;
-                }
-            }
+        while !self.is_done() && !stop() {
             tokio::select! {
                 ready = readiness.readable() => {
                     ready?.clear_ready();

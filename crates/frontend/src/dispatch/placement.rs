@@ -5,18 +5,18 @@
 //! its own, and takes over half of the work with it. That costs a third more CPU, and a query then
 //! needs both threads to be running, so it is done only while there are cores to spare.
 
-use std::io;
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
-
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use tailcut_transport::runtime::on_one_thread;
 use tokio::runtime::Runtime;
 
-use super::demand::Usage;
 use super::driver::Driver;
 
+const WINDOW: Duration = Duration::from_millis(200);
 /// It leaves a thread that has been this busy. Beyond a half, bursts begin to queue.
 const BUSY: f32 = 0.5;
 /// It comes back once its own thread has been this quiet.
@@ -26,21 +26,51 @@ static APART: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
 
 pub async fn run(mut driver: Driver) -> io::Result<()> {
     loop {
-        driver.run_until(|it| it.ran > BUSY && has_cores(it, 0.25)).await?;
+        driver.run_until(when(|it| it.ran > BUSY && it.has_cores(0.25))).await?;
         if driver.is_done() {
             return Ok(());
         }
         tracing::debug!("this frontend is busy, and takes a second thread");
         let apart = APART.spawn(async move {
-            let is_in_vain = |it: Usage| it.ran < QUIET || !has_cores(it, 0.5);
+            let is_in_vain = when(|it| it.ran < QUIET || !it.has_cores(0.5));
             driver.run_until(is_in_vain).await.map(|()| driver)
         });
         driver = apart.await.map_err(io::Error::other)??;
     }
 }
 
-/// Whether there seems to be a core for each of two threads. Quotas and `taskset` can change.
-fn has_cores(usage: Usage, waits_borne: f32) -> bool {
-    usage.waited < waits_borne * usage.ran
-        && available_parallelism().map_or(1, NonZeroUsize::get) > 1
+/// The shares of a window in which a thread ran, and in which it waited for a core.
+struct Usage {
+    ran: f32,
+    waited: f32,
+}
+
+impl Usage {
+    /// Whether there seems to be a core for each of two threads. Quotas and `taskset` can change.
+    fn has_cores(&self, waits_borne: f32) -> bool {
+        self.waited < waits_borne * self.ran
+            && available_parallelism().map_or(1, NonZeroUsize::get) > 1
+    }
+}
+
+/// Applies `test` to the calling thread's usage once in each window, and is false in between.
+fn when(test: impl Fn(Usage) -> bool) -> impl FnMut() -> bool {
+    let (mut since, mut before) = (Instant::now(), seconds_so_far());
+    move || {
+        let window = since.elapsed();
+        if window < WINDOW {
+            return false;
+        }
+        let now = seconds_so_far();
+        let [ran, waited] = [0, 1].map(|it| ((now[it] - before[it]) / window.as_secs_f64()) as f32);
+        (since, before) = (Instant::now(), now);
+        test(Usage { ran, waited })
+    }
+}
+
+/// Running and waiting. On a kernel that does not say, they stay 0 and we keep to one thread.
+fn seconds_so_far() -> [f64; 2] {
+    let text = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
+    [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
 }

@@ -86,10 +86,10 @@ impl Args {
         let run = |policy: Policy| {
             (policy.name(), simulate(&workload, &Settings { policy, ..settings.clone() }).summary)
         };
-        let runs: Vec<_> = (if tailcut_core::x!("ALONE", 0.0) > 0.0 { vec![] } else { RIVALS.to_vec() }).into_par_iter().chain([Policy::Auto]).map(run).collect();
+        let runs: Vec<_> = RIVALS.into_par_iter().chain([Policy::Auto]).map(run).collect();
         let ((_, auto), rivals) = runs.split_last().expect("auto ran");
         let best = rivals.iter().min_by(|a, b| a.1.missed.total_cmp(&b.1.missed));
-        let (best_rival, best) = best.unwrap_or(&runs[0]);
+        let (best_rival, best) = best.expect("there are rivals");
         Ok(Contest {
             seed,
             description: drawn.description,

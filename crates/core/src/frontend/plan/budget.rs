@@ -18,7 +18,7 @@ pub struct Budget {
     cover: f32,
 }
 
-/// What a plan needs to know of the servers' room.
+/// What a plan needs to know of the room that there is.
 #[derive(Clone, Copy)]
 pub struct Room {
     /// The extra inferences that a query may cost, and that it does cost at present.
@@ -28,7 +28,8 @@ pub struct Room {
     pub overflow: f32,
     /// Multiplies the price of work, which is nearly free on servers that are nearly idle.
     pub price: f32,
-    pub scarcity: f32,
+    /// Multiplies that of work and heartbeats alike, as each costs this frontend CPU that it may lack.
+    pub strain: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
 }
@@ -56,7 +57,7 @@ impl Budget {
             busy: blend(self.usage.busy, usage.busy),
             extra: blend(self.usage.extra, usage.extra),
             crowding: blend(self.usage.crowding, usage.crowding),
-            batch_rows: blend(self.usage.batch_rows, usage.batch_rows),
+            runs_batches: usage.runs_batches,
         };
         self.is_saturated = usage.busy >= SATURATED;
         self.overflow.review();
@@ -74,24 +75,22 @@ impl Budget {
         (self.usage.busy - self.usage.extra).max(0.01)
     }
 
-    pub fn room(&self, own_load: f32) -> Room {
+    /// Our own timers have lately been late by this share of a query's slack.
+    pub fn room(&self, lateness: f32) -> Room {
         // Slower jobs hold their lanes for longer, which slows them again.
-        let mut crowding = self.usage.crowding.clamp(0.0, 0.8);
-        if self.usage.batch_rows > 0.0 && crate::x!("NOROWS", 0.0) == 0.0 {
-            crowding *= (self.usage.batch_rows / ROWS_WHEN_NEVER_IDLE).min(1.0).powi(2);
-        }
+        let crowding = self.usage.crowding.clamp(0.0, 0.8);
         Room {
             allowance: self.allowance,
             spent: self.spent,
             overflow: self.overflow.share(),
-            scarcity: 1.0 + crate::x!("SCARCE", 0.0) * own_load.min(1.0).powf(crate::x!("POWER", 10.0)),
             price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
+            strain: 1.0 + (lateness / LATENESS_BORNE).powi(STRAIN_POWER),
             crowding: crowding / (1.0 - crowding),
         }
     }
 
     pub fn runs_batches(&self) -> bool {
-        self.usage.batch_rows > 0.0
+        self.usage.runs_batches
     }
 
     pub fn is_saturated(&self) -> bool {

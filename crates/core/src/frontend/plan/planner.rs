@@ -165,7 +165,7 @@ impl<'a> Planner<'a> {
     /// What nearly every query would get anyway is better begun at once. That leaves time for more
     /// trouble, and lets a query be sent apart from its group.
     fn hastened(&self, age: f32) -> f32 {
-        if self.waiting(age) > crate::x!("HASTE", 0.95) { 0.0 } else { age }
+        if self.waiting(age) > 0.95 { 0.0 } else { age }
     }
 
     /// Timers are late too, and a job must be encoded.
@@ -204,7 +204,8 @@ impl<'a> Planner<'a> {
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
         misses += self.room.overflow * ((1.0 + spend) / (1.0 + spent)).powf(OVERFLOW_POWER);
-        misses + self.room.scarcity * (PRICE_OF_WORK * self.room.price * spend + crate::x!("BEAT", PRICE_OF_HEARTBEAT) * heartbeats)
+        let price = PRICE_OF_WORK * self.room.price * spend + PRICE_OF_HEARTBEAT * heartbeats;
+        misses + self.room.strain * price
     }
 
     /// The share of queries that are unanswered at this age.
@@ -310,7 +311,7 @@ mod tests {
     use crate::{ParitySize, Role, Time};
 
     const ROOMY: Room =
-        Room { allowance: 0.5, spent: 0.0, overflow: 0.0, price: 1.0, scarcity: 1.0, crowding: 0.0 };
+        Room { allowance: 0.5, spent: 0.0, overflow: 0.0, price: 1.0, strain: 1.0, crowding: 0.0 };
     const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
 
     /// How many share a parity query within 60 ms, where that takes as long as a query.
@@ -318,10 +319,7 @@ mod tests {
         let sizes = [1, 2, 3, 4].map(|members| ParitySize { members, time: 1.0, agreement: 0.9 });
         let (mut latency, ran) = (Latency::new(&sizes), Duration::from_millis(query_ms));
         for _ in 0..4096 {
-            latency.record(
-                Role::Model,
-                Sample { total: ran, queued: Duration::ZERO, ran, extra: false },
-            );
+            latency.record(Role::Model, Sample { total: ran, queued: Duration::ZERO, ran });
         }
         let allowed = Duration::from_millis(58);
         let schedule =

@@ -1,20 +1,20 @@
 //! Keeps smaller jobs from hiding a fleet that is too small.
 
-/// This much of the share is earned as answers come. The rest can be saved up for a burst.
-const STEADY: f32 = 0.8;
-/// The share holds over any stretch of this many reviews, which is five seconds.
-const REVIEWS: f32 = 50.0;
+use std::collections::VecDeque;
 
-/// How many more of a version's answers may be rebuilt for want of room.
+/// The share holds over any stretch of this many reviews, which is five seconds.
+const REVIEWS: usize = 50;
+/// A little of it is kept back, as no two stretches have quite as many answers.
+const USED: f32 = 0.9;
+
+/// Whether more of a version's answers may be rebuilt for want of room. All that a stretch allows
+/// may go in one burst, which is when it is needed.
 #[derive(Default)]
 pub struct Rebuilt {
     most: f32,
-    saved: f32,
-    /// About those of the last stretch.
-    answers: f32,
-    past: std::collections::VecDeque<(u32, u32)>,
-    now: (u32, u32),
-    all: (u32, u32),
+    /// What answers have earned less what smaller jobs have spent, in all and by each review.
+    balance: f64,
+    past: VecDeque<f64>,
 }
 
 impl Rebuilt {
@@ -22,28 +22,24 @@ impl Rebuilt {
         self.most = most;
     }
 
-    pub fn has_room(&self) -> bool {
-        let w = crate::x!("WINDOW", 0.0);
-        if w > 0.0 { return self.most >= 1.0 || (self.all.1 + 1) as f32 <= w * self.most * self.all.0 as f32; }
-        self.most >= 1.0 || self.most > 0.0 && self.saved >= 1.0
+    pub fn has_room(&self, is_saturated: bool) -> bool {
+        let has_left = |reviews| self.balance - self.past.get(reviews).unwrap_or(&0.0) >= 1.0;
+        // Lasting overload would spend each stretch's worth in its first moment.
+        let shortest = if is_saturated { REVIEWS / 5 } else { REVIEWS };
+        self.most >= 1.0 || self.most > 0.0 && has_left(REVIEWS) && has_left(shortest)
     }
 
     /// As the job is sent, or all those of one busy moment would be let through.
     pub fn spend(&mut self) {
-        self.now.1 += 1; self.all.1 += 1;
-        self.saved = (self.saved - 1.0).max(0.0);
+        self.balance -= 1.0;
     }
 
     pub fn answered(&mut self) {
-        self.now.0 += 1; self.all.0 += 1;
-        self.answers += 1.0;
-        let most_saved = ((1.0 - STEADY) * self.most * self.answers).max(1.0);
-        self.saved = (self.saved + STEADY * self.most).min(most_saved);
+        self.balance += f64::from(USED * self.most);
     }
 
     pub fn review(&mut self) {
-        self.past.push_back(std::mem::take(&mut self.now));
-        if self.past.len() > 50 { let old = self.past.pop_front().unwrap(); self.all.0 -= old.0; self.all.1 -= old.1; }
-        self.answers -= self.answers / REVIEWS;
+        self.past.truncate(REVIEWS);
+        self.past.push_front(self.balance);
     }
 }

@@ -9,6 +9,10 @@ pub const PRICE_OF_WORK: f32 = 1e-4;
 pub const LEAST_PRICE: f32 = 0.1;
 /// The same for one more heartbeat.
 pub const PRICE_OF_HEARTBEAT: f32 = 1e-5;
+/// Both prices double when the frontend's timers are late by this share of a query's slack.
+pub const LATENESS_BORNE: f32 = 0.05;
+/// They grow as this power of that, so that a frontend that is short of CPU does only what it must.
+pub const STRAIN_POWER: i32 = 6;
 /// Queries that find no room are taken to grow as this power of the load.
 pub const OVERFLOW_POWER: f32 = 10.0;
 /// The moments tried for sending a job: those at which this share of such jobs would be late.
@@ -42,8 +46,6 @@ pub const MOST_SAVED: f32 = 50.0;
 pub const RESENDS_PER_QUERY: f32 = 0.1;
 /// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
 pub const MOST_RESENDS_SAVED: f32 = 100.0;
-/// Where batches have fewer jobs than this, devices are often idle, and more work mostly fills that time.
-pub const ROWS_WHEN_NEVER_IDLE: f32 = 3.0;
 /// The extra work that times were measured under is averaged over this many queries, as they are.
 pub const SPENT_WINDOW: f32 = 512.0;
 /// The weight of each review. A tenth of a second is too short to tell the load from its noise,

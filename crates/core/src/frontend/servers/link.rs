@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::queue::Queue;
 use super::ring::ServerInfo;
 use crate::frontend::trust::Held;
-use crate::protocol::{Job, JobId, LinkId, Load};
+use crate::protocol::{Job, JobId, LinkId, Load, QUEUED_PER_LANE};
 use crate::{Digest, Fingerprint, Role, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -26,6 +26,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(200);
 const TURNS_TO_FADE: u32 = 8;
 /// Each job in a batch delays each of the others. A newcomer counts its own loss, and half of theirs.
 const BATCH_TOLL: f32 = 1.5;
+/// What is left of a job that another frontend has sent meanwhile, as a share of a turn.
+const UNSEEN_WAIT: f32 = 0.4;
 
 pub struct Link {
     pub id: LinkId,
@@ -41,12 +43,13 @@ pub struct Link {
     pub bundles: SmallVec<[Digest; 2]>,
     flights: Vec<Flight>,
     load: Load,
+    /// The recent share of its reports in which other frontends had jobs there.
+    shared: f32,
     last_heard: Time,
     /// Jobs that it has failed or let go overdue, since the last one that it finished promptly.
     lapses: u32,
     next_probe: Time,
     queue: Queue,
-    shared: f32,
     /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
 }
@@ -172,11 +175,11 @@ impl Link {
             bundles: SmallVec::new(),
             flights: Vec::new(),
             load: Load::default(),
+            shared: 0.0,
             last_heard: now,
             lapses: 0,
             next_probe: now,
             queue: Queue::default(),
-            shared: 0.0,
             alarm: None,
         }
     }
@@ -191,6 +194,11 @@ impl Link {
 
     pub fn serves(&self, bundle: Digest) -> bool {
         self.is_up() && self.bundles.contains(&bundle)
+    }
+
+    /// Whether it would turn one more job away, however patient.
+    pub fn is_full(&self) -> bool {
+        self.flights.len() > QUEUED_PER_LANE * usize::from(self.lanes)
     }
 
     pub fn health(&self) -> Health {
@@ -265,7 +273,8 @@ impl Link {
         } else {
             self.queue.add_to_lane(self.lanes, turn, flight.sent_at);
         }
-        self.flights.push(Flight { written_off: self.is_suspect(), ..flight });
+        let (written_off, stalled) = (self.is_suspect(), self.state == State::Silent);
+        self.flights.push(Flight { written_off, stalled, ..flight });
         self.set_alarm();
     }
 
@@ -292,12 +301,6 @@ impl Link {
         self.set_alarm();
     }
 
-    pub fn doubt(&self, turn: Duration, now: Time) -> Duration {
-        if crate::x!("DOUBT", 0.0) == 0.0 || self.runs_batches() || !self.flights.is_empty() || self.load.others + 1 < self.lanes { return Duration::ZERO; }
-        let age = (now - self.queue.opens()).min(turn.mul_f32(crate::x!("AGE", 1.0))).div_f32(crate::x!("AGE", 1.0));
-        age.mul_f32(crate::x!("DOUBT", 0.0) * self.shared.powf(crate::x!("SH", 1.0)) / f32::from(self.lanes))
-    }
-
     pub fn last_heard(&self) -> Time {
         self.last_heard
     }
@@ -308,12 +311,6 @@ impl Link {
 
     pub fn runs_batches(&self) -> bool {
         self.load.opening.is_some_and(|opening| opening.is_batch)
-    }
-
-    /// The recent mean size of its batches, or 0 if it runs none.
-    pub fn batch_rows(&self, now: Time) -> f32 {
-        let load = self.recent_load(now).filter(|_| self.runs_batches());
-        load.map_or(0.0, |load| f32::from(load.busy_percent) / 100.0 * f32::from(self.lanes))
     }
 
     pub fn alarm(&self) -> Option<Time> {
@@ -365,19 +362,26 @@ impl Link {
         let mut others = f32::from(self.load.others);
         if self.flights.is_empty() {
             others *=
-                (1.0 - (now - self.last_heard).div_duration_f32(turn.mul_f32(crate::x!("FADE", TURNS_TO_FADE as f32)))).max(0.0);
+                (1.0 - (now - self.last_heard).div_duration_f32(TURNS_TO_FADE * turn)).max(0.0);
         }
         (others + self.flights.len() as f32) / f32::from(self.lanes)
     }
 
-    /// What one more job would lose, and cost the others, by making the next batch larger.
-    pub fn batch_toll(&self, turn: Duration, now: Time) -> Duration {
-        if !self.runs_batches() || crate::x!("NOTOLL", 0.0) > 0.0 {
-            return Duration::ZERO;
+    /// What to hold against it, besides the wait that we know of.
+    pub fn toll(&self, turn: Duration, now: Time) -> Duration {
+        let lanes = f32::from(self.lanes);
+        if self.runs_batches() {
+            // One more job makes the next batch larger, and so slower.
+            let crowding = f32::from(self.load.crowding_percent.max(0)) / 100.0;
+            let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
+            let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
+            turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
+        } else if self.flights.is_empty() && self.load.others >= self.lanes - 1 {
+            // It tells us nothing while it has no job of ours, and others may have taken its last lane.
+            (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)
+        } else {
+            Duration::ZERO
         }
-        let crowding = f32::from(self.load.crowding_percent.max(0)) / 100.0;
-        let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
-        turn.mul_f32(BATCH_TOLL * booked * crowding / self.batch_rows(now).max(1.0))
     }
 
     /// How long one more job would queue, or `None` if we have lost track of its batches.
@@ -399,9 +403,9 @@ impl Link {
         if self.load.opening.is_none() {
             return Some(turn.mul_f32(excess));
         }
-        // If a lane should have come free and we have not heard so, it is not about to.
+        // If a lane should have come free and we would have heard so, it is not about to.
         let opens = self.queue.opens();
-        if crate::x!("LOST", 0.0) > 0.0 && self.flights.is_empty() && now > opens { return Some(Duration::ZERO); }
-        Some((opens - now).max((now - opens).min(turn.mul_f32(excess))))
+        let overrun = if self.flights.is_empty() { Duration::ZERO } else { now - opens };
+        Some((opens - now).max(overrun.min(turn.mul_f32(excess))))
     }
 }

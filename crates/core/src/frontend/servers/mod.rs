@@ -81,8 +81,7 @@ pub struct Usage {
     pub extra: f32,
     /// By what share a query slows for each share of lanes in use.
     pub crowding: f32,
-    /// The jobs in a batch, where servers run one at a time.
-    pub batch_rows: f32,
+    pub runs_batches: bool,
 }
 
 /// Choosing servers, and keeping links to them open.
@@ -336,7 +335,7 @@ impl Servers {
         Usage {
             busy: mean(|load| load.busy_percent.into()),
             extra: mean(|load| load.extra_percent.into()),
-            batch_rows: healthy().map(|link| link.batch_rows(now)).sum::<f32>() / count,
+            runs_batches: healthy().any(Link::runs_batches),
             crowding: mean(|load| load.crowding_percent.into()),
         }
     }

@@ -73,16 +73,16 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
         let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
-        let toll = if blind { Duration::ZERO } else { link.batch_toll(turn, now) };
+        let toll = if blind { Duration::ZERO } else { link.toll(turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
             too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            delay: wait.map_or(turn.mul_f32(if link.runs_batches() { UNKNOWN_WAIT } else { crate::x!("UNK", UNKNOWN_WAIT) / f32::from(link.lanes) }), |wait| wait + toll + link.doubt(turn, now)),
+            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            load: fullness + crate::x!("UNHEARD", UNHEARD) * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
+            load: fullness + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
         };
         (
             cost,
@@ -96,8 +96,9 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
     };
     let taken =
         |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
-    let mut rated =
-        links.filter(|link| link.serves(needs.bundle) && !taken(link.id)).map(&mut cost);
+    let mut rated = links
+        .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link.id))
+        .map(&mut cost);
     let mut best = rated.next()?;
     for (compared, next) in (2..).zip(rated) {
         if next.0 < best.0 {

@@ -114,7 +114,11 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub(super) fn refuse(&mut self, id: JobId, refusal: Refusal, now: Time) {
-        let Some(task) = self.table.get(&id) else { return };
+        let is_stalled = self.flights_of(id).any(|(_, flight)| flight.stalled);
+        let Some(task) = self.table.get_mut(&id) else { return };
+        if is_stalled {
+            task.suffer(Setback::Stalled);
+        }
         let servers = self.servers.holding(task.code.digest());
         let is_in_quarantine = || self.strikes.is_in_quarantine(task.fingerprints[0]);
         let refusal = match refusal {
@@ -124,7 +128,8 @@ impl<C: Code, T> Tasks<C, T> {
             Refusal::Unavailable if servers > 0 && is_in_quarantine() => Refusal::Quarantined,
             refusal => refusal,
         };
-        self.finish(id, Err(Miss { refusal, cause: task.cause(refusal, self.paused) }), now);
+        let cause = task.cause(refusal, self.paused);
+        self.finish(id, Err(Miss { refusal, cause }), now);
     }
 
     /// Ends a task, and responds to its client.

@@ -26,11 +26,7 @@ impl<C: Code, T> Tasks<C, T> {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.servers.land(link, job, now).expect("it has been checked");
-                self.time_job(
-                    link,
-                    &flight,
-                    Sample { total: now - flight.sent_at, queued, ran, extra: flight.extra },
-                );
+                self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
                 self.job_done(link, &flight, output, now);
             }
             Update::Dropped { job, why } => match self.servers.land(link, job, now) {

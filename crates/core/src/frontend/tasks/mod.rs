@@ -47,9 +47,6 @@ pub struct Tasks<C: Code, T> {
     pub strikes: Strikes,
     pub actions: VecDeque<Action<C, T>>,
     pub stats: Stats,
-    /// How busy our own thread is.
-    pub own_load: f32,
-    lag: Duration,
     rules: Rules,
     table: FxHashMap<JobId, Task<C, T>>,
     last_id: u64,
@@ -60,6 +57,8 @@ pub struct Tasks<C: Code, T> {
     woke_at: Time,
     /// All such pauses together.
     paused: Duration,
+    /// How late our ticks have been of late, which shows whether we are short of CPU.
+    lateness: Duration,
     last_event: Time,
     rng: Pcg32,
 }
@@ -72,8 +71,6 @@ impl<C: Code, T> Tasks<C, T> {
             versions: Versions::new(&config),
             strikes: Strikes::new(),
             actions: VecDeque::new(),
-            own_load: 0.0,
-            lag: Duration::ZERO,
             rules,
             table: FxHashMap::default(),
             last_id: 0,
@@ -83,6 +80,7 @@ impl<C: Code, T> Tasks<C, T> {
             stats: Stats::default(),
             woke_at: Time::ZERO,
             paused: Duration::ZERO,
+            lateness: Duration::ZERO,
             last_event: Time::ZERO,
             rng: Pcg32::seed_from_u64(config.seed),
             config,
@@ -107,7 +105,7 @@ impl<C: Code, T> Tasks<C, T> {
             most_rebuilt: query.most_rebuilt,
             schedule: &schedule,
             stall_risk: self.servers.stall_risk(),
-            own_load: if crate::x!("LAG", 0.0) > 0.0 { crate::x!("LAG", 0.0) * self.lag.as_secs_f32() / schedule.slack.as_secs_f32().max(0.002) } else { self.own_load },
+            lateness: self.lateness,
             trial: self
                 .groups
                 .filling(code.digest(), tenant)
@@ -188,8 +186,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     pub fn tick(&mut self, now: Time) {
         if let Some(due) = self.next_tick().filter(|&due| due <= now) {
-            let late = (now - due).min(2 * self.lag + Duration::from_millis(1));
-            self.lag = (self.lag * 7 + late) / 8;
+            // The cap keeps one pause from passing for a shortage.
+            let late = (now - due).min(2 * self.lateness + Duration::from_millis(1));
+            self.lateness = (7 * self.lateness + late) / 8;
         }
         // All at once, so that no job is moved to a server that is about to be written off too.
         for (job, is_silent) in self.servers.check_alarms(now) {

@@ -69,7 +69,7 @@ impl<C: Code, T> Tasks<C, T> {
         let version = self.versions.get(task.code.digest()).expect("`next_job` has added it");
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
-        let is_hopeless = version.budget.is_saturated() && !task.had_trouble() && crate::x!("NOHOPELESS", 0.0) == 0.0;
+        let is_hopeless = version.budget.is_saturated() && !task.had_trouble();
         let own = Attempt {
             role: task.role,
             schedule: *schedule,
@@ -82,14 +82,10 @@ impl<C: Code, T> Tasks<C, T> {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
-        if crate::x!("ZERO", 0.0) > 0.0 && schedule.slack.is_zero() && route.wait.is_zero() && !has_other && !task.had_trouble() && task.tried.is_empty() { return own; }
-        if route.wait < schedule.comfortable_wait(now) && has_tries_to_spare && !has_other {
+        let (start_by, longest_wait) = (schedule.safe_start, schedule.safe_start - now);
+        if route.wait < longest_wait && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
-            return Attempt {
-                longest_wait: schedule.comfortable_wait(now),
-                start_by: schedule.safe_start.max(now + schedule.comfortable_wait(now)),
-                ..own
-            };
+            return Attempt { longest_wait, start_by, ..own };
         }
 
         let wait = route.wait_if_first;
@@ -106,8 +102,9 @@ impl<C: Code, T> Tasks<C, T> {
     fn may_shrink(&self, task: &Task<C, T>, version: &Version<C>, has_other: bool) -> bool {
         // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
-            && (version.rebuilt.has_room() || task.setback == Setback::CrowdedOut)
-            && (!task.schedule.slack.is_zero() || crate::x!("ZERO", 0.0) > 0.0);
+            && (version.rebuilt.has_room(version.budget.is_saturated())
+                || task.setback == Setback::CrowdedOut)
+            && !task.schedule.slack.is_zero();
         let may_be_alone = task.tenant.is_some() && task.group().is_none();
         may_be_alone
             && self.rules.chooses_sizes()
@@ -228,7 +225,7 @@ impl<C: Code, T> Tasks<C, T> {
         };
         let route =
             apart.filter(is_good).or_else(|| self.servers.route(&anywhere, &mut self.rng, now));
-        route.ok_or(if why == Why::TurnedAway && self.servers.holding(bundle) > 0 {
+        route.ok_or(if why != Why::Trouble && self.servers.holding(bundle) > 0 {
             Refusal::Overloaded
         } else {
             Refusal::Unavailable

@@ -42,7 +42,8 @@ pub struct Occasion<'a> {
     pub schedule: &'a Schedule,
     pub most_rebuilt: f32,
     pub stall_risk: f32,
-    pub own_load: f32,
+    /// Of the frontend's own timers.
+    pub lateness: Duration,
     /// The size that the tenant's group is filling up to try, if any.
     pub trial: Option<SizeId>,
 }
@@ -143,7 +144,8 @@ impl<C: Code> Version<C> {
         }
         let arrivals = stream.arrivals();
         stream.plan(schedule.expires - now, exact_only, now, || {
-            let room = self.budget.room(occasion.own_load);
+            let slack = schedule.slack.max(schedule.timing.grace);
+            let room = self.budget.room(occasion.lateness.div_duration_f32(slack));
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
             let tools =

@@ -21,8 +21,6 @@ const WINDOW: usize = 64;
 const ENOUGH: u64 = 16;
 /// How many samples the expected shape is worth.
 const EXPECTED_WEIGHT: f32 = 2.0;
-/// A size's shape is that of the queries until it has about this many samples of its own.
-const QUERY_SHAPE_WEIGHT: f32 = 128.0;
 /// A deadline says little about the model, and no query should be refused on so weak a guess. Until
 /// we have measured, every queue is taken to be short.
 const GUESSED_TURN: Duration = Duration::from_micros(1);
@@ -36,7 +34,6 @@ pub struct Sample {
     pub total: Duration,
     pub queued: Duration,
     pub ran: Duration,
-    pub extra: bool,
 }
 
 impl Sample {
@@ -101,8 +98,6 @@ struct Size {
     /// What its bundle expects.
     expected: f32,
     service: Gauge,
-    /// With queueing, where it was sent as redundancy.
-    response: Gauge,
 }
 
 pub struct Latency {
@@ -117,25 +112,24 @@ pub struct Latency {
 /// The chance that one kind of job is unfinished some time after it was sent, on a healthy server.
 #[derive(Clone, Copy)]
 pub struct Curve<'a> {
-    /// In seconds, with queueing.
+    /// In seconds. A query's includes its queueing.
     pub median: f32,
+    /// Every kind has their shape.
     queries: &'a Gauge,
-    own: Option<&'a Shape>,
 }
 
 impl Curve<'_> {
     pub fn unfinished(&self, seconds: f32) -> f32 {
-        if seconds > 0.0 { self.beyond(Shape::place_of(seconds / self.median)) } else { 1.0 }
+        if seconds > 0.0 {
+            self.queries.beyond(Shape::place_of(seconds / self.median))
+        } else {
+            1.0
+        }
     }
 
     /// The time by which only this share is unfinished.
     pub fn time_leaving(&self, share: f32) -> f32 {
-        self.median * Shape::ratio_where(share, |place| self.beyond(place))
-    }
-
-    fn beyond(&self, place: f32) -> f32 {
-        let queries = self.queries.beyond(place);
-        self.own.map_or(queries, |own| own.beyond_with(place, queries, QUERY_SHAPE_WEIGHT))
+        self.median * Shape::ratio_where(share, |place| self.queries.beyond(place))
     }
 }
 
@@ -148,29 +142,21 @@ impl Latency {
             timing: None,
             sizes: sizes
                 .iter()
-                .map(|size| Size {
-                    expected: size.time,
-                    service: Gauge::default(),
-                    response: Gauge::default(),
-                })
+                .map(|size| Size { expected: size.time, service: Gauge::default() })
                 .collect(),
         }
     }
 
     pub fn record(&mut self, role: Role, sample: Sample) {
-        let total = sample.total.as_secs_f32();
         if let Role::Parity(size) = role {
             if self.timing.is_some() {
-                let (size, query) = (&mut self.sizes[size.index()], self.service.median);
-                size.service.record(sample.service().as_secs_f32() / query);
-                if sample.extra {
-                    size.response.record(total / query);
-                }
+                let time = sample.service().as_secs_f32() / self.service.median;
+                self.sizes[size.index()].service.record(time);
             }
             return;
         }
         self.network.push(sample.service().saturating_sub(sample.ran).as_secs_f32());
-        self.response.record(total);
+        self.response.record(sample.total.as_secs_f32());
         if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
             let grace = LEAST_GRACE + Duration::from_secs_f32(2.0 * self.network.quantile(0.9));
             self.timing = Some(Self::fit(&self.service, self.service.median, grace));
@@ -178,7 +164,7 @@ impl Latency {
     }
 
     fn fit(service: &Gauge, median: f32, grace: Duration) -> Timing {
-        let curve = Curve { median, queries: service, own: None };
+        let curve = Curve { median, queries: service };
         let leaving = |share| Duration::from_secs_f32(curve.time_leaving(share));
         let median = Duration::from_micros((median * 1e6).round() as u64).max(GUESSED_TURN);
         Timing {
@@ -243,16 +229,11 @@ impl Latency {
 
     /// `None` until there are enough samples.
     pub fn curve(&self, role: Role) -> Option<Curve<'_>> {
-        let queries = &self.response;
-        self.timing.map(|_| match role {
-            Role::Model => Curve { median: queries.median, queries, own: None },
-            Role::Parity(size) => {
-                let own = &self.sizes[size.index()].response;
-                let median = (if crate::x!("NOSHAPE", 0.0) > 1.0 { 0.0 } else { own.median }).max(self.cost(role)) * self.service.median;
-                let n = crate::x!("NOSHAPE", 0.0);
-                Curve { median, queries, own: Some(&own.shape).filter(|_| n == 0.0) }
-            }
-        })
+        let median = match role {
+            Role::Model => self.response.median,
+            Role::Parity(_) => self.cost(role) * self.service.median,
+        };
+        self.timing.map(|_| Curve { median, queries: &self.response })
     }
 }
 
@@ -269,7 +250,7 @@ mod tests {
 
     fn record(latency: &mut Latency, role: Role, times_ms: impl IntoIterator<Item = f32>) {
         for total in times_ms.into_iter().map(|ms| Duration::from_secs_f32(ms / 1e3)) {
-            latency.record(role, Sample { total, queued: Duration::ZERO, ran: total, extra: true });
+            latency.record(role, Sample { total, queued: Duration::ZERO, ran: total });
         }
     }
 

@@ -60,7 +60,7 @@ impl Schedule {
     /// How much longer than expected a job will queue, before it would sooner try another server.
     /// The cap is for long timeouts: a job counts as overdue only after its patience.
     pub fn patience(&self) -> Duration {
-        self.slack.mul_f32(crate::x!("PATIENCE", 0.2)).min(4 * self.timing.median)
+        (self.slack / 5).min(4 * self.timing.median)
     }
 
     /// When a job that may queue for this long is no longer counted on.
@@ -74,13 +74,8 @@ impl Schedule {
         ((even_odds - (even_odds - self.safe_start) / 2) - now).max(self.safe_wait())
     }
 
-    /// The longest queue that still starts a job safely, though it turn out a little longer.
-    pub fn comfortable_wait(&self, now: Time) -> Duration {
-        (self.began + self.slack.mul_f32(1.0 - crate::x!("COMFORT", 0.2))) - now
-    }
-
     /// The longest queue that costs a job nothing. The other half of the slack is kept for trouble.
     pub fn safe_wait(&self) -> Duration {
-        self.slack.mul_f32(crate::x!("SAFE", 0.5))
+        self.slack / 2
     }
 }
