@@ -28,7 +28,7 @@ pub use api::{Action, Answer, Cause, Event, Miss, Query, Reconstruction, Refusal
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
 pub use servers::{Disconnect, Health, Ring, Room, ServerInfo};
-pub use status::{JobStatus, Stats, Status, VersionStatus};
+pub use status::{JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
 pub use trust::{Checks, Suspect};
 
@@ -155,6 +155,11 @@ impl<C: Code, T> Frontend<C, T> {
     /// How long a query for this bundle usually takes, once that has been measured.
     pub fn service_time(&self, bundle: Digest) -> Option<Duration> {
         Some(self.tasks.versions.get(bundle)?.latency.measured(Role::Model)?.median)
+    }
+
+    /// `None` until its queries have been timed.
+    pub fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
+        self.tasks.versions.get(bundle)?.least_times(self.tasks.config.policy)
     }
 
     /// `None` if no healthy server holds this bundle.

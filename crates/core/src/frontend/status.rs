@@ -72,6 +72,15 @@ pub struct VersionStatus<C> {
     pub withheld: bool,
 }
 
+/// How quickly a version answers, by the best that its median has been. If this rose while servers
+/// were slow, queries would be refused for it, and nothing would show when they had recovered.
+#[derive(Clone, Copy, Default)]
+pub struct LeastTimes {
+    pub exact: Duration,
+    /// With a smaller job, if there is one.
+    pub any: Duration,
+}
+
 /// Where a job has gone, and what it is for.
 pub struct JobStatus<'a, T> {
     pub server: &'a ServerInfo,

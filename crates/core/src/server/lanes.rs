@@ -14,7 +14,7 @@ const USAGE_WINDOW: Duration = Duration::from_millis(100);
 pub struct Lanes {
     slots: Vec<Option<Running>>,
     /// Whether they are the rows of one batch, so that none starts while another runs.
-    batches: bool,
+    pub batches: bool,
     times: RunTimes,
     busy: Usage,
     extra: Usage,

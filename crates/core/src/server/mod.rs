@@ -195,12 +195,14 @@ impl<I, O: Clone> Server<I, O> {
             );
         }
         // A smaller job is for a query that is late already, and it holds the others up very little.
+        // In a batch of its own it would cost them a whole turn.
         let usual = self.lanes.usual((job.bundle, job.role));
         let is_larger = |it: &Queued<I>| {
             it.kind() == (job.bundle, Role::Model)
                 && usual < self.lanes.usual(it.kind()).mul_f32(SMALLER)
         };
-        let place = self.queue.iter().position(is_larger).unwrap_or(self.queue.len());
+        let place = self.queue.iter().position(is_larger).filter(|_| !self.lanes.batches);
+        let place = place.unwrap_or(self.queue.len());
         let (room, bytes_of) = self.room;
         let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
         let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();

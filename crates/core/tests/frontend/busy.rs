@@ -231,3 +231,18 @@ fn a_miss_on_a_server_that_was_silent_already_is_no_fault_of_the_models() {
     }
     assert_eq!(h.causes[&15], Cause::StalledServer);
 }
+
+#[test]
+fn a_query_with_too_little_time_for_the_model_has_a_smaller_job_whether_or_not_there_is_room() {
+    for (wait_ms, for_want_of_room) in [(0, 0), (3, 1)] {
+        let h = &mut full(CPU);
+        fill(h, wait_ms);
+        h.query_with(1, |query| query.deadline = query.deadline - Duration::from_millis(35));
+        h.run_until(h.now_ms() + 18, &[]);
+        let smaller = h.sent.iter().find(|sent| sent.job.role.is_parity()).cloned().unwrap();
+        h.complete(&smaller);
+        h.run_until(h.now_ms() + 7, &[]);
+        assert_eq!(h.outcome(1), Some(&Outcome::Rebuilt(1)));
+        assert_eq!(h.frontend.status().stats.rebuilt_for_room, for_want_of_room);
+    }
+}

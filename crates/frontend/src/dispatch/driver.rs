@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LinkId, Miss, Query, Refusal,
-    Ring, ServerId, Shares, Suspect,
+    Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LeastTimes, LinkId, Miss, Query,
+    Refusal, Ring, ServerId, Shares, Suspect,
 };
 use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer};
 use tailcut_core::{Digest, Output, Time};
@@ -39,7 +38,7 @@ pub enum Command {
     /// Some client has closed its end of [`Client::reply`].
     ClientGone,
     CanServe(Digest, oneshot::Sender<bool>),
-    ServiceTime(Digest, oneshot::Sender<Option<Duration>>),
+    LeastTimes(Digest, oneshot::Sender<Option<LeastTimes>>),
     Fleet(Arc<Ring>),
     Suspects(Vec<Suspect>),
     Snapshot(oneshot::Sender<FrontendSnapshot>),
@@ -171,7 +170,7 @@ impl Driver {
             Command::Echo(reply) => _ = reply.send(()),
             Command::ClientGone => self.clients_have_gone = true,
             Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
-            Command::ServiceTime(bundle, reply) => _ = reply.send(self.core.service_time(bundle)),
+            Command::LeastTimes(bundle, reply) => _ = reply.send(self.core.least_times(bundle)),
             Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
             Command::Suspects(suspects) => self.handle(Event::Suspects(suspects), now()),
             Command::Shares(shares) => self.shares = shares,

@@ -16,12 +16,12 @@ mod tracer;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
 use tailcut_core::frontend::{
-    Cause, Claim, Config, Query, Ring, ServerId, Shares, Suspect, Tenant,
+    Cause, Claim, Config, LeastTimes, Query, Ring, ServerId, Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Output};
@@ -175,10 +175,10 @@ impl Dispatcher {
         response.await.unwrap_or(false)
     }
 
-    /// The median time to get an output of this bundle's model, once that has been learned.
-    pub async fn service_time(&self, bundle: Digest) -> Option<Duration> {
+    /// `None` until this bundle's queries have been timed.
+    pub async fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
         let (reply, response) = oneshot::channel();
-        self.send(Command::ServiceTime(bundle, reply));
+        self.send(Command::LeastTimes(bundle, reply));
         response.await.ok()?
     }
 

@@ -39,8 +39,9 @@ impl Edge {
         let answering = async {
             if request.is_photos {
                 let (bundle, files) = (&request.bundle, std::mem::take(&mut request.rows));
-                request.rows =
-                    Box::pin(self.decode_photos(bundle, files, &caller, deadline)).await?;
+                let exact_only = request.options.exact_only;
+                let rows = self.decode_photos(bundle, files, &caller, deadline, exact_only);
+                request.rows = Box::pin(rows).await?;
             }
             self.infer(request, &caller, deadline, write).await
         };

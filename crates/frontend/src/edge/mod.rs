@@ -45,7 +45,6 @@ pub use access::{Access, AccessArgs};
 use hyper::body::Incoming;
 use hyper::{HeaderMap, Request};
 pub use settings::Settings;
-use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Tenant};
 use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
@@ -77,8 +76,6 @@ struct Edge {
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
     workers: Workers,
-    /// The time that each version's photos must leave for the model.
-    model_times: Mutex<HashMap<Digest, Duration>>,
 }
 
 /// Whose request it is, and how it came.
@@ -207,7 +204,6 @@ pub async fn serve(
         memory_parts: access.shares.iter().map(part).collect(),
         memory,
         workers: Workers::new(settings.decode_threads.into()),
-        model_times: Mutex::default(),
         settings,
         access,
     });

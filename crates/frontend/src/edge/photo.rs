@@ -30,6 +30,7 @@ impl Edge {
         files: Vec<Bytes>,
         caller: &Caller,
         deadline: Instant,
+        exact_only: bool,
     ) -> Result<Vec<Bytes>, Error> {
         let count = files.len();
         let in_row = move |index: usize, error: PhotoError| match describe(error) {
@@ -48,9 +49,16 @@ impl Edge {
         let decoding = times.iter().copied().fold(shared, Duration::max);
 
         caller.shed(deadline)?;
-        let (timeout, model) = (deadline - caller.arrived, self.model_time(bundle).await);
-        // A model that is too slow by itself is no fault of the photo's. The core will say so.
-        let kept = if model + 2 * TIMER_SLACK < timeout { model } else { Duration::ZERO };
+        let timeout = deadline - caller.arrived;
+        let least = self.dispatcher.least_times(bundle.digest()).await.unwrap_or_default();
+        let model = least.exact;
+        let kept = match timeout.saturating_sub(model + 2 * TIMER_SLACK) {
+            // A model that is too slow by itself is no fault of the photo's. The core will say so.
+            Duration::ZERO => Duration::ZERO,
+            // One that may leave the model too little time can still have a smaller job.
+            spare if spare < CAUTION * decoding && !exact_only => least.any,
+            _ => model,
+        };
         let too_slow = || {
             let usual = self.timeout_of(bundle);
             too_slow(decoding, timeout, (CAUTION * decoding + usual).max(2 * (decoding + model)))
@@ -79,15 +87,6 @@ impl Edge {
         }
         let files = stream::iter(files.into_iter().zip(times).enumerate());
         files.map(decode).buffered(at_once).try_collect().await
-    }
-
-    /// The best that the model's median has been. If this rose while servers were slow, photos
-    /// would be refused for it, and nothing would show when the servers had recovered.
-    async fn model_time(&self, bundle: &Bundle) -> Duration {
-        let median = self.dispatcher.service_time(bundle.digest()).await;
-        let Some(median) = median else { return Duration::ZERO };
-        let mut times = self.model_times.lock().unwrap();
-        *times.entry(bundle.digest()).and_modify(|best| *best = median.min(*best)).or_insert(median)
     }
 }
 

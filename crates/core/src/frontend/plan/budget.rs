@@ -97,6 +97,11 @@ impl Budget {
         self.is_saturated
     }
 
+    /// The same, for longer than a burst.
+    pub fn stays_saturated(&self) -> bool {
+        self.usage.busy >= SATURATED
+    }
+
     /// The recent share of queries that there was room to cover.
     pub fn cover(&self) -> f32 {
         self.cover

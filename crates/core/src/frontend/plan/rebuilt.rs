@@ -22,10 +22,10 @@ impl Rebuilt {
         self.most = most;
     }
 
-    pub fn has_room(&self, is_saturated: bool) -> bool {
+    pub fn has_room(&self, stays_saturated: bool) -> bool {
         let has_left = |reviews| self.balance - self.past.get(reviews).unwrap_or(&0.0) >= 1.0;
         // Lasting overload would spend each stretch's worth in its first moment.
-        let shortest = if is_saturated { REVIEWS / 5 } else { REVIEWS };
+        let shortest = if stays_saturated { REVIEWS / 5 } else { REVIEWS };
         self.most >= 1.0 || self.most > 0.0 && has_left(REVIEWS) && has_left(shortest)
     }
 

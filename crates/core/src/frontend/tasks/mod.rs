@@ -88,6 +88,10 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn admit(&mut self, query: Query<C, T>, now: Time) {
+        // What an idle frontend has slept through must not pass for lateness.
+        if self.table.is_empty() && now >= self.servers.next_upkeep() {
+            self.upkeep(now);
+        }
         let Query { client, code, input, tenant, deadline, min_confidence, claim, .. } = query;
         let (expires, fingerprint) = (self.config.expiry(deadline, now), code.fingerprint(&input));
         let version = self.versions.get_or_add(&code);

@@ -78,7 +78,10 @@ impl<C: Code, T> Tasks<C, T> {
             start_by: schedule.last_start,
         };
         let has_other = self.counted_on(id) > 0;
-        if !self.may_shrink(task, version, has_other) {
+        // A deadline that is too short for the model is no want of room. The plan sees to that.
+        let is_only_hurried =
+            schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
+        if is_only_hurried || !self.may_shrink(task, version, has_other) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
@@ -102,9 +105,8 @@ impl<C: Code, T> Tasks<C, T> {
     fn may_shrink(&self, task: &Task<C, T>, version: &Version<C>, has_other: bool) -> bool {
         // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
-            && (version.rebuilt.has_room(version.budget.is_saturated())
-                || task.setback == Setback::CrowdedOut)
-            && !task.schedule.slack.is_zero();
+            && (version.rebuilt.has_room(version.budget.stays_saturated())
+                || task.setback == Setback::CrowdedOut);
         let may_be_alone = task.tenant.is_some() && task.group().is_none();
         may_be_alone
             && self.rules.chooses_sizes()

@@ -12,7 +12,7 @@ use super::config::Config;
 use super::groups::{Agreement, Group, Stance};
 use super::plan::{Budget, Latency, Plan, Planner, Policy, Rebuilt, Rules, Schedule, Tools, Use};
 use super::servers::Usage;
-use super::status::VersionStatus;
+use super::status::{LeastTimes, VersionStatus};
 use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
 
 /// One query in this many begins a group of the next size in turn, needed or not. Otherwise a size
@@ -106,6 +106,13 @@ impl<C: Code> Version<C> {
         let (tools, left) = (self.tools()?, left.as_secs_f32());
         let smaller = tools.backups().filter(|tool| self.smaller().any(|role| role == tool.role));
         Some(smaller.min_by(|a, b| a.failure(left).total_cmp(&b.failure(left)))?.role)
+    }
+
+    pub fn least_times(&self, policy: Policy) -> Option<LeastTimes> {
+        let sizes = self.smaller().filter(|_| self.rules(policy).chooses_sizes());
+        let share = sizes.map(|role| self.latency.cost(role)).fold(1.0, f32::min);
+        let exact = self.latency.best_median()?;
+        Some(LeastTimes { exact, any: exact.mul_f32(share) })
     }
 
     fn smaller(&self) -> impl Iterator<Item = Role> {

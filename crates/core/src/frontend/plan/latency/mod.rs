@@ -106,6 +106,7 @@ pub struct Latency {
     response: Gauge,
     network: Window,
     timing: Option<Timing>,
+    best_median: Option<Duration>,
     sizes: Vec<Size>,
 }
 
@@ -140,6 +141,7 @@ impl Latency {
             response: Gauge::default(),
             network: Window::default(),
             timing: None,
+            best_median: None,
             sizes: sizes
                 .iter()
                 .map(|size| Size { expected: size.time, service: Gauge::default() })
@@ -159,7 +161,9 @@ impl Latency {
         self.response.record(sample.total.as_secs_f32());
         if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
             let grace = LEAST_GRACE + Duration::from_secs_f32(2.0 * self.network.quantile(0.9));
-            self.timing = Some(Self::fit(&self.service, self.service.median, grace));
+            let timing = Self::fit(&self.service, self.service.median, grace);
+            self.best_median = self.best_median.into_iter().chain([timing.median]).min();
+            self.timing = Some(timing);
         }
     }
 
@@ -177,6 +181,10 @@ impl Latency {
             turn: median,
             grace,
         }
+    }
+
+    pub fn best_median(&self) -> Option<Duration> {
+        self.best_median
     }
 
     /// Whether enough has been seen to tell one plan's odds from another's.
