@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tailcut_core::Code;
 use tailcut_core::frontend::{LinkId, Policy};
 use tailcut_core::protocol::{Load, Opening, Update};
 
@@ -48,17 +49,18 @@ fn an_album_shares_one_batch_only_where_a_larger_batch_is_no_slower() {
 
 #[test]
 fn a_server_that_is_not_heard_from_may_have_come_free_or_been_taken() {
-    // The first server is not heard from for a turn. The second will be free so soon.
-    for (others, wait_ms, chosen) in [(LANES, 5, 0), (LANES - 1, 0, 1)] {
+    // The first of two servers of one lane is not heard from for a turn. The second is free so soon.
+    for (wait_ms, chosen) in [(15, 0), (3, 1)] {
         let (mut h, links) = warm(2);
-        let report = |h: &mut Harness, link, others, wait: Duration| {
-            let opening = Some(Opening { wait, room: 1, is_batch: false });
-            h.load = Load { others, opening, ..Load::default() };
+        let bundles = vec![h.versions[0].digest()];
+        for (link, wait_ms) in [(links[0], 0), (links[1], wait_ms)] {
+            let opening =
+                Opening { wait: Duration::from_millis(wait_ms), room: 1, is_batch: false };
+            h.load = Load { others: 1, opening: Some(opening), ..Load::default() };
+            h.pause(20);
+            h.tell(link, Update::Serving { lanes: 1, bundles: bundles.clone() });
             (0..50).for_each(|_| h.tell(link, Update::Heartbeat));
-        };
-        report(&mut h, links[0], if others == LANES { 2 * LANES } else { others }, Duration::ZERO);
-        h.pause(20);
-        report(&mut h, links[1], others, Duration::from_millis(wait_ms));
+        }
         h.query(1);
         assert_eq!(h.jobs(1)[0].link, links[chosen]);
     }

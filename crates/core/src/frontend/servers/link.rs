@@ -368,7 +368,7 @@ impl Link {
     }
 
     /// What to hold against it, besides the wait that we know of.
-    pub fn toll(&self, turn: Duration, now: Time) -> Duration {
+    pub fn toll(&self, fullness: f32, turn: Duration, now: Time) -> Duration {
         let lanes = f32::from(self.lanes);
         if self.runs_batches() {
             // One more job makes the next batch larger, and so slower.
@@ -376,7 +376,7 @@ impl Link {
             let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
-        } else if self.flights.is_empty() && self.load.others >= self.lanes - 1 {
+        } else if self.flights.is_empty() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.
             (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)
         } else {

@@ -73,7 +73,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
         let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
-        let toll = if blind { Duration::ZERO } else { link.toll(turn, now) };
+        let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let cost = Cost {
             suspect: link.is_suspect(),
