@@ -1,5 +1,7 @@
 # A smaller job in its place
 
+*[143](143-servers-that-are-not-heard-from.md) replaces the bucket and the margin of a fifth.*
+
 **Problem.** At 85-90% busy, tailcut missed about what plain re-sending does. Parity took only idle lanes, and there were none. Counting misses
 by cause showed it: with strikes in and nothing else changed, 328 of `busy`'s 404 simulated misses were for want of room.
 

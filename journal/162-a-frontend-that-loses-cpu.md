@@ -1,5 +1,7 @@
 # A frontend that loses CPU
 
+*[144](144-a-frontend-prices-its-own-cpu.md) mends what is left open at the end.*
+
 **Problem.** On real machines, 14 frontends whose host lost a quarter of its CPU missed 79% for 45 s.
 
 Workloads can now `starve` a frontend or a server, by a cgroup's quota or by a thread that shares its core. The simulator charges no CPU, and says that it leaves the fault out.

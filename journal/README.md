@@ -22,8 +22,10 @@ The rows and scripts beside an entry have its number.
 - [76](076-where-the-plan-was-wrong.md) Where the plan was wrong *(partly replaced by 142)*
 - [77](077-small-batches-and-familiar-servers.md) Small batches, and familiar servers *(partly replaced by 142)*
 - [78](078-two-limits-that-stay-missed.md) Two limits that stay missed
-- [141](141-a-smaller-job-in-its-place.md) A smaller job in its place: servers that are 90% busy
+- [141](141-a-smaller-job-in-its-place.md) A smaller job in its place: servers that are 90% busy *(partly replaced by 143)*
 - [142](142-a-smaller-core.md) A smaller core: each rule judged, and two figures that are missed
+- [143](143-servers-that-are-not-heard-from.md) One-core servers: the one that is not heard from, and a burst's smaller jobs
+- [144](144-a-frontend-prices-its-own-cpu.md) A frontend prices its own CPU
 - [57](057-a-client-that-moves-on.md) A client that moves on from a frozen frontend *(replaced by 100)*
 - [100](100-receipts.md) Receipts: another frontend collects the output
 - [101](101-when-to-leave-a-frontend.md) When to leave a frontend
@@ -72,7 +74,7 @@ The rows and scripts beside an entry have its number.
 - [130](130-a-hot-frontend.md) A hot frontend: refuse in time, and take a second core *(partly replaced by 161 and 162)*
 - [160](160-one-door.md) One door for frontends and proxies
 - [161](161-overload.md) Overload: leave requests unread, and serve the newest
-- [162](162-a-frontend-that-loses-cpu.md) A frontend that loses CPU
+- [162](162-a-frontend-that-loses-cpu.md) A frontend that loses CPU *(partly replaced by 144)*
 - [131](131-where-the-extra-cpu-went.md) Where the CPU went since release 0.1
 - [132](132-starting-a-fleet.md) What starting a fleet costs etcd
 - [133](133-what-a-query-cost-in-release-0.1.md) What a query and a photo cost in release 0.1
