@@ -52,7 +52,7 @@ use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::http::closing;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::{Door, Io, Listener, Origin, Port, Protocol, Service};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use self::receipt::ProxyCall;
 use self::workers::Workers;
@@ -70,6 +70,8 @@ struct Edge {
     draining: AtomicBool,
     /// For those who watch gRPC's health service.
     readiness: watch::Sender<bool>,
+    /// Somebody has begun to. Until then an idle frontend has no reason to wake.
+    watched: Notify,
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
@@ -200,6 +202,7 @@ pub async fn serve(
         gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
+        watched: Notify::new(),
         overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
         memory,

@@ -74,6 +74,7 @@ fn health(is_about_us: bool, is_ready: bool) -> HealthCheckResponse {
 async fn watch(edge: &Edge, is_about_us: bool) -> Response {
     edge.note_readiness().await;
     let changes = edge.readiness.subscribe();
+    edge.watched.notify_one();
     respond(stream::unfold((changes, None), move |(mut changes, said)| async move {
         loop {
             let now = health(is_about_us, *changes.borrow_and_update());
@@ -89,8 +90,9 @@ impl Edge {
     /// One look serves all who watch, or a stranger's idle streams could keep the dispatcher busy.
     pub(in crate::edge) async fn tell_watchers(&self) {
         loop {
-            tokio::time::sleep(WATCH_EVERY).await;
-            if self.readiness.receiver_count() > 0 {
+            self.watched.notified().await;
+            while self.readiness.receiver_count() > 0 {
+                tokio::time::sleep(WATCH_EVERY).await;
                 self.note_readiness().await;
             }
         }
