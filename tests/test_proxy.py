@@ -15,12 +15,23 @@ from contextlib import ExitStack
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
+import grpc
 import numpy as np
 import pytest
 from PIL import Image
+from tritonclient.grpc.service_pb2 import ModelInferRequest
 from tritonclient.utils import InferenceServerException
 
-from clients import TRANSPORTS, Triton, connect, json_request, post_head, read_response
+from clients import (
+    INFER,
+    TRANSPORTS,
+    Triton,
+    connect,
+    json_request,
+    post_head,
+    read_response,
+    request,
+)
 from fleets import (
     DEMO_BUNDLE,
     PATIENCE_S,
@@ -181,6 +192,28 @@ def test_a_models_own_deadline_holds_with_no_word_from_a_frontend(start_fleet, t
             client.infer(images[:1])
         assert raised.value.message().startswith("deadline: no frontend answered")
         assert time.monotonic() - started < 30
+
+
+def test_a_requests_timeout_is_found_wherever_it_stands(start_fleet, images):
+    """One that the proxy overlooked, or read only a part of, would end before the model has run."""
+    fleet = start_fleet(policy="plain", deadline_ms=10, median_ms=100)
+    patient = {"timeout": 20_000_000}
+    usual, wordy = (
+        json_request(images[:1], patient),
+        {"a": "x" * 5000} | patient | {"z": "x" * 5000},
+    )
+    bodies = [json.dumps(usual).rjust(length) for length in range(4096, 4108)]
+    bodies += [usual | {"id": "timeout"}, json_request(images[:1], wordy)]
+    with running_proxy([fleet.http]) as proxy, grpc.insecure_channel(proxy.grpc) as channel:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready"), "the frontend")
+        assert {request(proxy, INFER, body)[0] for body in bodies} == {200}
+
+        tensor = {"name": "image", "datatype": "UINT8", "shape": images[:2].shape}
+        first = ModelInferRequest(inputs=[tensor], raw_input_contents=[images[:2].tobytes()])
+        last = ModelInferRequest(model_name="fashion")
+        last.parameters["timeout"].int64_param = patient["timeout"]
+        infer = channel.unary_unary("/inference.GRPCInferenceService/ModelInfer")
+        assert b"exact" in infer(first.SerializeToString() + last.SerializeToString())
 
 
 def test_a_request_that_waited_out_its_time_in_the_socket_is_refused(proxy, images):

@@ -16,9 +16,6 @@ pub type Response = hyper::Response<Full<Bytes>>;
 /// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
 pub static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
 
-/// The tensor is the only large part of an honest request, so all else is this close to an end.
-const PEEK_BYTES: usize = 4 << 10;
-
 pub fn json_response(status: StatusCode, body: Vec<u8>) -> Response {
     let mut response = Response::new(body.into());
     *response.status_mut() = status;
@@ -51,10 +48,13 @@ pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
     }
     let length = head.headers.get(&JSON_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     let json = length.and_then(|length| body.get(..length)).unwrap_or(body);
-    let reach = json.len().min(PEEK_BYTES);
-    [&json[..reach], &json[json.len() - reach..]].into_iter().find_map(|end| {
-        let end = String::from_utf8_lossy(end);
-        let value = end.rsplit_once("\"timeout\"")?.1.trim_start().strip_prefix(':')?;
-        timeout_of(value.split([',', '}']).next()?.trim().trim_matches('"'))
-    })
+    let key = br#""timeout""#;
+    let value = |at: usize| {
+        let rest = &json[at + key.len()..];
+        let rest = String::from_utf8_lossy(&rest[..rest.len().min(64)]);
+        let value = rest.trim_start().strip_prefix(':')?.split([',', '}']).next()?;
+        timeout_of(value.trim().trim_matches('"'))
+    };
+    // A tensor may have a parameter of that name too, and the longest cuts no request short.
+    memchr::memmem::find_iter(json, key).take(8).filter_map(value).max()
 }

@@ -16,6 +16,7 @@ use hyper::HeaderMap;
 use hyper::body::{Body, Frame};
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use prost::Message;
+use prost::encoding::{WireType, decode_key};
 use tonic::metadata::MetadataValue;
 
 use self::proto::ModelInferRequest;
@@ -31,7 +32,9 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError> + Send> + Send + 'static> Reque
 
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
-/// Encoders put the parameters before the tensors, and so within this much of the start.
+/// Far more parameters and tensors than any honest request has.
+pub const MAX_PARTS: usize = 256;
+/// A name, an id or a `timeout` is never longer.
 const PEEK_BYTES: usize = 1 << 10;
 
 pub fn describe(error: &Error) -> Response {
@@ -78,7 +81,7 @@ pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding)
     Ok((body, encoding))
 }
 
-/// What the start of an inference request says, for one that is not to be parsed here.
+/// What an inference request says, for one that is not to be parsed here.
 #[derive(Default)]
 pub struct Peeked {
     pub model: String,
@@ -87,11 +90,20 @@ pub struct Peeked {
 }
 
 pub fn peek(message: &Bytes) -> Peeked {
-    let mut start = ModelInferRequest::default();
-    // This fails at the cut, and keeps the fields before it.
-    _ = start.merge(message.slice(..message.len().min(PEEK_BYTES)));
-    let timeout = start.parameters.get("timeout").and_then(|it| timeout_of(&it.text()));
-    Peeked { model: start.model_name, id: start.id, timeout }
+    let (mut request, mut rest) = (ModelInferRequest::default(), &message[..]);
+    // Its fields may come in any order. Each has a length, and the tensors have tags from 5.
+    for _ in 0..MAX_PARTS {
+        let mut within = rest;
+        let Ok((tag, WireType::LengthDelimited)) = decode_key(&mut within) else { break };
+        let Ok(length) = prost::decode_length_delimiter(&mut within) else { break };
+        let end = length.saturating_add(rest.len() - within.len());
+        let Some(field) = rest.split_off(..end) else { break };
+        if tag < 5 && length <= PEEK_BYTES {
+            _ = request.merge(field);
+        }
+    }
+    let timeout = request.parameters.get("timeout").and_then(|it| timeout_of(&it.text()));
+    Peeked { model: request.model_name, id: request.id, timeout }
 }
 
 /// The call's deadline. A very long one is cut short and not refused, since libraries set them

@@ -4,9 +4,7 @@
 use prost::encoding::{self, DecodeContext, WireType};
 
 use tailcut_transport::error::Error;
-
-/// Far more parameters and tensors than any honest request has.
-const MAX_PARTS: usize = 256;
+use tailcut_transport::grpc::MAX_PARTS;
 
 // The fields that hold further parts.
 const INPUTS: u32 = 5;
