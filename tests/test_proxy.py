@@ -82,6 +82,13 @@ def test_its_own_paths_take_only_get(proxy):
         urlopen(f"http://{proxy.http}/v2/health/live", data=b"")
 
 
+def test_it_removes_nothing_but_a_socket_to_listen_there(tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    command = [TAILCUT, "proxy", "--frontends=localhost:1", f"--http=unix:{pipe}"]
+    ran = subprocess.run([*command, "--until-stdin-ends"], input=b"", capture_output=True)
+    assert pipe.is_fifo() and b"cannot listen" in ran.stderr
+
+
 def test_an_odd_target_costs_only_its_own_request(proxy):
     with connect(proxy.http) as connection:
         connection.sendall(b"GET http://host?a HTTP/1.1\r\n\r\n")

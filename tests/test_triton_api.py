@@ -5,6 +5,7 @@ import io
 import os
 import queue
 import signal
+import threading
 import time
 from contextlib import contextmanager
 
@@ -26,6 +27,7 @@ from clients import INFER, TRANSPORTS, Triton, request
 from fleets import PATIENCE_S, ROOT, frozen, wait_until
 from monitoring import metric
 from proxies import addresses, running_proxy
+from test_overload import memory_kb
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 SERVICE = "inference.GRPCInferenceService"
@@ -226,6 +228,23 @@ def test_a_stream_that_stalls_or_sends_too_much_is_ended(start_fleet):
         wait_until(lambda: errors(fleet, "stalled"), "it to give up on us")
         with pytest.raises(grpc.RpcError, match="left unread"):
             list(unread)
+
+
+def test_an_idle_stream_keeps_nothing_of_its_last_message(start_fleet):
+    fleet, message = start_fleet(policy="plain"), bytes(15 << 20)
+    before, done = memory_kb(pid := fleet.pids("frontends")[0]), threading.Event()
+
+    def then_idle():
+        yield message
+        done.wait(PATIENCE_S)
+
+    with grpc.insecure_channel(fleet.grpc) as channel:
+        call, idle = channel.stream_stream(f"/{SERVICE}/ModelStreamInfer"), []
+        for _ in range(30):
+            idle.append(call(then_idle()))
+            assert b"bad_input" in next(idle[-1])
+        done.set()
+    assert memory_kb(pid) - before < 200_000
 
 
 def errors(fleet, reason: str) -> float:

@@ -8,8 +8,8 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::{self, UnixListener, UnixStream};
-use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
@@ -62,7 +62,8 @@ impl Listener {
         } else {
             // One that was killed leaves its socket behind.
             let refused = |error: io::Error| error.kind() == ErrorKind::ConnectionRefused;
-            if UnixStream::connect(path).is_err_and(refused) && !Path::new(path).is_file() {
+            let is_socket = std::fs::metadata(path).is_ok_and(|it| it.file_type().is_socket());
+            if is_socket && UnixStream::connect(path).is_err_and(refused) {
                 std::fs::remove_file(path)?;
             }
             UnixListener::bind(path)?

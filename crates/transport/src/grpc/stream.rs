@@ -141,15 +141,23 @@ impl<B: RequestBody> Reader<B> {
         Ok(Some(((message, origin), self)))
     }
 
+    fn next_length(&self) -> usize {
+        PREFIX_BYTES + self.buffer.get(1..PREFIX_BYTES).map_or(0, |mut it| it.get_u32()) as usize
+    }
+
     async fn message(&mut self) -> Result<Bytes, Error> {
         let limit = self.limits.max_body_bytes();
         loop {
-            let length = self.buffer.get(1..PREFIX_BYTES).map_or(0, |mut it| it.get_u32());
-            let length = PREFIX_BYTES + length as usize;
+            let length = self.next_length();
             if length > limit {
                 return Err(too_large("a message is", limit));
             } else if length <= self.buffer.len() {
-                let message = self.buffer.split_to(length).freeze();
+                // A slice keeps all of its buffer alive, and only the slice would be counted.
+                let (message, is_large) = (self.buffer.split_to(length), length > SMALL_BYTES);
+                let message = if is_large { message.freeze() } else { message.to_vec().into() };
+                if is_large || self.buffer.len() < self.next_length() {
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
                 self.lease = self.memory.lease();
                 self.lease.grow_to(self.buffer.len())?;
                 return self.memory.hold(message);
