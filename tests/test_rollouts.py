@@ -51,6 +51,13 @@ def test_a_rollback_ends_though_half_of_the_servers_have_just_died(nodes):
     assert "rolled back 2 -> 1" in nodes.run("rollout", "rollback").stdout
 
 
+def test_deploy_says_when_no_node_uses_the_store(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    assert "no node" not in nodes.run("deploy", SECOND).stderr
+    assert "no node uses" in nodes.run("deploy", SECOND, f"--store={nodes.folder}/typo").stderr
+
+
 def test_a_rollback_that_cannot_load_says_so_and_can_be_ordered_again(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     [stored] = nodes.folder.glob("store/bundles/*/model.onnx")
