@@ -58,6 +58,17 @@ def test_deploy_says_when_no_node_uses_the_store(nodes):
     assert "no node uses" in nodes.run("deploy", SECOND, f"--store={nodes.folder}/typo").stderr
 
 
+@pytest.mark.parametrize("litter", ["cp fashion fashion.bak", "mkdir old"])
+def test_what_is_left_beside_a_models_record_changes_nothing(nodes, images, litter):
+    nodes.run("deploy", DEMO_BUNDLE)
+    subprocess.check_call(litter.split(), cwd=nodes.folder / "store/models")
+    nodes.run("deploy", SECOND)
+    nodes.server().ready()
+    with Triton(nodes.frontend(), "http") as client:
+        nodes.run("rollout", "start", "2", "--hold-s=0", "--model=fashion")
+        assert client.infer(images[:1]).version == "2"
+
+
 def test_a_rollback_that_cannot_load_says_so_and_can_be_ordered_again(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     [stored] = nodes.folder.glob("store/bundles/*/model.onnx")

@@ -158,12 +158,16 @@ impl Model {
     pub(crate) fn parse(key: &str, json: &str) -> Result<Self> {
         let whole = |model: &Self| {
             let has = |name| model.versions.contains_key(name);
-            has(&model.current) && model.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
+            // A copy under another key, such as a backup beside its file, must not pass for the model.
+            model.name == key
+                && has(&model.current)
+                && model.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
         };
         serde_json::from_str(json).ok().filter(whole).with_context(|| {
             format!(
                 "the store's record of model `{key}` is not one that this tailcut can read\n\
-                 hint: use the same release as the rest of the fleet, or restore the store"
+                 hint: use the same release as the rest of the fleet, or restore the store; if it \
+                 is a stray copy, remove it"
             )
         })
     }

@@ -92,10 +92,10 @@ impl Folder {
         let (mut entries, mut expiries) = (Entries::new(), Vec::new());
         for file in fs::read_dir(&dir).with_context(|| format!("reading `{}`", dir.display()))? {
             let key = file?.file_name().to_string_lossy().into_owned();
-            if key.starts_with('.') {
+            let path = dir.join(&key);
+            if key.starts_with('.') || path.is_dir() {
                 continue;
             }
-            let path = dir.join(&key);
             let Some(record) = Record::read(&path)? else {
                 continue;
             };
