@@ -1,15 +1,19 @@
 """One frontend on one core, offered far more than it can do, and then little again.
 
-Results are in journal/161. Each rate is a run of `tailcut bench`, so every answer is checked. Its
-clients open a connection whenever none is free. Needs `make build` and six cores:
+Results are in cost.md. Each rate is a run of `tailcut bench`, so every answer is checked. Its
+clients open a connection whenever none is free, and their times include their own lag, which in a
+flood is long. So a probe asks as well, and is timed by the kernel.
 
-    .venv/bin/python benchmarks/overload.py [--proxy] RATE... [--FLAG=FOR_BENCH...]
+Needs `make test` to have run, and seven cores:
+
+    PYTHONPATH=harness .venv/bin/python benchmarks/overload.py [--proxy] RATE... [--FLAG=FOR_BENCH]
 """
 
 import argparse
 import json
 import os
 import random
+import re
 import subprocess
 import tempfile
 import time
@@ -17,8 +21,11 @@ from pathlib import Path
 
 from cost import TAILCUT, nodes
 from gauges import pin
+from photos import play
 
 FLOOD_S, AFTER_S = 5, 3
+PROBES_PER_S = 300
+CORES = sorted(os.sched_getaffinity(0))
 WORKLOAD = """
     seed = {seed}
     warmup_s = 3
@@ -28,6 +35,16 @@ WORKLOAD = """
     service = {{ lanes = {lanes}, median_ms = {median_ms}, sigma = 0.1 }}
     traffic = {{ qps = {qps} }}
 """
+
+
+def probe(door: int, seconds: int) -> list[float]:
+    """The ms that each answer took, from its request's last byte until the kernel had it."""
+    settings = b"".join(Path(f"/proc/{door}/{it}").read_bytes() for it in ("cmdline", "environ"))
+    address = re.search(rb"(?:--http|TAILCUT_HTTP)=([\d.:]+)", settings)[1].decode()
+    tensor = {"name": "image", "datatype": "UINT8", "shape": [1, 1, 28, 28], "data": [0] * 784}
+    body = json.dumps({"inputs": [tensor], "parameters": {"exact_only": True}}).encode()
+    asked = play(address, b"/v2/models/fashion/infer", [body], PROBES_PER_S, seconds)
+    return [1000 * (it.arrived - it.uploaded) for it in asked if b" 200 " in it.response[:13]]
 
 
 def run(rate: int, arguments, flags: list[str], folder: Path) -> dict:
@@ -43,14 +60,18 @@ def run(rate: int, arguments, flags: list[str], folder: Path) -> dict:
             assert bench.poll() is None, bench.stderr.read()
             time.sleep(0.1)
         time.sleep(1.5)
-        cores = sorted(os.sched_getaffinity(0))
+        cores = list(CORES)
         for pid in [*nodes(bench.pid, "frontend"), *nodes(bench.pid, "proxy"), bench.pid]:
             pin(pid, [cores.pop()])
+        pin("self", [cores.pop()])
         for pid in nodes(bench.pid, "server"):
             pin(pid, cores)
+        [door] = nodes(bench.pid, "proxy" if arguments.proxy else "frontend")
+        probes = probe(door, FLOOD_S + 1)
+        time.sleep(AFTER_S)
         # The checker should have all cores again.
-        time.sleep(FLOOD_S + AFTER_S + 2)
-        pin(bench.pid, os.sched_getaffinity(0))
+        for pid in ("self", bench.pid):
+            pin(pid, CORES)
         output, errors = bench.communicate()
     assert output, errors
     report = json.loads(output)
@@ -62,6 +83,8 @@ def run(rate: int, arguments, flags: list[str], folder: Path) -> dict:
         "refused_in_time": sum(it["refused"] for it in flood) // FLOOD_S,
         "missed_after": [it["refused"] + it["late"] + it["broken"] for it in after],
         "late_answers": [it["late_answers"] for it in report["seconds"]],
+        "probes_answered": len(probes),
+        "probes_late_by_ms": [round(ms - 60, 1) for ms in probes if ms > 60],
         "mb": [round(report[f"{role}_rss_mb"]) for role in ("frontend", "proxy")],
         "violations": report["violations"],
         "generator_lag_ms": round(report["generator_lag_p999_ms"], 1),

@@ -228,7 +228,7 @@ def test_stalled_clients_are_told_so_and_idle_ones_are_kept(start_fleet, images,
 
 def test_a_refusal_does_not_wait_for_a_photo_to_be_decoded(fleet):
     # It is small to upload, and takes a tenth of a second or more to decode.
-    Image.new("RGB", (8000, 8000)).save(photo := io.BytesIO(), "PNG")
+    Image.new("L", (7500, 7500)).save(photo := io.BytesIO(), "PNG")
     status, body = request(fleet, "/classify?timeout=10000", photo.getvalue())
     assert (status, body["reason"]) == (504, "deadline")
     assert "being decoded" in body["error"]

@@ -15,8 +15,9 @@ import yaml
 
 from clients import INFER, Triton, good_traffic, json_request, request
 from debian import prometheus_program
-from fleets import ROOT, TAILCUT, wait_until
+from fleets import ROOT, SECOND, TAILCUT, copy_of, wait_until
 from monitoring import get, metric, metrics_addresses, watching
+from operators import Operator
 from test_stalls import SLOW_MODEL, while_freezing
 
 MONITORING = ROOT / "deploy/monitoring"
@@ -75,8 +76,8 @@ def test_the_counts_are_what_clients_were_told(start_fleet, images):
     ask()
     for pid, exact_only in zip(fleet.pids("servers"), [False, False, True], strict=False):
         while_freezing([pid], lambda exact_only=exact_only: ask(exact_only=exact_only))
-    assert request(fleet, INFER, json_request(images[:3], {"timeout": 1}))[0] == 504
-    told["refused"] += 3
+    assert request(fleet, INFER, json_request(images[:2], {"timeout": 1}))[0] == 504
+    told["refused"] += 2
     assert request(fleet, INFER, "{")[0] == 400
 
     for kind in ["exact", "reconstructed", "refused"]:
@@ -141,3 +142,17 @@ def test_metrics_stay_on_loopback_unless_asked(node, tmp_path):
     done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1
     assert "--public-metrics" in json.loads(done.stderr.splitlines()[-1])["message"]
+
+
+def test_a_version_that_was_rolled_back_stays_in_the_counts(start_fleet, images, tmp_path):
+    fleet = start_fleet()
+    operator = Operator(fleet)
+    third = copy_of(SECOND, tmp_path / "third", version="3")
+    for bundle, version in [(SECOND, "2"), (third, "3")]:
+        operator.ok("deploy", bundle)
+        operator.ok("rollout", "start", version, "--manual", "--canary=0")
+        path = f"/v2/models/fashion/versions/{version}/infer"
+        assert request(fleet, path, json_request(images[:2], {"exact_only": True}))[0] == 200
+        operator.ok("rollout", "rollback")
+        wait_until(lambda it=path: request(fleet, it, "{")[0] == 404, "it to go")
+    assert metric(fleet.http, "tailcut_queries_total", kind="exact", version="2") == 2

@@ -4,6 +4,7 @@ import io
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from PIL import Image
@@ -70,3 +71,29 @@ def test_the_model_keeps_its_share_of_the_deadline(start_fleet):
     assert "`timeout=" in request(fleet, "/classify?timeout=560000", photo)[1]["error"]
     # A deadline that no photo could meet is not blamed on this one.
     assert "decoded" not in request(fleet, "/classify?timeout=400000", PHOTO)[1]["error"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "mode", "options"),
+    [
+        ("PNG", "RGB", {}),
+        ("PNG", "L", {"transparency": 0}),
+        ("WEBP", "RGB", {"method": 0}),
+        ("WEBP", "RGBA", {"lossless": True, "method": 0}),
+        ("JPEG", "RGB", {"progressive": True}),
+    ],
+)
+def test_no_photo_takes_more_memory_than_the_limit_says(start_fleet, kind, mode, options):
+    def ask(side: int, times: int) -> list:
+        Image.new(mode, (side, side)).save(file := io.BytesIO(), kind, **options)
+        with ThreadPoolExecutor(times) as pool:
+            path, photos = "/classify?timeout=60000000", [file.getvalue()] * times
+            return list(pool.map(lambda photo: request(fleet, path, photo), photos))
+
+    fleet = start_fleet()
+    [(status, body)] = ask(6000, 1)
+    assert status == 413 and "raise `--max-buffered-mb` to " in body["error"]
+    assert {status for status, _ in ask(2800, 6)} == {200}
+    [frontend] = fleet.pids("frontends")
+    peak_kb = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{frontend}/status").read_text())[1]
+    assert int(peak_kb) < 150_000

@@ -23,13 +23,17 @@ pub struct Header {
     pub encoding: Encoding,
     pub width: u32,
     pub height: u32,
+    /// The most bytes in a decoded pixel.
+    pub depth: u8,
+    /// What the decoder holds besides, in bytes for each pixel of the file.
+    pub scratch: f32,
 }
 
 impl Header {
     pub fn read(file: &[u8]) -> Result<Self, PhotoError> {
         let has = |at: usize, magic: &[u8]| file.get(at..).is_some_and(|it| it.starts_with(magic));
         let header = if has(0, b"\xFF\xD8\xFF") {
-            jpeg_segments(file).take(MOST_PARTS).find_map(Self::of_jpeg)
+            jpeg_segments(file).take(MOST_PARTS).find_map(|it| Self::of_jpeg(it, file))
         } else if has(0, b"\x89PNG\r\n\x1A\n") {
             if has(12, b"IHDR") && has(24, &[16, 0]) {
                 // Pillow makes all but the darkest 256 of their 65,536 greys white.
@@ -37,12 +41,13 @@ impl Header {
                     "programs disagree on the pixels of a 16-bit grey PNG; send it with 8 bits",
                 ));
             }
-            png_chunks(file).next().and_then(Self::of_png)
+            Self::of_png(file)
         } else if has(0, b"RIFF") && has(8, b"WEBP") {
-            if has(12, b"VP8X") && file.get(20).is_some_and(|flags| flags & 2 != 0) {
+            let flags = file.get(20).filter(|_| has(12, b"VP8X")).unwrap_or(&0);
+            if flags & 2 != 0 {
                 return Err(Unsupported("this WebP file is an animation; send one of its frames"));
             }
-            webp_chunks(file).take(MOST_PARTS).find_map(Self::of_webp)
+            webp_chunks(file).take(MOST_PARTS).find_map(|it| Self::of_webp(it, flags & 16 != 0))
         } else if has(4, b"ftyp") {
             return Err(Unsupported(
                 "this is a HEIC or AVIF photo, or a video; send a JPEG, PNG or WebP file. An \
@@ -58,23 +63,43 @@ impl Header {
         u64::from(self.width) * u64::from(self.height)
     }
 
-    fn of_jpeg((marker, segment): (u8, &[u8])) -> Option<Self> {
+    fn of_jpeg((marker, segment): (u8, &[u8]), file: &[u8]) -> Option<Self> {
         let encoding = match marker {
             0xC0 | 0xC1 => Encoding::Jpeg,
             0xC2 => Encoding::ProgressiveJpeg,
             _ => return None,
         };
         let side = |at| bytes_at(segment, at).map(|side| u16::from_be_bytes(side).into());
-        Some(Self { encoding, width: side(3)?, height: side(1)? })
+        // Unless the first scan has everything, two bytes are kept for each sample until the last.
+        let components = *segment.get(5)?;
+        let scan = jpeg_segments(file).take(MOST_PARTS).find(|it| it.0 == START_OF_SCAN);
+        let is_whole = marker != 0xC2 && scan.and_then(|it| it.1.get(4)) == Some(&components);
+        let samples = segment.iter().skip(7).step_by(3).map(|it| f32::from((it >> 4) * (it & 15)));
+        let samples = samples.clone().sum::<f32>() / samples.fold(1.0, f32::max);
+        let scratch = if is_whole { 0.0 } else { 2.0 * samples };
+        let depth = if components == 1 { 1 } else { 3 };
+        Some(Self { encoding, width: side(3)?, height: side(1)?, depth, scratch })
     }
 
-    fn of_png((_, chunk): (&[u8], &[u8])) -> Option<Self> {
+    fn of_png(file: &[u8]) -> Option<Self> {
+        let (_, chunk) = png_chunks(file).next()?;
         let side = |at| bytes_at(chunk, at).map(u32::from_be_bytes);
-        Some(Self { encoding: Encoding::Png, width: side(0)?, height: side(4)? })
+        let names = png_chunks(file).take(MOST_PARTS).map(|(name, _)| name);
+        let is_clear = names.take_while(|name| name != b"IDAT").any(|name| name == b"tRNS");
+        let [bits, colours] = bytes_at(chunk, 8)?;
+        let channels = if colours & 2 == 0 { 1 } else { 3 } + u8::from(colours > 3 || is_clear);
+        let depth = if bits == 16 { 2 * channels } else { channels };
+        Some(Self {
+            encoding: Encoding::Png,
+            width: side(0)?,
+            height: side(4)?,
+            depth,
+            scratch: 0.0,
+        })
     }
 
     /// From the pixels' own chunk, since that is the size that the decoder will make room for.
-    fn of_webp((name, chunk): (&[u8], &[u8])) -> Option<Self> {
+    fn of_webp((name, chunk): (&[u8], &[u8]), has_alpha: bool) -> Option<Self> {
         let side =
             |at, shift: u32| bytes_at(chunk, at).map(|it| u32::from_le_bytes(it) >> shift & 0x3FFF);
         let (encoding, width, height) = match name {
@@ -82,7 +107,12 @@ impl Header {
             b"VP8L" => (Encoding::LosslessWebP, side(1, 0)? + 1, side(1, 14)? + 1),
             _ => return None,
         };
-        Some(Self { encoding, width, height })
+        let (depth, scratch) = match (encoding, has_alpha) {
+            (Encoding::WebP, false) => (3, 1.5),
+            (Encoding::WebP, true) => (4, 3.0),
+            _ => (4, 0.0),
+        };
+        Some(Self { encoding, width, height, depth, scratch })
     }
 }
 

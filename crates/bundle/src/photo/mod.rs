@@ -89,6 +89,23 @@ impl<'a> Photo<'a> {
         Duration::from_nanos(nanos as u64)
     }
 
+    /// About the most memory that [`Photo::decode`] holds at once, in bytes.
+    pub fn decoding_memory(&self) -> usize {
+        let (Header { width, height, depth, scratch, .. }, size) = (self.header, self.spec.size());
+        let [pixels, side, reduction] =
+            [self.header.pixels(), width.max(height).into(), self.reduction().into()]
+                .map(|it| it as usize);
+        // Pixels are copied if they are not the model's kind, and resized one axis at a time.
+        let copy = match usize::from(depth) {
+            same if same == size.channels => 0,
+            ..=3 => size.channels,
+            _ => 4,
+        };
+        let half_resized = side / reduction * size.width.max(size.height) * size.channels;
+        let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy);
+        decoded + half_resized + (pixels as f32 * scratch) as usize
+    }
+
     /// One row for the model.
     pub fn decode(&self) -> Result<Bytes, PhotoError> {
         let orientation = orientation::of(self.file, self.header.encoding)?;
@@ -103,7 +120,7 @@ impl<'a> Photo<'a> {
 
     /// How many times shorter each side comes out of the decoder.
     fn reduction(&self) -> u32 {
-        let Header { encoding, width, height } = self.header;
+        let Header { encoding, width, height, .. } = self.header;
         match (encoding, self.spec.reduce_to) {
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least)) => {
                 // A half is no quicker than the whole, whose transform the decoder vectorises.
@@ -143,11 +160,12 @@ impl<'a> Photo<'a> {
     }
 
     fn decode_as(&self, format: ImageFormat) -> Result<DynamicImage, PhotoError> {
-        let Header { width, height, .. } = self.header;
+        let Header { width, height, depth, .. } = self.header;
         let mut limits = Limits::default();
         // A PNG's colour profile is inflated up to this limit, and then ignored. So allow no more
         // than the pixels and the file can need, or a tiny photo could take as long as a huge one.
-        let needed = 8 * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
+        let needed =
+            u64::from(depth) * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
         limits.max_alloc = Some(needed.min(MAX_DECODED_BYTES));
         (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
         let mut reader = ImageReader::with_format(Cursor::new(self.file), format);

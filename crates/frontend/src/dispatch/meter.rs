@@ -34,6 +34,9 @@ const ERRORS: [&str; 13] = [
     "other",
 ];
 
+/// A version that is no longer served is counted on for longer than `status` or an alert looks back.
+const REMEMBERED: Duration = Duration::from_secs(3600);
+
 /// Only a version's first query allocates, and none takes a lock.
 #[derive(Default)]
 pub struct Meter {
@@ -189,7 +192,7 @@ impl Meter {
         Usage { rows, answered, refused, last_unix_ms: last_unix_ms.load(Relaxed) }
     }
 
-    /// A new one makes us forget those that are no longer served, or every rollout would add series.
+    /// A new one makes us forget those that are long gone, or every rollout would add series.
     fn version(&self, bundle: &Arc<Bundle>) -> Arc<Version> {
         if let Some(known) = self.versions.load().iter().find(|it| it.digest == bundle.digest()) {
             return known.clone();
@@ -202,8 +205,13 @@ impl Meter {
             counts: Counts::default(),
         });
         self.versions.rcu(|known| {
-            let stays =
-                |old: &&Arc<Version>| old.bundle.strong_count() > 0 && old.digest != new.digest;
+            let stays = |old: &&Arc<Version>| {
+                let last =
+                    UNIX_EPOCH + Duration::from_millis(old.counts.last_unix_ms.load(Relaxed));
+                let is_recent = last.elapsed().unwrap_or_default() < REMEMBERED;
+                (is_recent || old.bundle.strong_count() > 0)
+                    && (&old.model, &old.name) != (&new.model, &new.name)
+            };
             Vec::from_iter(known.iter().filter(stays).chain([&new]).cloned())
         });
         new

@@ -72,9 +72,7 @@ impl Edge {
         let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
         caller.shed(deadline)?;
         if due <= Instant::now() {
-            // If nothing has held it up, its deadline is too short for any model.
-            let cause = caller.delay(deadline).map_or(Cause::SlowModel, |delay| delay.cause);
-            return Err(Error::too_late("read").because(cause));
+            return Err(caller.too_late("read", deadline));
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         let rows = self.ask(&request, caller, due).await;
@@ -155,10 +153,10 @@ impl Edge {
     ) -> Result<T, Error> {
         let Some(work) = work else { return job() };
         // It may be a photo, whose deadline is the later one.
-        let mut deadline = caller.uploaded + peek().unwrap_or_else(|| self.settings.deadline());
-        // One that is too late already is still worth a few milliseconds, to count its rows.
-        if work == Work::Tensor && deadline <= Instant::now() + TIMER_SLACK {
-            deadline += self.settings.limits.read_timeout();
+        let deadline = caller.uploaded + peek().unwrap_or_else(|| self.settings.deadline());
+        caller.shed(deadline)?;
+        if deadline <= Instant::now() {
+            return Err(caller.too_late("decoded", deadline));
         }
         Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await
     }

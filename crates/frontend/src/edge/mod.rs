@@ -52,7 +52,7 @@ use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::http::closing;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::{Door, Io, Listener, Origin, Port, Protocol, Service};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::receipt::ProxyCall;
 use self::workers::Workers;
@@ -77,6 +77,8 @@ struct Edge {
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
+    /// A permit for each MiB that large photos may be decoded into.
+    pixels: Arc<Semaphore>,
     workers: Workers,
 }
 
@@ -118,6 +120,12 @@ impl Caller {
             (self.read.elapsed(), Cause::Decoding),
         ];
         Delay::of(parts, deadline - self.arrived)
+    }
+
+    /// For a request whose time ran out before it could be `done`.
+    fn too_late(&self, done: &str, deadline: Instant) -> Error {
+        // If nothing has held it up, its deadline is too short for any model.
+        Error::too_late(done).because(self.delay(deadline).map_or(Cause::SlowModel, |it| it.cause))
     }
 
     /// Refuses a request that was passed over for too long while this frontend was short of CPU.
@@ -206,6 +214,7 @@ pub async fn serve(
         overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
         memory,
+        pixels: Arc::new(Semaphore::new(settings.pixels_mib())),
         workers: Workers::new(settings.decode_threads.into()),
         settings,
         access,

@@ -11,8 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_bundle::{Bundle, PhotoError};
 use tailcut_core::frontend::{Cause, Refusal};
 use tailcut_transport::error::{Error, Reason};
+use tokio::time::timeout_at;
 
-use super::workers::{TIMER_SLACK, Work};
+use super::workers::{TIMER_SLACK, Work, busy};
 use super::{Caller, Edge};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p
@@ -21,6 +22,8 @@ const LARGE: Duration = Duration::from_millis(10);
 const HUGE: Duration = Duration::from_millis(60);
 /// How many times slower than a quick and idle core we allow for, when we advise a `timeout`.
 const CAUTION: u32 = 3;
+/// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
+const OWN_MIB: usize = 4;
 
 impl Edge {
     /// Turns files into rows for the model, and leaves the model time to answer them.
@@ -39,10 +42,12 @@ impl Edge {
             }
             error => error,
         };
-        let time_of = |(index, file): (usize, &Bytes)| {
-            bundle.photo(file).map(|photo| photo.decoding_time()).map_err(|it| in_row(index, it))
+        let cost_of = |(index, file): (usize, &Bytes)| {
+            let photo = bundle.photo(file).map_err(|it| in_row(index, it))?;
+            Ok((photo.decoding_time(), self.room_for(photo.decoding_memory())?))
         };
-        let times: Vec<_> = files.iter().enumerate().map(time_of).collect::<Result<_, _>>()?;
+        let (times, rooms): (Vec<_>, Vec<_>) =
+            files.iter().enumerate().map(cost_of).collect::<Result<_, Error>>()?;
         // Any more at once would only lengthen the queue for this tenant's other requests.
         let at_once = usize::from(self.settings.decode_threads).min(count);
         let shared = times.iter().sum::<Duration>() / at_once as u32;
@@ -63,15 +68,22 @@ impl Edge {
             let usual = self.timeout_of(bundle);
             too_slow(decoding, timeout, (CAUTION * decoding + usual).max(2 * (decoding + model)))
         };
-        let decode = async |(index, (file, takes)): (usize, (Bytes, Duration))| {
+        let decode = async |(index, file): (usize, Bytes)| {
+            let (takes, end_by) = (times[index], deadline - kept);
+            let room = self.pixels.clone().acquire_many_owned(rooms[index]);
+            let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
+            let room = room.map_err(|_| busy())?;
             let work = match takes {
                 _ if takes > HUGE => Work::HugePhoto,
                 _ if takes > LARGE => Work::LargePhoto,
                 _ => Work::Photo,
             };
             let bundle = bundle.clone();
-            let job = move || bundle.input_from_photo(&file).map_err(|it| in_row(index, it));
-            let row = self.workers.run_taking(takes, work, caller.tenant, deadline - kept, job);
+            let job = move || {
+                let _room = room;
+                bundle.input_from_photo(&file).map_err(|it| in_row(index, it))
+            };
+            let row = self.workers.run_taking(takes, work, caller.tenant, end_by, job);
             self.memory_of(caller.tenant).hold(row.await.map_err(|error| match error.reason {
                 Reason::Refused(Refusal::Deadline) => too_slow(),
                 _ => error,
@@ -85,8 +97,22 @@ impl Edge {
             let delay = caller.delay(deadline).filter(|delay| delay.took > decoding);
             return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
         }
-        let files = stream::iter(files.into_iter().zip(times).enumerate());
+        let files = stream::iter(files.into_iter().enumerate());
         files.map(decode).buffered(at_once).try_collect().await
+    }
+
+    /// How much of [`Edge::pixels`] a photo needs that takes this many bytes to decode.
+    fn room_for(&self, bytes: usize) -> Result<u32, Error> {
+        let (mib, most) = (bytes.div_ceil(1 << 20), self.settings.pixels_mib() + OWN_MIB);
+        if mib <= most {
+            return Ok(mib.saturating_sub(OWN_MIB) as u32);
+        }
+        let advice = format!(
+            "the photo would take {mib} MiB to decode, and there is room for {most}; shrink it, \
+             send a JPEG that is not progressive, or raise `--max-buffered-mb` to {}",
+            mib.div_ceil(3) * 4
+        );
+        Err(Error::new(Reason::TooLarge, advice))
     }
 }
 

@@ -36,6 +36,11 @@ impl Settings {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
+    /// Large photos may be decoded into as much memory again as large bodies may fill.
+    pub(super) fn pixels_mib(&self) -> usize {
+        (self.limits.max_buffered_bytes() >> 20) * 3 / 4
+    }
+
     /// However small a tenant's share, it has room for the largest body.
     pub(super) fn buffered_bytes_for(&self, share: f32) -> usize {
         ((self.limits.max_buffered_bytes() as f32 * share) as usize)

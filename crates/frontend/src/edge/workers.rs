@@ -94,19 +94,19 @@ impl Workers {
         let start_by = if place.is_over_limit { now } else { start_by };
         let result = match timeout_at(start_by.into(), &mut result).await {
             Ok(result) => result,
-            Err(_) if place.is_behind_others && place.leave() => {
-                return Err(Error::overloaded(
-                    "this frontend is busy decoding your other requests; retry later, send less \
-                     to decode, or give it more cores and `--decode-threads`",
-                )
-                .because(Cause::Decoding));
-            }
+            Err(_) if place.is_behind_others && place.leave() => return Err(busy()),
             Err(_) => timeout_at(end_by.into(), result).await.map_err(|_| too_late())?,
         };
         result.map_err(|_| {
             Error::bad_input("the body could not be decoded; encode it anew and retry")
         })?
     }
+}
+
+pub fn busy() -> Error {
+    let advice = "this frontend is busy decoding other requests; retry later, send less to decode, \
+                  or give it more cores and `--decode-threads`";
+    Error::overloaded(advice).because(Cause::Decoding)
 }
 
 /// The threads take jobs for themselves. If the runtime's thread handed each one over, a worker

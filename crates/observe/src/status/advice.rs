@@ -32,6 +32,8 @@ impl Traffic {
             )
         } else if !self.lost_servers.is_empty() {
             format!("Restart or replace {}, though the others are coping.", self.lost())
+        } else if !self.slow_servers.is_empty() {
+            format!("Check or replace {}: much slower than the rest.", names(&self.slow_servers))
         } else if self.share(self.per_second.reconstructed) > MOST_REBUILT {
             format!(
                 "Allow a longer deadline, or see why servers are slow: {} of queries got a \
@@ -176,24 +178,23 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_rack_is_named_but_not_a_server_that_stalls_for_a_moment() {
-        let server = |(name, rack, health): (&str, &str, _)| ServerHealth {
-            name: name.into(),
-            rack: rack.into(),
-            health,
+    fn servers_that_are_lost_or_slow_are_named_but_not_one_that_stalls_for_a_moment() {
+        use Health::{Healthy, Out, Silent, Slow};
+        let advice = |healths: [Health; 3]| {
+            let servers = [("s-10", "a"), ("s-9", "a"), ("s-1", "b")].into_iter().zip(healths);
+            let servers = Vec::from_iter(servers.map(|((name, rack), health)| ServerHealth {
+                name: name.into(),
+                rack: rack.into(),
+                health,
+            }));
+            let now = FrontendSnapshot { uptime_s: 60.0, servers, ..Default::default() };
+            let frontends = Minutes::from([("f".into(), Minute { now, ..Minute::default() })]);
+            Traffic::new(&[], &frontends, &[("s-1".into(), Minute::default())].into()).advice(&[])
         };
-        let servers = [
-            ("s-10", "a", Health::Silent),
-            ("s-9", "a", Health::Out),
-            ("s-1", "b", Health::Silent),
-        ];
-        let now = FrontendSnapshot {
-            uptime_s: 60.0,
-            servers: servers.map(server).into(),
-            ..Default::default()
-        };
-        let frontends = Minutes::from([("f".into(), Minute { now, ..Minute::default() })]);
-        let traffic = Traffic::new(&[], &frontends, &[("s-1".into(), Minute::default())].into());
-        assert!(traffic.advice(&[]).starts_with("Restart or replace s-9, s-10 (all of a),"));
+        assert!(
+            advice([Silent, Out, Silent]).starts_with("Restart or replace s-9, s-10 (all of a),")
+        );
+        assert!(advice([Healthy, Slow, Silent]).starts_with("Check or replace s-9:"));
+        assert!(!advice([Slow; 3]).contains("s-9"));
     }
 }

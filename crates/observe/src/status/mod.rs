@@ -29,6 +29,8 @@ pub struct Traffic {
     frontends: Load,
     /// Those that most of their frontends have given up on.
     lost_servers: Vec<String>,
+    /// Those that most of their frontends find alive, but late with job after job, while most are not.
+    slow_servers: Vec<String>,
     /// Those with several servers, all of them lost.
     lost_racks: Vec<String>,
     /// Those whose metrics port did not answer, and whose queries are therefore left out.
@@ -62,6 +64,7 @@ impl Traffic {
         servers: &Minutes<ServerSnapshot>,
     ) -> Self {
         let (mut per_second, mut span_s, mut votes) = (Rates::default(), 0.0, BTreeMap::new());
+        let mut slow = BTreeMap::new();
         for Minute { now, before } in frontends.values() {
             per_second.add(before, now);
             span_s = (now.uptime_s - before.uptime_s).max(span_s);
@@ -69,11 +72,15 @@ impl Traffic {
                 // In a large fleet, some server is always silent for a moment.
                 let is_lost = server.health == Health::Out
                     || server.health == Health::Silent && !servers.contains_key(&server.name);
-                *votes.entry((&server.rack, &server.name)).or_insert(0) +=
-                    if is_lost { 1 } else { -1 };
+                let vote = |is_for| if is_for { 1 } else { -1 };
+                *votes.entry((&server.rack, &server.name)).or_insert(0) += vote(is_lost);
+                *slow.entry(server.name.clone()).or_insert(0) +=
+                    vote(server.health == Health::Slow);
             }
         }
         let votes = Vec::from_iter(votes);
+        slow.retain(|_, votes| *votes > 0);
+        let stand_out = 2 * slow.len() < votes.len();
         let lost = votes.iter().filter(|(_, votes)| *votes > 0);
         let racks = votes.chunk_by(|((a, _), _), ((b, _), _)| a == b);
         let lost_racks = racks.filter(|it| it.len() > 1 && it.iter().all(|(_, votes)| *votes > 0));
@@ -85,6 +92,7 @@ impl Traffic {
             servers: Load::of(servers, |it| (it.demand_s, it.uptime_s)),
             frontends: Load::of(frontends, |it| (it.demand_s, it.uptime_s)),
             lost_servers: lost.map(|&((_, name), _)| name.clone()).collect(),
+            slow_servers: slow.into_keys().filter(|_| stand_out).collect(),
             lost_racks: lost_racks.map(|rack| rack[0].0).map(|(rack, _)| rack.clone()).collect(),
             unheard_frontends: unheard.map(|member| member.name.clone()).collect(),
         }
@@ -165,6 +173,9 @@ impl fmt::Display for Traffic {
         }
         if !self.lost_servers.is_empty() {
             writeln!(f, "  lost       {}", self.lost())?;
+        }
+        if !self.slow_servers.is_empty() {
+            writeln!(f, "  slow       {}", names(&self.slow_servers))?;
         }
         if !self.unheard_frontends.is_empty() {
             writeln!(f, "  left out   {}, for no answer", names(&self.unheard_frontends))?;
