@@ -20,10 +20,7 @@ pub struct Demand {
 impl Demand {
     /// Since the start. It must be asked every few seconds, as the fuller of the two may change.
     pub fn seconds(&mut self) -> f64 {
-        // Of the main thread: nanoseconds running, and waiting to. Some kernels do not say.
-        let text = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
-        let nanos = text.split(' ').take(2).filter_map(|field| field.parse::<f64>().ok());
-        let thread_s = nanos.sum::<f64>() / 1e9;
+        let thread_s: f64 = ran_and_waited_s("self").iter().sum();
         let process = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
         let process_s = process.unwrap_or_default().as_secs_f64();
 
@@ -33,4 +30,12 @@ impl Demand {
         (self.thread_s, self.process_s) = (thread_s.max(self.thread_s), process_s);
         self.total_s
     }
+}
+
+/// How long a thread has run and waited for a core, or 0 if the kernel does not say. In `/proc`, `self`
+/// is the main thread.
+pub fn ran_and_waited_s(thread: &str) -> [f64; 2] {
+    let text = std::fs::read_to_string(format!("/proc/{thread}/schedstat")).unwrap_or_default();
+    let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
+    [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
 }

@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{
-    Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LeastTimes, LinkId, Miss, Query,
-    Refusal, Ring, ServerId, Shares, Suspect,
+    Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LinkId, Miss, Query, Refusal,
+    ServerId, Shares, Suspect,
 };
 use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer};
-use tailcut_core::{Digest, Output, Time};
+use tailcut_core::{Output, Time};
 use tailcut_observe::metrics::FrontendSnapshot;
-use tailcut_observe::trace::Exporter;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_transport::runtime;
 use tailcut_wire::{Heard, Link, LinkError, Links, now, prepare_socket};
@@ -34,16 +33,8 @@ const CATCH_UP_ROUNDS: usize = 3;
 pub enum Command {
     /// For a request's first row, how many it has, and when it was submitted.
     Query(Query<Bundle, Client>, Option<usize>, Time),
-    Echo(oneshot::Sender<()>),
-    /// Some client has closed its end of [`Client::reply`].
-    ClientGone,
-    CanServe(Digest, oneshot::Sender<bool>),
-    LeastTimes(Digest, oneshot::Sender<Option<LeastTimes>>),
-    Fleet(Arc<Ring>),
-    Suspects(Vec<Suspect>),
-    Snapshot(oneshot::Sender<FrontendSnapshot>),
-    Shares(Shares),
-    Trace(Exporter),
+    /// Anything else, in its turn.
+    Run(Box<dyn FnOnce(&mut Driver) + Send>),
 }
 
 /// A query's outcome, and the line of the audit log that it must wait for.
@@ -74,7 +65,7 @@ struct Peer {
 pub struct Driver {
     inbox: mpsc::UnboundedReceiver<Command>,
     is_open: bool,
-    core: Frontend<Bundle, Client>,
+    pub core: Frontend<Bundle, Client>,
     links: Links<ToFrontend<Output>, Stream>,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
@@ -82,14 +73,15 @@ pub struct Driver {
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
     lag: Lag,
-    shares: Shares,
+    pub shares: Shares,
     encoder: Encoder,
     audit: Audit,
     reporter: Reporter,
-    tracer: Option<Tracer>,
+    pub tracer: Option<Tracer>,
     pub suspects: watch::Sender<Vec<Suspect>>,
-    /// The core looks through all of its queries for them, so once a turn is enough.
-    clients_have_gone: bool,
+    /// Some have closed their [`Client::reply`]. The core looks through all of its queries for them,
+    /// so once a turn is enough.
+    pub clients_have_gone: bool,
 }
 
 impl Driver {
@@ -167,21 +159,18 @@ impl Driver {
                 self.lag.record(now - submitted);
                 self.admit(query, opens_batch, now);
             }
-            Command::Echo(reply) => _ = reply.send(()),
-            Command::ClientGone => self.clients_have_gone = true,
-            Command::CanServe(bundle, reply) => _ = reply.send(self.core.can_serve(bundle)),
-            Command::LeastTimes(bundle, reply) => _ = reply.send(self.core.least_times(bundle)),
-            Command::Fleet(ring) => self.handle(Event::Fleet(ring), now()),
-            Command::Suspects(suspects) => self.handle(Event::Suspects(suspects), now()),
-            Command::Shares(shares) => self.shares = shares,
-            Command::Trace(exporter) => self.tracer = Some(Tracer::new(exporter)),
-            Command::Snapshot(reply) => {
-                let (bytes_sent, bytes_received) = self.links.bytes();
-                let rest = self.reporter.snapshot(self.core.status());
-                _ = reply.send(FrontendSnapshot { bytes_sent, bytes_received, ..rest });
-            }
+            Command::Run(errand) => errand(self),
         }
         Ok(())
+    }
+
+    pub fn snapshot(&self) -> FrontendSnapshot {
+        let (bytes_sent, bytes_received) = self.links.bytes();
+        FrontendSnapshot {
+            bytes_sent,
+            bytes_received,
+            ..self.reporter.snapshot(self.core.status())
+        }
     }
 
     fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
@@ -289,7 +278,7 @@ impl Driver {
         );
     }
 
-    fn handle(&mut self, event: Event<Bundle, Client>, now: Time) {
+    pub fn handle(&mut self, event: Event<Bundle, Client>, now: Time) {
         if let (Some(tracer), Event::Message { link, message }) = (&mut self.tracer, &event) {
             tracer.heard(*link, &message.update, now);
         }

@@ -13,6 +13,7 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::Cause;
 use tailcut_observe::metrics::{Histogram, Outcomes};
 use tailcut_transport::error::Error;
+use tailcut_transport::grpc::proto::{InferStatistics, ModelStatistics, StatisticDuration};
 
 use super::demand::Demand;
 use super::{Miss, Prediction};
@@ -74,23 +75,6 @@ struct Counts {
     /// Whole requests and their time: those with every row answered, and then the rest.
     requests: [(AtomicU64, AtomicU64); 2],
     last_unix_ms: AtomicU64,
-}
-
-/// What one version has been asked.
-#[derive(Default)]
-pub struct Usage {
-    /// Those that were answered.
-    pub rows: u64,
-    pub answered: Requests,
-    /// With any row refused.
-    pub refused: Requests,
-    pub last_unix_ms: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Requests {
-    pub count: u64,
-    pub total_us: u64,
 }
 
 impl Entry {
@@ -178,18 +162,38 @@ impl Meter {
         self.demand.lock().unwrap().decode_threads = threads;
     }
 
-    pub fn usage(&self, bundle: &Bundle) -> Usage {
-        let versions = self.versions.load();
-        let Some(version) = versions.iter().find(|it| it.digest == bundle.digest()) else {
-            return Usage::default();
-        };
-        let Counts { exact, reconstructed, requests, last_unix_ms, .. } = &version.counts;
-        let [answered, refused] = requests.each_ref().map(|(count, total_us)| Requests {
-            count: count.load(Relaxed),
-            total_us: total_us.load(Relaxed),
+    /// What this version has been asked, as Triton would put it.
+    pub fn statistics(&self, bundle: &Bundle) -> ModelStatistics {
+        let (versions, nothing) = (self.versions.load(), Counts::default());
+        let version = versions.iter().find(|it| it.digest == bundle.digest());
+        let Counts { exact, reconstructed, requests, last_unix_ms, .. } =
+            version.map_or(&nothing, |it| &it.counts);
+        let [answered, refused] = requests.each_ref().map(|(count, total_us)| {
+            Some(StatisticDuration {
+                count: count.load(Relaxed),
+                ns: 1000 * total_us.load(Relaxed),
+            })
         });
+        // A request's rows queue and run on several servers at once, so its time has no such parts.
+        let untimed = answered.map(|it| StatisticDuration { ns: 0, ..it });
         let rows = exact.load(Relaxed) + reconstructed.load(Relaxed);
-        Usage { rows, answered, refused, last_unix_ms: last_unix_ms.load(Relaxed) }
+        ModelStatistics {
+            name: bundle.manifest().model.clone(),
+            version: bundle.manifest().version.clone(),
+            last_inference: last_unix_ms.load(Relaxed),
+            inference_count: rows,
+            execution_count: rows,
+            inference_stats: Some(InferStatistics {
+                success: answered,
+                fail: refused,
+                queue: untimed,
+                compute_input: untimed,
+                compute_infer: answered,
+                compute_output: untimed,
+                cache_hit: Some(StatisticDuration::default()),
+                cache_miss: Some(StatisticDuration::default()),
+            }),
+        }
     }
 
     /// A new one makes us forget those that are long gone, or every rollout would add series.

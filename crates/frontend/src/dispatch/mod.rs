@@ -21,7 +21,7 @@ use std::time::Instant;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
 use tailcut_core::frontend::{
-    Cause, Claim, Config, LeastTimes, Query, Ring, ServerId, Shares, Suspect, Tenant,
+    Cause, Claim, Config, Event, LeastTimes, Query, Ring, ServerId, Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Output};
@@ -35,8 +35,8 @@ use tokio::time::timeout_at;
 use self::audit::Audit;
 pub use self::delay::Delay;
 use self::driver::{Client, Command, Driver, Response};
-pub use self::meter::{Entry, Meter, Requests, Usage};
-use self::tracer::Ticket;
+pub use self::meter::{Entry, Meter};
+use self::tracer::{Ticket, Tracer};
 
 pub struct Request {
     /// The version that must answer.
@@ -109,40 +109,28 @@ impl Dispatcher {
         &self,
         request: Request,
     ) -> impl Future<Output = Result<Prediction, Miss>> + Send + use<> {
-        let Request {
-            bundle,
-            input,
-            opens_batch,
-            tenant,
-            deadline,
-            delay,
-            exact_only,
-            min_confidence,
-            most_rebuilt,
-            trace_parent,
-            tracking,
-        } = request;
+        let Request { bundle, deadline, tracking, .. } = request;
         let (claim, on_sent) = tracking.map(|it| (it.claim, it.on_sent)).unzip();
         let (reply, response) = oneshot::channel();
         let query = Query {
             client: Client {
                 reply,
                 bundle: Arc::clone(&bundle),
-                ticket: Ticket::new(trace_parent),
+                ticket: Ticket::new(request.trace_parent),
                 on_sent,
-                delay,
+                delay: request.delay,
                 counted: None,
             },
             code: bundle,
-            input,
-            tenant,
+            input: request.input,
+            tenant: request.tenant,
             deadline: tailcut_wire::time_of(deadline),
-            exact_only,
-            min_confidence,
-            most_rebuilt,
+            exact_only: request.exact_only,
+            min_confidence: request.min_confidence,
+            most_rebuilt: request.most_rebuilt,
             claim,
         };
-        self.send(Command::Query(query, opens_batch, tailcut_wire::now()));
+        _ = self.commands.send(Command::Query(query, request.opens_batch, tailcut_wire::now()));
         let mut awaited = Awaited { response, commands: self.commands.clone() };
         async move {
             let (outcome, written) = awaited.response().await?;
@@ -163,30 +151,22 @@ impl Dispatcher {
 
     /// Ends once the task has seen all that was submitted before.
     pub async fn catch_up(&self) {
-        let (reply, response) = oneshot::channel();
-        self.send(Command::Echo(reply));
-        _ = response.await;
+        self.ask(|_| ()).await;
     }
 
     /// Whether a server that holds this bundle is reachable.
     pub async fn can_serve(&self, bundle: Digest) -> bool {
-        let (reply, response) = oneshot::channel();
-        self.send(Command::CanServe(bundle, reply));
-        response.await.unwrap_or(false)
+        self.ask(move |it| it.core.can_serve(bundle)).await.unwrap_or(false)
     }
 
     /// `None` until this bundle's queries have been timed.
     pub async fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        let (reply, response) = oneshot::channel();
-        self.send(Command::LeastTimes(bundle, reply));
-        response.await.ok()?
+        self.ask(move |it| it.core.least_times(bundle)).await?
     }
 
     /// All that has been counted so far, unless the task has failed.
     pub async fn snapshot(&self) -> Option<FrontendSnapshot> {
-        let (reply, response) = oneshot::channel();
-        self.send(Command::Snapshot(reply));
-        let rest = response.await.ok()?;
+        let rest = self.ask(Driver::snapshot).await?;
         Some(FrontendSnapshot {
             outcomes: self.meter.outcomes(),
             errors: self.meter.errors(),
@@ -197,27 +177,37 @@ impl Dispatcher {
 
     /// Turns traces on. Call it before the first query.
     pub fn trace_to(&self, exporter: Exporter) {
-        self.send(Command::Trace(exporter));
+        self.tell(|it| it.tracer = Some(Tracer::new(exporter)));
     }
 
     /// Replaces what the other frontends suspect.
     pub fn set_suspects(&self, suspects: Vec<Suspect>) {
-        self.send(Command::Suspects(suspects));
+        self.tell(|it| it.handle(Event::Suspects(suspects), tailcut_wire::now()));
     }
 
     /// Holds these tenants to their shares of the servers. Call it before the first query.
     pub fn set_shares(&self, shares: &[(Tenant, f32)]) {
-        self.send(Command::Shares(Shares::new(shares)));
+        let shares = Shares::new(shares);
+        self.tell(|it| it.shares = shares);
     }
 
     /// Replaces the fleet's membership.
     pub fn set_fleet(&self, ring: Arc<Ring>) {
-        self.send(Command::Fleet(ring));
+        self.tell(|it| it.handle(Event::Fleet(ring), tailcut_wire::now()));
     }
 
-    fn send(&self, command: Command) {
-        // If the task has failed, this drops the command's reply, which its caller sees.
-        let _ = self.commands.send(command);
+    fn tell(&self, errand: impl FnOnce(&mut Driver) + Send + 'static) {
+        _ = self.commands.send(Command::Run(Box::new(errand)));
+    }
+
+    /// Gives `None` if the task has failed.
+    async fn ask<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Driver) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, response) = oneshot::channel();
+        self.tell(|it| _ = reply.send(look(it)));
+        response.await.ok()
     }
 }
 
@@ -237,7 +227,7 @@ impl Drop for Awaited {
     fn drop(&mut self) {
         if !self.response.is_terminated() {
             self.response.close();
-            _ = self.commands.send(Command::ClientGone);
+            _ = self.commands.send(Command::Run(Box::new(|it| it.clients_have_gone = true)));
         }
     }
 }

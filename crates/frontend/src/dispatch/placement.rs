@@ -5,15 +5,16 @@
 //! its own, and takes over half of the work with it. That costs a third more CPU, and a query then
 //! needs both threads to be running, so it is done only while there are cores to spare.
 
+use std::io;
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use tailcut_transport::runtime::on_one_thread;
 use tokio::runtime::Runtime;
 
+use super::demand::ran_and_waited_s;
 use super::driver::Driver;
 
 const WINDOW: Duration = Duration::from_millis(200);
@@ -55,22 +56,15 @@ impl Usage {
 
 /// Applies `test` to the calling thread's usage once in each window, and is false in between.
 fn when(test: impl Fn(Usage) -> bool) -> impl FnMut() -> bool {
-    let (mut since, mut before) = (Instant::now(), seconds_so_far());
+    let (mut since, mut before) = (Instant::now(), ran_and_waited_s("thread-self"));
     move || {
         let window = since.elapsed();
         if window < WINDOW {
             return false;
         }
-        let now = seconds_so_far();
+        let now = ran_and_waited_s("thread-self");
         let [ran, waited] = [0, 1].map(|it| ((now[it] - before[it]) / window.as_secs_f64()) as f32);
         (since, before) = (Instant::now(), now);
         test(Usage { ran, waited })
     }
-}
-
-/// Running and waiting. On a kernel that does not say, they stay 0 and we keep to one thread.
-fn seconds_so_far() -> [f64; 2] {
-    let text = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
-    [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
 }

@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
 use tailcut_bundle::{Bundle, Layout, Manifest};
 
-use super::Edge;
+use super::{Edge, unsupported};
+use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::model_input::Format;
 use tailcut_transport::grpc::proto::{
     DataType, ModelConfig, ModelIndex, ModelInput, ModelMetadataResponse, ModelOutput,
-    ServerMetadataResponse, TensorMetadata,
+    ModelStatisticsResponse, ServerMetadataResponse, TensorMetadata,
 };
 
 impl Edge {
@@ -73,6 +74,27 @@ impl Edge {
             }],
             output: outputs.collect(),
         }
+    }
+
+    /// Triton's statistics of one version, of all of a model's, or of every model's.
+    pub(super) fn statistics(
+        &self,
+        model: Option<&str>,
+        version: Option<&str>,
+    ) -> Result<ModelStatisticsResponse, Error> {
+        if self.access.has_tenants() {
+            return Err(unsupported::error(unsupported::STATISTICS));
+        }
+        if let Some(model) = model {
+            self.catalog.resolve(model, version)?;
+        }
+        let is_asked_for = |bundle: &Bundle| {
+            model.is_none_or(|model| model == bundle.manifest().model)
+                && version.is_none_or(|version| version == bundle.manifest().version)
+        };
+        let bundles = self.catalog.all().into_iter().filter(|bundle| is_asked_for(bundle));
+        let each = bundles.map(|bundle| self.dispatcher.meter.statistics(&bundle));
+        Ok(ModelStatisticsResponse { model_stats: each.collect() })
     }
 
     /// Triton's repository index: each version that clients may ask for, and each model that this

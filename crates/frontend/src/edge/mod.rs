@@ -29,7 +29,6 @@ mod reply;
 mod request;
 mod selection;
 mod settings;
-mod statistics;
 mod tensors;
 mod trial;
 mod unsupported;
