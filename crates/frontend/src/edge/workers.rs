@@ -3,13 +3,14 @@
 //! A job cannot be stopped once it has started. So that none can spend another's deadline, a job
 //! waits only behind jobs of its own tenant and its own kind, and long ones run at a low priority.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::thread::sched_getaffinity;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_core::frontend::{Cause, Tenant};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
@@ -121,7 +122,8 @@ struct State {
     /// In order of arrival.
     jobs: BTreeMap<u64, Job>,
     jobs_seen: u64,
-    threads: usize,
+    /// Their numbers, from 0.
+    threads: BTreeSet<usize>,
     running: usize,
 }
 
@@ -146,10 +148,14 @@ impl Queue {
         let number = state.jobs_seen;
         state.jobs.insert(number, job);
         let wanted = state.running + state.jobs.len();
-        if state.threads < wanted.min(most_threads) {
+        if state.threads.len() < wanted.min(most_threads) {
+            let index = (0..).find(|it| !state.threads.contains(it)).expect("one is free");
             let (queue, name) = (self.clone(), format!("{work:?}").to_lowercase());
-            match thread::Builder::new().name(name).spawn(move || queue.serve(work)) {
-                Ok(_) => state.threads += 1,
+            match thread::Builder::new()
+                .name(name)
+                .spawn(move || queue.serve(work, index, most_threads))
+            {
+                Ok(_) => _ = state.threads.insert(index),
                 Err(error) => tracing::error!("cannot start a thread for decoding: {error}"),
             }
         }
@@ -164,10 +170,13 @@ impl Queue {
         }
     }
 
-    fn serve(&self, work: Work) {
+    fn serve(&self, work: Work, index: usize, threads: usize) {
         // On Linux this affects only this thread. If it is denied, we are only slower.
         _ = rustix::process::nice(work.niceness());
-        while let Some(Job { run, .. }) = self.pop() {
+        if work == Work::Photo {
+            _ = take_core(index, threads);
+        }
+        while let Some(Job { run, .. }) = self.pop(index) {
             // A decoder's panic on one odd input must not cost us the thread.
             if catch_unwind(AssertUnwindSafe(run)).is_err() {
                 tracing::error!(?work, "a worker panicked");
@@ -178,11 +187,11 @@ impl Queue {
 
     /// The oldest job, or the newest once there is a backlog. Taken strictly in order, every job
     /// in a backlog would start too late to be of use. Without a job the calling thread must end.
-    fn pop(&self) -> Option<Job> {
+    fn pop(&self, thread: usize) -> Option<Job> {
         let (state, is_idle) = (self.state.lock().unwrap(), |it: &mut State| it.jobs.is_empty());
         let (mut state, _) = self.has_job.wait_timeout_while(state, LINGER, is_idle).unwrap();
         let Some((_, oldest)) = state.jobs.first_key_value() else {
-            state.threads -= 1;
+            state.threads.remove(&thread);
             return None;
         };
         let has_backlog = oldest.stale_at < Instant::now();
@@ -202,6 +211,20 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         self.leave();
     }
+}
+
+/// Moves the calling worker to a core of its own, if the process has exactly one for each. Linux
+/// often wakes a second worker on the first one's core, while the other has only a large photo.
+fn take_core(worker: usize, workers: usize) -> io::Result<()> {
+    let cores = sched_getaffinity(None)?;
+    if cores.count() as usize == workers
+        && let Some(own) = (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).nth(worker)
+    {
+        let mut cores = CpuSet::new();
+        cores.set(own);
+        sched_setaffinity(None, &cores)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -276,6 +299,17 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn photo_workers_keep_to_one_core_only_if_there_is_one_for_each() {
+        let all = sched_getaffinity(None).unwrap().count();
+        for (threads, expected) in [(all, 1), (1, all)] {
+            let count = || Ok(sched_getaffinity(None).unwrap().count());
+            let cores =
+                Workers::new(threads as usize).run(Work::Photo, ANN, in_ms(60_000), count).await;
+            assert_eq!(cores.ok(), Some(expected));
+        }
+    }
+
+    #[tokio::test]
     async fn a_full_queue_refuses_without_waiting() {
         while_ann_is_busy(async |workers| {
             let job = |_| Box::pin(workers.run(Work::LargeTensor, ANN, in_ms(600_000), || Ok(())));
@@ -294,7 +328,7 @@ mod tests {
             let run = Box::new(move || ran.send(number).unwrap());
             queue.push(Job { run, stale_at }, Work::Photo, 0)
         });
-        (0..3).for_each(|_| (queue.pop().unwrap().run)());
+        (0..3).for_each(|_| (queue.pop(0).unwrap().run)());
         assert_eq!(order.try_iter().collect::<Vec<_>>(), [2, 1, 0]);
     }
 
