@@ -147,9 +147,8 @@ def test_metrics_stay_on_loopback_unless_asked(node, tmp_path):
 def test_a_version_that_was_rolled_back_stays_in_the_counts(start_fleet, images, tmp_path):
     fleet = start_fleet()
     operator = Operator(fleet)
-    third = copy_of(SECOND, tmp_path / "third", version="3")
-    for bundle, version in [(SECOND, "2"), (third, "3")]:
-        operator.ok("deploy", bundle)
+    for version in "234":
+        operator.ok("deploy", copy_of(SECOND, tmp_path / f"bundle-{version}", version=version))
         operator.ok("rollout", "start", version, "--manual", "--canary=0")
         path = f"/v2/models/fashion/versions/{version}/infer"
         assert request(fleet, path, json_request(images[:2], {"exact_only": True}))[0] == 200

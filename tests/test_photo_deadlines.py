@@ -68,7 +68,8 @@ def test_the_model_keeps_its_share_of_the_deadline(start_fleet):
     with ThreadPoolExecutor(32) as pool:
         assert {*pool.map(lambda _: request(fleet, "/classify", PHOTO)[0], range(96))} == {200}
     # There is time to decode it, or to run the model, but not for both.
-    assert "`timeout=" in request(fleet, "/classify?timeout=560000", photo)[1]["error"]
+    path = "/classify?timeout=560000&exact_only=true"
+    assert "`timeout=" in request(fleet, path, photo)[1]["error"]
     # A deadline that no photo could meet is not blamed on this one.
     assert "decoded" not in request(fleet, "/classify?timeout=400000", PHOTO)[1]["error"]
 

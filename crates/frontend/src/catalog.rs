@@ -72,11 +72,8 @@ impl Model {
             .map(|bundle| (bundle.manifest().version.clone(), bundle.clone()))
             .collect();
         // From anywhere, or a small canary would reach no query on a quiet frontend for a long time.
-        Self {
-            served: served.clone(),
-            versions,
-            turn: AtomicU64::new(rand::random::<u32>().into()),
-        }
+        let turn = AtomicU64::new(rand::random::<u32>().into());
+        Self { served: served.clone(), versions, turn }
     }
 
     /// The canary gets its share in runs of k requests. One here and one there would each end up
@@ -137,11 +134,8 @@ impl Catalog {
     /// The model for a request that names none. Deploying another does not change it.
     pub fn oldest(&self) -> Result<String, NotFound> {
         let Contents { models, missing } = &**self.contents.load();
-        match (
-            models.iter().find(|(_, it)| it.served.is_oldest),
-            missing.first(),
-            models.keys().next(),
-        ) {
+        let oldest = models.iter().find(|(_, it)| it.served.is_oldest);
+        match (oldest, missing.first(), models.keys().next()) {
             (Some((model, _)), ..) => Ok(model.clone()),
             (_, Some(model), _) => Err(NotFound::Unloaded { model: model.clone() }),
             (_, _, Some(model)) => Err(NotFound::Several { model: model.clone() }),

@@ -32,8 +32,8 @@ pub struct AccessArgs {
 /// The default is open to all, in the clear.
 #[derive(Default)]
 pub struct Access {
-    http: Option<EdgeTls>,
-    grpc: Option<EdgeTls>,
+    /// By protocol.
+    tls: [Option<EdgeTls>; 2],
     tokens: Option<Tokens>,
     pub(super) shares: Vec<(Tenant, f32)>,
 }
@@ -53,28 +53,21 @@ impl Access {
             Ok((tenant, *share))
         });
         let shares = shares.collect::<anyhow::Result<_>>()?;
-        Ok(Self { http: tls(Protocol::Http)?, grpc: tls(Protocol::Grpc)?, tokens, shares })
+        Ok(Self { tls: [tls(Protocol::Http)?, tls(Protocol::Grpc)?], tokens, shares })
     }
 
     pub(super) fn tls(&self, protocol: Protocol) -> Option<EdgeTls> {
-        match protocol {
-            Protocol::Http => self.http.clone(),
-            Protocol::Grpc => self.grpc.clone(),
-        }
+        self.tls[protocol as usize].clone()
     }
 
     pub(super) fn has_tenants(&self) -> bool {
         self.tokens.is_some()
     }
 
-    pub(super) fn share_of(&self, tenant: Tenant) -> Option<f32> {
-        self.shares.iter().find(|(limited, _)| *limited == tenant).map(|&(_, share)| share)
-    }
-
     /// Adding servers is the wrong advice for a tenant that is held to its share.
     pub(super) fn explain(&self, tenant: Tenant, error: Error) -> Error {
-        match self.share_of(tenant) {
-            Some(share) if error.reason == Reason::Refused(Refusal::Overloaded) => {
+        match self.shares.iter().find(|(limited, _)| *limited == tenant) {
+            Some((_, share)) if error.reason == Reason::Refused(Refusal::Overloaded) => {
                 Error::overloaded(format!(
                     "the model servers are busy, and this tenant's share of them is {share}; \
                      send less, or raise its `--tenant-share`"
