@@ -13,7 +13,7 @@ const USED: f32 = 0.9;
 pub struct Rebuilt {
     most: f32,
     /// What answers have earned less what smaller jobs have spent, in all and by each review.
-    balance: f64,
+    balance: f64, earned: f64, pe: VecDeque<f64>,
     past: VecDeque<f64>,
 }
 
@@ -29,17 +29,18 @@ impl Rebuilt {
         self.most >= 1.0 || self.most > 0.0 && has_left(REVIEWS) && has_left(shortest)
     }
 
+    pub fn used(&self) -> f32 { if self.most >= 1.0 { return 0.0 } let left = self.balance - self.past.back().unwrap_or(&0.0); let all = self.earned - self.pe.back().unwrap_or(&0.0); (1.0 - left / all.max(1.0)).clamp(0.0, 1.0) as f32 }
     /// As the job is sent, or all those of one busy moment would be let through.
     pub fn spend(&mut self) {
         self.balance -= 1.0;
     }
 
     pub fn answered(&mut self) {
-        self.balance += f64::from(USED * self.most);
+        self.balance += f64::from(USED * self.most); self.earned += f64::from(USED * self.most);
     }
 
     pub fn review(&mut self) {
-        self.past.truncate(REVIEWS);
+        self.past.truncate(REVIEWS); self.pe.truncate(REVIEWS); self.pe.push_front(self.earned);
         self.past.push_front(self.balance);
     }
 }

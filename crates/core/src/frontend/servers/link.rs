@@ -50,6 +50,8 @@ pub struct Link {
     lapses: u32,
     next_probe: Time,
     queue: Queue,
+    pub rtt: Duration,
+    turn: Duration,
     /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
 }
@@ -176,6 +178,7 @@ impl Link {
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
+ rtt: Duration::ZERO, turn: Duration::ZERO,
             last_heard: now,
             lapses: 0,
             next_probe: now,
@@ -268,6 +271,7 @@ impl Link {
 
     /// A job on a server that is under suspicion is never counted on.
     pub fn launch(&mut self, flight: Flight, turn: Duration) {
+ if !turn.is_zero() { self.turn = turn; }
         if self.runs_batches() {
             self.queue.add_to_batch(self.lanes, turn, flight.sent_at);
         } else {
@@ -293,7 +297,12 @@ impl Link {
         (self.last_heard, self.load) = (now, load);
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
+            let mut opening = opening;
+            if !opening.is_batch { opening.wait = opening.wait.saturating_sub(self.rtt.mul_f32(crate::knob!("SH", 0.0))); }
             self.queue = Queue::reported(opening, self.lanes, now);
+            if !opening.is_batch {
+                for f in &self.flights { if now - f.sent_at < self.rtt.mul_f32(crate::knob!("RE", 0.0)) { self.queue.add_to_lane(self.lanes, self.turn, now); } }
+            }
         }
         if self.state == State::Silent {
             self.state = State::Up;
@@ -326,7 +335,7 @@ impl Link {
     fn alarms(&self) -> impl Iterator<Item = (Time, Time)> {
         self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
             let Watch { longest_silence, overdue_at } = flight.watch?;
-            Some((flight.sent_at.max(self.last_heard) + longest_silence, overdue_at))
+            Some(((flight.sent_at + self.rtt.mul_f32(crate::knob!("G", 0.0))).max(self.last_heard) + longest_silence, overdue_at))
         })
     }
 
@@ -405,7 +414,7 @@ impl Link {
         }
         // If a lane should have come free and we would have heard so, it is not about to.
         let opens = self.queue.opens();
-        let overrun = if self.flights.is_empty() { Duration::ZERO } else { now - opens };
+        let overrun = if self.flights.is_empty() { Duration::ZERO } else { (now - opens).saturating_sub(self.rtt.mul_f32(crate::knob!("OV", 0.0))) };
         Some((opens - now).max(overrun.min(turn.mul_f32(excess))))
     }
 }

@@ -113,6 +113,7 @@ impl Servers {
         self.links.iter().all(|link| link.wanted && link.is_up() && link.flights().is_empty())
     }
 
+    pub fn set_rtt(&mut self, id: LinkId, rtt: Duration) { if let Some(l) = self.links.iter_mut().find(|l| l.id == id) { l.rtt = rtt } }
     pub fn next_upkeep(&self) -> Time {
         self.next_upkeep
     }
@@ -167,7 +168,7 @@ impl Servers {
         self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
         let for_load = (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize;
-        for_load.max(SMALLEST)
+        for_load.max(crate::knob!("SM", SMALLEST as f32) as usize)
     }
 
     /// Marks the first servers that it is dealt as wanted, passing over those that are out.

@@ -69,7 +69,7 @@ impl<C: Code, T> Tasks<C, T> {
         let version = self.versions.get(task.code.digest()).expect("`next_job` has added it");
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
-        let is_hopeless = version.budget.is_saturated() && !task.had_trouble();
+        let is_hopeless = (if crate::knob!("HS", 0.0) > 0.0 { version.budget.stays_saturated() } else { version.budget.is_saturated() }) && !task.had_trouble();
         let own = Attempt {
             role: task.role,
             schedule: *schedule,
@@ -85,7 +85,9 @@ impl<C: Code, T> Tasks<C, T> {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
-        let (start_by, longest_wait) = (schedule.safe_start, schedule.safe_start - now);
+        let start_by = schedule.safe_start + schedule.timing.round_trip.mul_f32(crate::knob!("SB", 0.0));
+        let start_by = start_by + (schedule.expires - schedule.timing.median - start_by).mul_f32(crate::knob!("SC", 0.0) * version.rebuilt.used().powf(crate::knob!("SP", 2.0)));
+        let longest_wait = start_by - now;
         if route.wait < longest_wait && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
             return Attempt { longest_wait, start_by, ..own };
@@ -182,6 +184,7 @@ impl<C: Code, T> Tasks<C, T> {
             strike_at: Some(strike_at.min(expires)),
             ..Flight::of(&job, expires)
         };
+        self.servers.set_rtt(route.place.link, timing.round_trip);
         self.launch(route.place.link, job, flight, timing.turn);
     }
 
@@ -214,6 +217,7 @@ impl<C: Code, T> Tasks<C, T> {
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
+            round_trip: schedule.timing.round_trip,
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
             tried: &task.tried,

@@ -160,8 +160,8 @@ impl Latency {
         self.network.push(sample.service().saturating_sub(sample.ran).as_secs_f32());
         self.response.record(sample.total.as_secs_f32());
         if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
-            let grace = LEAST_GRACE + Duration::from_secs_f32(2.0 * self.network.quantile(0.9));
-            let timing = Self::fit(&self.service, self.service.median, grace);
+            let grace = LEAST_GRACE + Duration::from_secs_f32(crate::knob!("GM", 2.0) * (self.network.quantile(0.9) - crate::knob!("G", 0.0) * self.network.quantile(0.1)));
+            let timing = Timing { round_trip: Duration::from_secs_f32(self.network.quantile(0.5)), turn: Duration::from_secs_f32((self.service.median - crate::knob!("TU", 0.0) * self.network.quantile(0.5)).max(1e-6)), ..Self::fit(&self.service, self.service.median, grace) };
             self.best_median = self.best_median.into_iter().chain([timing.median]).min();
             self.timing = Some(timing);
         }
@@ -179,6 +179,7 @@ impl Latency {
             // Not from deeper in the tail, where the slow servers that we must recognise would be.
             overdue: median + 2 * leaving(0.05).saturating_sub(median).max(median / 20),
             turn: median,
+            round_trip: Duration::ZERO,
             grace,
         }
     }
@@ -219,6 +220,7 @@ impl Latency {
             nearly_all: allowed.mul_f32(0.74),
             overdue: allowed.mul_f32(0.83),
             turn: GUESSED_TURN,
+            round_trip: Duration::ZERO,
             grace: LEAST_GRACE,
         })
     }

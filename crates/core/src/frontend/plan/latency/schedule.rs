@@ -20,6 +20,8 @@ pub struct Timing {
     pub turn: Duration,
     /// How late a message can be before we wonder about its sender.
     pub grace: Duration,
+    /// To a server and back.
+    pub round_trip: Duration,
 }
 
 /// The moments that matter in a task's life, worked out when it begins.
@@ -60,12 +62,12 @@ impl Schedule {
     /// How much longer than expected a job will queue, before it would sooner try another server.
     /// The cap is for long timeouts: a job counts as overdue only after its patience.
     pub fn patience(&self) -> Duration {
-        (self.slack / 5).min(4 * self.timing.median)
+        self.slack.mul_f32(crate::knob!("PS", 0.2)).min(4 * self.timing.median) + self.timing.round_trip.mul_f32(crate::knob!("PR", 0.0))
     }
 
     /// When a job that may queue for this long is no longer counted on.
     pub fn overdue_after(&self, patience: Duration) -> Duration {
-        patience + self.timing.overdue + self.timing.grace
+        patience.saturating_sub(self.timing.round_trip.mul_f32(crate::knob!("OD", 0.0))) + self.timing.overdue + self.timing.grace
     }
 
     /// The longest queue after which a job is still well more likely than not to be on time.
