@@ -21,6 +21,3 @@ pub use code::{Code, Fingerprint, ParitySize, Rebuilt};
 pub use point::Point;
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;
-
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *K }} }

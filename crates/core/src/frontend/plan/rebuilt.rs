@@ -5,16 +5,22 @@ use std::collections::VecDeque;
 /// The share holds over any stretch of this many reviews, which is five seconds.
 const REVIEWS: usize = 50;
 /// A little of it is kept back, as no two stretches have quite as many answers.
-const USED: f32 = 0.9;
+const ALLOWED: f32 = 0.9;
 
-/// Whether more of a version's answers may be rebuilt for want of room. All that a stretch allows
+/// How many more of a version's answers may be rebuilt for want of room. All that a stretch allows
 /// may go in one burst, which is when it is needed.
 #[derive(Default)]
 pub struct Rebuilt {
     most: f32,
-    /// What answers have earned less what smaller jobs have spent, in all and by each review.
-    balance: f64, earned: f64, pe: VecDeque<f64>,
-    past: VecDeque<f64>,
+    /// In all, and by each review.
+    tally: Tally,
+    past: VecDeque<Tally>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    answers: u64,
+    smaller_jobs: u64,
 }
 
 impl Rebuilt {
@@ -22,25 +28,29 @@ impl Rebuilt {
         self.most = most;
     }
 
-    pub fn has_room(&self, stays_saturated: bool) -> bool {
-        let has_left = |reviews| self.balance - self.past.get(reviews).unwrap_or(&0.0) >= 1.0;
+    /// The share of what is allowed that one more would bring us to. Above 1 there is no more.
+    pub fn used(&self, stays_saturated: bool) -> f32 {
+        let over = |reviews| {
+            let (now, then) = (self.tally, self.past.get(reviews).copied().unwrap_or_default());
+            let allowed = ALLOWED * self.most * (now.answers - then.answers) as f32;
+            (now.smaller_jobs - then.smaller_jobs + 1) as f32 / allowed
+        };
         // Lasting overload would spend each stretch's worth in its first moment.
         let shortest = if stays_saturated { REVIEWS / 5 } else { REVIEWS };
-        self.most >= 1.0 || self.most > 0.0 && has_left(REVIEWS) && has_left(shortest)
+        if self.most >= 1.0 { 0.0 } else { over(REVIEWS).max(over(shortest)) }
     }
 
-    pub fn used(&self) -> f32 { if self.most >= 1.0 { return 0.0 } let left = self.balance - self.past.back().unwrap_or(&0.0); let all = self.earned - self.pe.back().unwrap_or(&0.0); (1.0 - left / all.max(1.0)).clamp(0.0, 1.0) as f32 }
     /// As the job is sent, or all those of one busy moment would be let through.
     pub fn spend(&mut self) {
-        self.balance -= 1.0;
+        self.tally.smaller_jobs += 1;
     }
 
     pub fn answered(&mut self) {
-        self.balance += f64::from(USED * self.most); self.earned += f64::from(USED * self.most);
+        self.tally.answers += 1;
     }
 
     pub fn review(&mut self) {
-        self.past.truncate(REVIEWS); self.pe.truncate(REVIEWS); self.pe.push_front(self.earned);
-        self.past.push_front(self.balance);
+        self.past.truncate(REVIEWS);
+        self.past.push_front(self.tally);
     }
 }

@@ -13,6 +13,8 @@ pub const PRICE_OF_HEARTBEAT: f32 = 1e-5;
 pub const LATENESS_BORNE: f32 = 0.05;
 /// They grow as this power of that, so that a frontend that is short of CPU does only what it must.
 pub const STRAIN_POWER: i32 = 6;
+/// With no smaller job to spare, a query queues this far from its safe start towards even odds.
+pub const MOST_GAMBLED: f32 = 0.7;
 /// Queries that find no room are taken to grow as this power of the load.
 pub const OVERFLOW_POWER: f32 = 10.0;
 /// The moments tried for sending a job: those at which this share of such jobs would be late.

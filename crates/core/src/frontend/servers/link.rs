@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::queue::Queue;
+use super::queue::{Pace, Queue};
 use super::ring::ServerInfo;
 use crate::frontend::trust::Held;
 use crate::protocol::{Job, JobId, LinkId, Load, QUEUED_PER_LANE};
@@ -50,8 +50,8 @@ pub struct Link {
     lapses: u32,
     next_probe: Time,
     queue: Queue,
-    pub rtt: Duration,
-    turn: Duration,
+    /// That of its last job.
+    pace: Pace,
     /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
 }
@@ -178,7 +178,7 @@ impl Link {
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
- rtt: Duration::ZERO, turn: Duration::ZERO,
+            pace: Pace::default(),
             last_heard: now,
             lapses: 0,
             next_probe: now,
@@ -270,8 +270,9 @@ impl Link {
     }
 
     /// A job on a server that is under suspicion is never counted on.
-    pub fn launch(&mut self, flight: Flight, turn: Duration) {
- if !turn.is_zero() { self.turn = turn; }
+    pub fn launch(&mut self, flight: Flight, pace: Option<Pace>) {
+        self.pace = pace.unwrap_or(self.pace);
+        let turn = self.pace.turn;
         if self.runs_batches() {
             self.queue.add_to_batch(self.lanes, turn, flight.sent_at);
         } else {
@@ -297,11 +298,12 @@ impl Link {
         (self.last_heard, self.load) = (now, load);
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
-            let mut opening = opening;
-            if !opening.is_batch { opening.wait = opening.wait.saturating_sub(self.rtt.mul_f32(crate::knob!("SH", 0.0))); }
-            self.queue = Queue::reported(opening, self.lanes, now);
-            if !opening.is_batch {
-                for f in &self.flights { if now - f.sent_at < self.rtt.mul_f32(crate::knob!("RE", 0.0)) { self.queue.add_to_lane(self.lanes, self.turn, now); } }
+            let Pace { turn, round_trip } = self.pace;
+            self.queue = Queue::reported(opening, self.lanes, round_trip, now);
+            // These crossed the report on their way.
+            let is_unseen = |it: &&Flight| !opening.is_batch && now - it.sent_at < round_trip;
+            for _ in self.flights.iter().filter(is_unseen) {
+                self.queue.add_to_lane(self.lanes, turn, now);
             }
         }
         if self.state == State::Silent {
@@ -335,7 +337,8 @@ impl Link {
     fn alarms(&self) -> impl Iterator<Item = (Time, Time)> {
         self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
             let Watch { longest_silence, overdue_at } = flight.watch?;
-            Some(((flight.sent_at + self.rtt.mul_f32(crate::knob!("G", 0.0))).max(self.last_heard) + longest_silence, overdue_at))
+            let owed_since = (flight.sent_at + self.pace.round_trip).max(self.last_heard);
+            Some((owed_since + longest_silence, overdue_at))
         })
     }
 
@@ -414,7 +417,8 @@ impl Link {
         }
         // If a lane should have come free and we would have heard so, it is not about to.
         let opens = self.queue.opens();
-        let overrun = if self.flights.is_empty() { Duration::ZERO } else { (now - opens).saturating_sub(self.rtt.mul_f32(crate::knob!("OV", 0.0))) };
+        let news_due = opens + self.pace.round_trip;
+        let overrun = if self.flights.is_empty() { Duration::ZERO } else { now - news_due };
         Some((opens - now).max(overrun.min(turn.mul_f32(excess))))
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 pub use link::{Disconnect, Flight, Health, Place, Watch};
 use link::{Link, State};
+pub use queue::Pace;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 pub use ring::{Ring, ServerInfo};
@@ -113,7 +114,6 @@ impl Servers {
         self.links.iter().all(|link| link.wanted && link.is_up() && link.flights().is_empty())
     }
 
-    pub fn set_rtt(&mut self, id: LinkId, rtt: Duration) { if let Some(l) = self.links.iter_mut().find(|l| l.id == id) { l.rtt = rtt } }
     pub fn next_upkeep(&self) -> Time {
         self.next_upkeep
     }
@@ -168,7 +168,7 @@ impl Servers {
         self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
         let for_load = (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize;
-        for_load.max(crate::knob!("SM", SMALLEST as f32) as usize)
+        for_load.max(SMALLEST)
     }
 
     /// Marks the first servers that it is dealt as wanted, passing over those that are out.
@@ -226,8 +226,8 @@ impl Servers {
         routing::route(&self.links, needs, rng, now)
     }
 
-    pub fn launch(&mut self, id: LinkId, flight: Flight, turn: Duration) {
-        self.link_mut(id).expect("a route is used at once").launch(flight, turn);
+    pub fn launch(&mut self, id: LinkId, flight: Flight, pace: Option<Pace>) {
+        self.link_mut(id).expect("a route is used at once").launch(flight, pace);
     }
 
     pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {

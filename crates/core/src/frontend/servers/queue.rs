@@ -5,6 +5,13 @@ use std::time::Duration;
 use crate::Time;
 use crate::protocol::Opening;
 
+/// How quickly a server's queue moves, and how old our news of it is.
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    pub turn: Duration,
+    pub round_trip: Duration,
+}
+
 /// When one more job would start, and how many could start with it.
 #[derive(Clone, Copy, Default)]
 pub struct Queue {
@@ -15,7 +22,10 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub fn reported(Opening { wait, room, .. }: Opening, lanes: u16, now: Time) -> Self {
+    pub fn reported(opening: Opening, lanes: u16, round_trip: Duration, now: Time) -> Self {
+        let Opening { wait, room, is_batch } = opening;
+        // A lane is that much nearer to opening by the time that a job of ours gets there.
+        let wait = if is_batch { wait } else { wait.saturating_sub(round_trip) };
         Self { opens: now + wait, room, booked: lanes.saturating_sub(room) }
     }
 

@@ -25,7 +25,6 @@ pub struct Needs<'a> {
     pub bundle: Digest,
     /// What one lane's worth of jobs ahead in a queue is taken to cost.
     pub turn: Duration,
-    pub round_trip: Duration,
     /// The longest queue that costs the job nothing.
     pub safe_wait: Duration,
     /// Where its copies and the rest of its group run. One fault should not take two of them.
@@ -76,7 +75,6 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
-        let wait = wait.map(|it| if link.runs_batches() { it } else { it.saturating_sub(needs.round_trip.mul_f32(crate::knob!("WR", 0.0))) });
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
@@ -84,13 +82,13 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
             delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            load: fullness + crate::knob!("UH", UNHEARD) * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
+            load: fullness + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
         };
         (
             cost,
             Route {
                 place: link.place(),
-                wait: wait.unwrap_or_default().saturating_sub(needs.round_trip.mul_f32(crate::knob!("WS", 0.0))),
+                wait: wait.unwrap_or_default(),
                 wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
                 is_batch: link.runs_batches(),
             },

@@ -8,7 +8,7 @@ use super::Tasks;
 use super::task::{Cover, Setback, Task};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::{Schedule, Use};
-use crate::frontend::servers::{Flight, Needs, Route, Watch};
+use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
 use crate::frontend::versions::Version;
 use crate::protocol::{Job, JobId, LinkId, ToServer};
 use crate::{Code, Fingerprint, Role, Time};
@@ -69,7 +69,7 @@ impl<C: Code, T> Tasks<C, T> {
         let version = self.versions.get(task.code.digest()).expect("`next_job` has added it");
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
-        let is_hopeless = (if crate::knob!("HS", 0.0) > 0.0 { version.budget.stays_saturated() } else { version.budget.is_saturated() }) && !task.had_trouble();
+        let is_hopeless = version.budget.is_saturated() && !task.had_trouble();
         let own = Attempt {
             role: task.role,
             schedule: *schedule,
@@ -81,12 +81,12 @@ impl<C: Code, T> Tasks<C, T> {
         // A deadline that is too short for the model is no want of room. The plan sees to that.
         let is_only_hurried =
             schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
-        if is_only_hurried || !self.may_shrink(task, version, has_other) {
+        let used = version.rebuilt.used(version.budget.stays_saturated());
+        if is_only_hurried || !self.may_shrink(task, version, has_other, used) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
-        let start_by = schedule.safe_start + schedule.timing.round_trip.mul_f32(crate::knob!("SB", 0.0));
-        let start_by = start_by + (schedule.expires - schedule.timing.median - start_by).mul_f32(crate::knob!("SC", 0.0) * version.rebuilt.used().powf(crate::knob!("SP", 2.0)));
+        let start_by = schedule.shrinks_at(used);
         let longest_wait = start_by - now;
         if route.wait < longest_wait && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
@@ -104,11 +104,16 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Whether the task may have a smaller job than its own.
-    fn may_shrink(&self, task: &Task<C, T>, version: &Version<C>, has_other: bool) -> bool {
+    fn may_shrink(
+        &self,
+        task: &Task<C, T>,
+        version: &Version<C>,
+        has_other: bool,
+        used: f32,
+    ) -> bool {
         // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
-            && (version.rebuilt.has_room(version.budget.stays_saturated())
-                || task.setback == Setback::CrowdedOut);
+            && (used <= 1.0 || task.setback == Setback::CrowdedOut);
         let may_be_alone = task.tenant.is_some() && task.group().is_none();
         may_be_alone
             && self.rules.chooses_sizes()
@@ -184,8 +189,12 @@ impl<C: Code, T> Tasks<C, T> {
             strike_at: Some(strike_at.min(expires)),
             ..Flight::of(&job, expires)
         };
-        self.servers.set_rtt(route.place.link, timing.round_trip);
-        self.launch(route.place.link, job, flight, timing.turn);
+        self.launch(
+            route.place.link,
+            job,
+            flight,
+            Some(Pace { turn: timing.turn, round_trip: timing.round_trip }),
+        );
     }
 
     /// A server that has not had the task, and if possible runs nothing else that could answer it.
@@ -217,7 +226,6 @@ impl<C: Code, T> Tasks<C, T> {
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
-            round_trip: schedule.timing.round_trip,
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
             tried: &task.tried,
@@ -284,11 +292,11 @@ impl<C: Code, T> Tasks<C, T> {
         };
         self.spot_checks.expect(job.id, &code, role, (link, output.clone()));
         let flight = Flight::of(&job, job.start_by);
-        self.launch(other, job, flight, Duration::ZERO);
+        self.launch(other, job, flight, None);
     }
 
-    fn launch(&mut self, link: LinkId, job: Job<C::Input>, flight: Flight, turn: Duration) {
-        self.servers.launch(link, flight, turn);
+    fn launch(&mut self, link: LinkId, job: Job<C::Input>, flight: Flight, pace: Option<Pace>) {
+        self.servers.launch(link, flight, pace);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }
 

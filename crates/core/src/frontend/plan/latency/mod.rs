@@ -160,15 +160,16 @@ impl Latency {
         self.network.push(sample.service().saturating_sub(sample.ran).as_secs_f32());
         self.response.record(sample.total.as_secs_f32());
         if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
-            let grace = LEAST_GRACE + Duration::from_secs_f32(crate::knob!("GM", 2.0) * (self.network.quantile(0.9) - crate::knob!("G", 0.0) * self.network.quantile(0.1)));
-            let timing = Timing { round_trip: Duration::from_secs_f32(self.network.quantile(0.5)), turn: Duration::from_secs_f32((self.service.median - crate::knob!("TU", 0.0) * self.network.quantile(0.5)).max(1e-6)), ..Self::fit(&self.service, self.service.median, grace) };
+            let timing = self.fit();
             self.best_median = self.best_median.into_iter().chain([timing.median]).min();
             self.timing = Some(timing);
         }
     }
 
-    fn fit(service: &Gauge, median: f32, grace: Duration) -> Timing {
-        let curve = Curve { median, queries: service };
+    fn fit(&self) -> Timing {
+        let network = |share| Duration::from_secs_f32(self.network.quantile(share));
+        let median = self.service.median;
+        let curve = Curve { median, queries: &self.service };
         let leaving = |share| Duration::from_secs_f32(curve.time_leaving(share));
         let median = Duration::from_micros((median * 1e6).round() as u64).max(GUESSED_TURN);
         Timing {
@@ -179,8 +180,9 @@ impl Latency {
             // Not from deeper in the tail, where the slow servers that we must recognise would be.
             overdue: median + 2 * leaving(0.05).saturating_sub(median).max(median / 20),
             turn: median,
-            round_trip: Duration::ZERO,
-            grace,
+            round_trip: network(0.5),
+            // A long way delays every heartbeat alike. Only its jitter makes gaps between them.
+            grace: LEAST_GRACE + 2 * (network(0.9) - network(0.1)),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::frontend::plan::tuning::MOST_GAMBLED;
 
 /// Times from sending one kind of job to holding its output, less any queueing.
 #[derive(Clone, Copy, Debug)]
@@ -18,10 +19,10 @@ pub struct Timing {
     pub overdue: Duration,
     /// What one lane's worth of jobs ahead in a queue is taken to cost.
     pub turn: Duration,
-    /// How late a message can be before we wonder about its sender.
-    pub grace: Duration,
-    /// To a server and back.
+    /// To a server and back, which the times above include.
     pub round_trip: Duration,
+    /// How much later than usual a message can be before we wonder about its sender.
+    pub grace: Duration,
 }
 
 /// The moments that matter in a task's life, worked out when it begins.
@@ -59,21 +60,28 @@ impl Schedule {
         }
     }
 
-    /// How much longer than expected a job will queue, before it would sooner try another server.
-    /// The cap is for long timeouts: a job counts as overdue only after its patience.
+    /// How much longer than expected a job will queue, before it would sooner spend a round trip on
+    /// another server. The cap is for long timeouts: a job counts as overdue only after its patience.
     pub fn patience(&self) -> Duration {
-        self.slack.mul_f32(crate::knob!("PS", 0.2)).min(4 * self.timing.median) + self.timing.round_trip.mul_f32(crate::knob!("PR", 0.0))
+        (self.slack / 5).min(4 * self.timing.median) + self.timing.round_trip
     }
 
     /// When a job that may queue for this long is no longer counted on.
     pub fn overdue_after(&self, patience: Duration) -> Duration {
-        patience.saturating_sub(self.timing.round_trip.mul_f32(crate::knob!("OD", 0.0))) + self.timing.overdue + self.timing.grace
+        patience + self.timing.overdue + self.timing.grace
     }
 
     /// The longest queue after which a job is still well more likely than not to be on time.
     pub fn risky_wait(&self, now: Time) -> Duration {
         let even_odds = self.expires - self.timing.median;
         ((even_odds - (even_odds - self.safe_start) / 2) - now).max(self.safe_wait())
+    }
+
+    /// When a query gives up its own job for a smaller one. The more of those have been `used`, the
+    /// longer it takes its chance, so that the last go to the queries with the worst odds.
+    pub fn shrinks_at(&self, used: f32) -> Time {
+        let to_even_odds = (self.expires - self.timing.median) - self.safe_start;
+        self.safe_start + to_even_odds.mul_f32(MOST_GAMBLED * used.min(1.0).powi(3))
     }
 
     /// The longest queue that costs a job nothing. The other half of the slack is kept for trouble.
