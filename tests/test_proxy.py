@@ -201,6 +201,20 @@ def test_a_models_own_deadline_holds_with_no_word_from_a_frontend(start_fleet, t
         assert time.monotonic() - started < 30
 
 
+def test_a_streams_message_that_is_refused_goes_to_another_frontend(start_fleet, images, oracle):
+    sound, cut_off = start_fleet(policy="plain"), start_fleet(policy="plain")
+    with running_proxy([sound.http, cut_off.http]) as proxy, stream(proxy) as (send, receive):
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        for pid in cut_off.pids("servers"):
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: request(cut_off, "/v2/health/ready", method="GET")[0] == 503, "the loss")
+        for image in images[:30, None]:
+            send(image)
+            result, error = receive()
+            assert error is None
+            oracle.check_exact(image, result.as_numpy("scores"))
+
+
 def test_a_requests_timeout_is_found_wherever_it_stands(start_fleet, images):
     """One that the proxy overlooked, or read only a part of, would end before the model has run."""
     fleet = start_fleet(policy="plain", deadline_ms=10, median_ms=100)

@@ -18,6 +18,7 @@ use hyper::StatusCode;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
 use tailcut_core::{PeerClock, Time};
+use tailcut_transport::grpc::stream;
 use tailcut_transport::relay::{
     Deadlines, FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed,
     write_all,
@@ -136,12 +137,15 @@ impl Session<'_> {
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
         let call = tokio::spawn(async move {
             let (proxy_call, never) = (Some(Arc::new(proxy_call)), std::future::pending());
+            let is_stream = request.uri().path().ends_with(stream::METHOD);
             let (response, body) = match head.protocol {
                 Protocol::Http => {
-                    take_apart(http::handle(&edge, request, origin, proxy_call, never).await).await
+                    take_apart(http::handle(&edge, request, origin, proxy_call, never).await, false)
+                        .await
                 }
                 Protocol::Grpc => {
-                    take_apart(grpc::handle(&edge, request, origin, proxy_call).await).await
+                    take_apart(grpc::handle(&edge, request, origin, proxy_call).await, is_stream)
+                        .await
                 }
             };
             calls.lock().unwrap().remove(&id);
@@ -188,12 +192,20 @@ impl Session<'_> {
     }
 }
 
-async fn take_apart(response: hyper::Response<impl Body<Data = Bytes>>) -> (ResponseHead, Bytes) {
-    let (head, body) = response.into_parts();
+async fn take_apart(
+    response: hyper::Response<impl Body<Data = Bytes>>,
+    is_stream: bool,
+) -> (ResponseHead, Bytes) {
+    let (mut head, body) = response.into_parts();
     // Our own bodies do not fail.
     let body = body.collect().await.unwrap_or_default();
+    let (trailers, body) = (body.trailers().map(Headers::new), body.to_bytes());
+    // A proxy knows a refusal by this header, and a stream has its own inside the message.
+    if is_stream && let Some(reason) = stream::reason_in(&body) {
+        head.headers.insert("reason", reason);
+    }
     let (status, headers) = (head.status.as_u16(), Headers::new(&head.headers));
-    (ResponseHead { status, headers, trailers: body.trailers().map(Headers::new) }, body.to_bytes())
+    (ResponseHead { status, headers, trailers }, body)
 }
 
 /// A request's body, on its way from the connection's reader.

@@ -10,6 +10,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Frame;
+use hyper::header::HeaderValue;
+use prost::Message;
 use tailcut_core::frontend::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{timeout, timeout_at};
@@ -35,6 +37,13 @@ pub fn response(id: String, outcome: Result<ModelInferResponse, Error>) -> Frame
     let yes = InferParameter { choice: Some(Choice::BoolParam(true)) };
     response.parameters.insert("triton_final_response".into(), yes);
     frame(&ModelStreamInferResponse { error_message, infer_response: Some(response) })
+}
+
+/// The reason in a [`response`], if it is a failure.
+pub fn reason_in(framed: &[u8]) -> Option<HeaderValue> {
+    // Only a failure begins with its first field, so no answer is decoded.
+    let failure = framed.get(PREFIX_BYTES..).filter(|it| it.starts_with(&[1 << 3 | 2]))?;
+    ModelStreamInferResponse::decode(failure).ok()?.error_message.split(':').next()?.parse().ok()
 }
 
 /// The `id` of a message that still has its prefix. That of a compressed one cannot be seen.
