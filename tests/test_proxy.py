@@ -215,6 +215,16 @@ def test_a_streams_message_that_is_refused_goes_to_another_frontend(start_fleet,
             oracle.check_exact(image, result.as_numpy("scores"))
 
 
+def test_a_message_that_a_frontend_cannot_take_costs_a_stream_no_other(start_fleet, images, oracle):
+    fleet = start_fleet(policy="plain", median_ms=500, max_body_mb=1)
+    with running_proxy([fleet.http]) as proxy, stream(proxy) as (send, receive):
+        send(images[:1], request_id="slow")
+        send(np.zeros((1, 1, 1500, 1500), np.uint8), request_id="large")
+        error = receive()[1]
+        assert error.message().startswith("too_large") and error.status() is None
+        oracle.check_exact(images[:1], receive()[0].as_numpy("scores"))
+
+
 def test_a_requests_timeout_is_found_wherever_it_stands(start_fleet, images):
     """One that the proxy overlooked, or read only a part of, would end before the model has run."""
     fleet = start_fleet(policy="plain", deadline_ms=10, median_ms=100)

@@ -121,12 +121,15 @@ impl Proxy {
         origin: Origin,
     ) -> Frame<Bytes> {
         let id = grpc::stream::id_of(&message);
+        let infers = head.uri.path().ends_with(grpc::stream::METHOD);
         match self.call(Protocol::Grpc, &head, message, &origin).await {
+            // The frontend could not take this one. Others of the caller's may be under way.
+            Ok(Response { body, trailers: Some(it), .. }) if infers && body.is_empty() => {
+                grpc::stream::response(id, Err(grpc::message_in(&it)))
+            }
             Ok(it) if it.body.is_empty() => Frame::trailers(it.trailers.unwrap_or(it.headers)),
             Ok(it) => Frame::data(it.body),
-            Err(error) if head.uri.path().ends_with(grpc::stream::METHOD) => {
-                grpc::stream::response(id, Err(error))
-            }
+            Err(error) if infers => grpc::stream::response(id, Err(error)),
             Err(error) => grpc::ending(Err(&error)),
         }
     }

@@ -53,6 +53,11 @@ pub fn ending(outcome: Result<(), &Error>) -> Frame<Bytes> {
     })
 }
 
+/// The error in a call's [`ending`].
+pub fn message_in(trailers: &HeaderMap) -> String {
+    tonic::Status::from_header_map(trailers).map(|it| it.message().into()).unwrap_or_default()
+}
+
 pub fn frame(message: &impl Message) -> Frame<Bytes> {
     let length = message.encoded_len();
     let mut framed = Vec::with_capacity(PREFIX_BYTES + length);

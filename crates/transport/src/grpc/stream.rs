@@ -29,7 +29,7 @@ pub const METHOD: &str = "ModelStreamInfer";
 const AT_ONCE: usize = 1024;
 
 /// As in Triton, a request's failure is a message, and the stream goes on.
-pub fn response(id: String, outcome: Result<ModelInferResponse, Error>) -> Frame<Bytes> {
+pub fn response(id: String, outcome: Result<ModelInferResponse, impl ToString>) -> Frame<Bytes> {
     let (mut response, error_message) = match outcome {
         Ok(response) => (response, String::new()),
         Err(error) => (ModelInferResponse { id, ..Default::default() }, error.to_string()),
