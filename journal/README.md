@@ -151,4 +151,6 @@ The rows and scripts beside an entry have its number.
 - [61](061-as-a-new-user.md) Following the README as a new user
 - [62](062-reading-it-all.md) Reading it all: four states that never recovered
 - [120](120-trying-to-break-it.md) Trying to break it again: the twelve findings varied, and their siblings
+- [193](193-attacking-release-0.3.md) Attacking release 0.3, twice
+- [194](194-release-0.3-as-a-new-user.md) Release 0.3 as a new user
 - [135](135-attacking-the-quarantine.md) Breaking the quarantine from outside, and what else gave way *(partly replaced by 140)*

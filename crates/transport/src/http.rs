@@ -39,8 +39,8 @@ pub fn closing(mut response: Response) -> Response {
     response
 }
 
-/// The `timeout` of a request, without parsing all of it. It only decides how long the request may
-/// wait, so a body that misleads us harms nobody else.
+/// The `timeout` of a request, without parsing all of it. A proxy holds the request to it.
+/// A body that misleads us harms nobody else.
 pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
     if !head.uri.path().trim_end_matches('/').ends_with("/infer") {
         let parameters = form_urlencoded::parse(head.uri.query()?.as_bytes());

@@ -63,7 +63,7 @@ impl Memory {
                 None => ("", "--max-buffered-mb"),
             };
             return Err(Error::overloaded(format!(
-                "this frontend holds too many {whose}request bodies; retry later, or raise `{flag}`"
+                "this process holds too many {whose}request bodies; retry later, or raise `{flag}`"
             )));
         }
         let taken = self.whole.as_ref().map_or(Ok(()), |whole| whole.take(bytes, is_small));
