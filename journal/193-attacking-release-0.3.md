@@ -44,8 +44,8 @@ compare. Each mend has a test that failed before it.
 | 12 | Playing a proxy, with no token | The frontend tells it each model's name and default deadline | Written down in SECURITY.md. A proxy holds no token, and needs them before its first request. |
 | 13 | A stray line end after an HTTP body, and then silence | A 408 after 10 s, which closes the connection | Left |
 
-Findings 1 and 2 were harmless until the rewrite. The proxy's glance at a request only decided how long it might wait in overload, and a receipt then corrected the deadline.
-The rewrite made that glance the deadline, and the comment above it still said that a misreading could harm nobody else. That was true, and no longer enough.
+We first put both 1 and 2 down to the rewrite, and were half wrong: release 0.2 has 1 as well. Finding 2 is new. A `timeout` that the proxy overlooked used to come back in the receipt,
+and now that the proxy knows the model's default it waits for no such word. What the mends of 1, 2 and 5 cost in CPU was not measured: a search of the JSON, and one more copy of each small message in a stream.
 
 ## What held
 
@@ -67,10 +67,12 @@ The rewrite made that glance the deadline, and the comment above it still said t
   a frozen frontend's requests end at `--deadline-ms`, as the guide says.
 - **Floats.** 8,907 exact rows matched ONNX Runtime, with values off the pixel grid, negative zeros and denormals. Of 1,100 reconstructions by an exact parity model, one was off by over 0.3,
   which we did not trace. Its neighbours' values were often outside the pixels' range, where the encoder clamps them.
+- **Odd outputs.** Integers beyond 2^53, booleans, halves, doubles and strings matched ONNX Runtime by JSON, binary and gRPC. A batch with a scalar, a transposed or a ragged output was refused with the fix.
+- **A proxy that is stopped** answered all 15 requests under way first.
 - **Hostile HTTP/2** (10,000 resets, 60,000 empty messages, responses that nobody reads) and 1,500 damaged relay frames ended no process. A client beside them missed one of about 3,000 requests.
 - **Overload.** Up to 12,000 messages at once in one stream each got one response, and the next request was answered.
 - **An input that gives NaN or hangs the model,** in a batch through a proxy, never spoiled the rows beside it.
-- **The store.** Of four deploys that raced for one name, the two with the same content won, 12 times of 12. 40 deploys that were killed could each be run again. With the record empty, cut short or wrong,
+- **The store.** Of four deploys that raced for one name, the two with the same content won, 12 times of 12. 40 deploys that were killed after 0 to 39 ms could each be run again. With the record empty, cut short or wrong,
   or the store wiped or restored, nodes answered every request, truly marked.
 - **Tokens** held through a proxy, for streams too.
 
