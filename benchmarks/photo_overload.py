@@ -14,6 +14,7 @@ import json
 import os
 import time
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -22,6 +23,7 @@ from gauges import peak_mb, pin, run_scenarios
 from photos import CAMERA, TOLERANCE, WARMUP_S, album, play
 
 from fleets import running_fleet
+from proxies import running_proxy
 
 # Answers are counted in the flood's last seconds, when the queue is as long as it will get.
 FLOOD_S, COUNTED_S, AFTER_S = 5, 3, 2
@@ -32,6 +34,8 @@ SCENARIOS = {
     "640": ((640, 480), 600, 0),
     "1080p": ((1920, 1080), 160, 0),
     "camera": (CAMERA, 36, 0),
+    "640-proxy": ((640, 480), 600, 0),
+    "1080p-proxy": ((1920, 1080), 160, 0),
     "640-patient": ((640, 480), 600, 2000),
     "camera-patient": (CAMERA, 36, 2000),
 }
@@ -58,16 +62,20 @@ def run(name: str, policy: str, folder: Path):
     size, capacity, timeout_ms = SCENARIOS[name]
     bundle = photo_model.write_bundle(folder / "bundle", floats=False)
     settings = {"bundle": bundle, "median_ms": MODEL_MS, "deadline_ms": DEADLINE_MS}
-    with running_fleet(folder, policy=policy, **settings) as fleet:
+    with running_fleet(folder, policy=policy, **settings) as fleet, ExitStack() as stack:
         [frontend], cores = fleet.pids("frontends"), sorted(os.sched_getaffinity(0))
         pin(frontend, cores[:1])
-        for server in fleet.pids("servers"):
-            pin(server, cores[1:2])
+        door, others = fleet, fleet.pids("servers")
+        if name.endswith("proxy"):
+            door = stack.enter_context(running_proxy([fleet.http]))
+            others.append(door.process.pid)
+        for other in others:
+            pin(other, cores[1:2])
         with ProcessPoolExecutor(2, initializer=pin, initargs=("self", cores[2:4])) as clients:
             for load in LOADS:
                 streams = [(1 / 3, FLOOD_S + AFTER_S), (load - 1 / 3, FLOOD_S)]
                 playing = [
-                    clients.submit(stream, fleet.http, album(size), share * capacity, s, timeout_ms)
+                    clients.submit(stream, door.http, album(size), share * capacity, s, timeout_ms)
                     for share, s in streams
                 ]
                 end = time.monotonic() + WARMUP_S + FLOOD_S
