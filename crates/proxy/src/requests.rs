@@ -148,6 +148,10 @@ impl Proxy {
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         let Reply { frontend, mut response } = self.client.call(request, arrived, timeout).await?;
+        // The core released it in time, but in a flood our own turn comes milliseconds later.
+        if timeout.is_some_and(|timeout| origin.arrived.elapsed() > timeout) {
+            return Err(Error::too_late("answered"));
+        }
         let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
         response.headers.insert(&FRONTEND, frontend);
         Ok(response)
