@@ -1,8 +1,10 @@
 """Parity models made of the user's own weights, for graphs that resist it in every usual way."""
 
+import hashlib
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,8 +17,10 @@ from onnxruntime.quantization import QuantType, quantize_dynamic, quantize_stati
 from PIL import Image
 from torch import nn
 
+from backends import Triton
 from backends.stand_in import StandIn
-from fleets import TAILCUT
+from clients import json_request, request
+from fleets import TAILCUT, wait_until
 from tailcut.train import Unusable, train
 from tailcut.train.cost import Stopwatch
 from tailcut.train.derived import network as networks
@@ -255,8 +259,9 @@ def test_looping_over_members_while_maps_are_large_changes_no_score(tmp_path, mo
     assert np.array_equal(before, after)
 
 
-@pytest.mark.parametrize("settings", [{}, {"serve": "int8", "steps": 2}])
-def test_a_backend_may_batch_both_models(nodes, photos, tmp_path, monkeypatch, settings):
+@pytest.fixture(params=[{}, {"serve": "int8", "steps": 2}], ids=["original", "int8"])
+def looping_bundle(request, photos, tmp_path, monkeypatch) -> Path:
+    """Its parity model loops over the members."""
     monkeypatch.setattr(networks, "CACHED_VALUES", 12 * (SIDE // 4) ** 2)
     network = Mobile()
     network.depthwise = nn.Sequential(
@@ -265,12 +270,54 @@ def test_a_backend_may_batch_both_models(nodes, photos, tmp_path, monkeypatch, s
     nn.init.dirac_(network.depthwise[2].weight)
     network.register_forward_pre_hook(lambda _, pixels: pixels[0].float() / 128 - 1)
     model = export(tmp_path, network, np.uint8)
-    bundle = build(model, photos, mean=None, std=None, **settings).bundle
+    bundle = build(model, photos, mean=None, std=None, **request.param).bundle
     assert b"Scan" in (bundle / "parity.onnx").read_bytes()
-    nodes.run("deploy", bundle)
-    server = nodes.server(*nodes.enter_context(StandIn(bundle)).flags)
+    return bundle
+
+
+def test_a_backend_may_batch_both_models(nodes, looping_bundle):
+    nodes.run("deploy", looping_bundle)
+    server = nodes.server(*nodes.enter_context(StandIn(looping_bundle)).flags)
     server.ready()
     assert "one request at a time" not in server.log.read_text()
+
+
+def test_triton_batches_parity_queries_and_keeps_their_rows_apart(nodes, looping_bundle, photos):
+    bundle, servers, config = looping_bundle, 5, nodes.folder / "config.json"
+    batching = {"max_queue_delay_microseconds": 300_000}
+    config.write_text(json.dumps({"max_batch_size": 16, "dynamic_batching": batching}))
+    triton = nodes.enter_context(Triton(nodes.folder / "triton"))
+    triton.start()
+    nodes.run("deploy", bundle)
+    for _ in range(servers):
+        flags = f"--backend={triton.url}", "--backend-upload", f"--backend-config={config}"
+        nodes.server(*flags).ready()
+    digest = hashlib.sha256((bundle / "manifest.json").read_bytes()).hexdigest()
+    parity = f"/v2/models/model-{digest[:16]}-parity"
+
+    def largest_batch() -> int:
+        [statistics] = triton.call(f"{parity}/stats")["model_stats"]
+        return max(batch["batch_size"] for batch in statistics["batch_stats"])
+
+    def ask_the_fleet() -> int:
+        request(fleet, "/v2/models/model/infer", json_request(pixels, name="x"))
+        return largest_batch()
+
+    def ask_triton(group: np.ndarray) -> list[float]:
+        tensor = {"name": "parity", "datatype": "UINT8", "shape": group.shape}
+        answer = triton.call(f"{parity}/infer", {"inputs": [tensor | {"data": group.tolist()}]})
+        return answer["outputs"][0]["data"]
+
+    # No batch could be larger than the fleet if each server sent one parity query at a time.
+    pixels, _ = Images(photos, (3, SIDE, SIDE)).read(np.arange(64))
+    fleet = nodes.frontend(policy="coded")
+    wait_until(lambda: ask_the_fleet() > servers, "a batch of parity queries")
+
+    groups = pixels[..., 12:68, 12:68].reshape(16, 1, 4, 3, 56, 56)
+    alone = open_session((bundle / "parity.onnx").read_bytes())
+    with ThreadPoolExecutor(len(groups)) as pool:
+        for group, found in zip(groups, pool.map(ask_triton, groups), strict=True):
+            assert np.allclose(found, alone.run(None, {"parity": group})[0], atol=1e-5)
 
 
 def test_gradients_pass_through_a_fixed_depthwise_layer_as_through_any(tmp_path):

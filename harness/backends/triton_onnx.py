@@ -5,6 +5,7 @@ import random
 import time
 from pathlib import Path
 
+import numpy as np
 import onnxruntime
 import triton_python_backend_utils as triton
 
@@ -17,8 +18,9 @@ def load():
     return onnxruntime.InferenceSession(next(Path(triton.get_model_dir()).rglob("*.onnx")), options)
 
 
-def describe(port):
-    dims = [side if isinstance(side, int) else -1 for side in port.shape]
+def describe(port, batches: bool):
+    """If Triton batches, the rows are its business and are left out."""
+    dims = [side if isinstance(side, int) else -1 for side in port.shape[batches:]]
     element = port.type.removeprefix("tensor(")[:-1]
     return {
         "name": port.name,
@@ -30,11 +32,11 @@ def describe(port):
 class TritonPythonModel:
     @staticmethod
     def auto_complete_config(config):
-        session = load()
+        session, batches = load(), config.as_dict().get("max_batch_size", 0) > 0
         for port in session.get_inputs():
-            config.add_input(describe(port))
+            config.add_input(describe(port, batches))
         for port in session.get_outputs():
-            config.add_output(describe(port))
+            config.add_output(describe(port, batches))
         return config
 
     def initialize(self, arguments):
@@ -44,11 +46,14 @@ class TritonPythonModel:
         self.delay_s = float(delay.get("string_value", 0)) / 1e3
 
     def execute(self, requests):
+        """As Triton's own backend does, it runs a batch's requests as one tensor."""
         time.sleep(self.delay_s * random.lognormvariate(0, 0.1))
-        return [self.answer(request) for request in requests]
-
-    def answer(self, request):
-        inputs = {tensor.name(): tensor.as_numpy() for tensor in request.inputs()}
-        names = request.requested_output_names()
-        outputs = self.session.run(names, inputs)
-        return triton.InferenceResponse(list(map(triton.Tensor, names, outputs)))
+        given = [{x.name(): x.as_numpy() for x in request.inputs()} for request in requests]
+        inputs = {name: np.concatenate([x[name] for x in given]) for name in given[0]}
+        names = requests[0].requested_output_names()
+        ends = np.cumsum([len(next(iter(x.values()))) for x in given[:-1]], dtype=int)
+        outputs = (np.split(x, ends) for x in self.session.run(names, inputs))
+        return [
+            triton.InferenceResponse(list(map(triton.Tensor, names, rows)))
+            for rows in zip(*outputs, strict=True)
+        ]
