@@ -7,8 +7,8 @@ other. So each core has a process, which alone prepares some photos and works ou
 import ctypes
 import signal
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from multiprocessing import get_context
 from statistics import fmean
@@ -28,6 +28,9 @@ from .network import finish
 PIECE = 1 << 18
 """Of the gradients, for one thread to add up."""
 
+MOST_AXES = 384
+"""Finding the principal axes of a matrix's longer side would take more time than it saves."""
+
 
 @dataclass(frozen=True)
 class Lesson:
@@ -36,7 +39,6 @@ class Lesson:
     """The constants to train. The optimiser works on their changes, in these units."""
     loss: Callable[[dict[str, Tensor], int, np.random.Generator], Tensor]
     """Of those constants at this step, on a batch that it draws."""
-    optimiser: Callable[[list[Tensor]], torch.optim.Optimizer]
     rate: float
 
 
@@ -46,7 +48,7 @@ def learn(job: Job, lesson: Lesson, name: str, seconds: float) -> tuple[onnx.Mod
     torch.set_num_threads(1)
     checkpoint = Checkpoint(job.out / f"{name}.pt", job.settings)
     _learner = _Learner(job, lesson)
-    with _learner.pool:
+    with _learner.pool, _learner.threads:
         _learner.pool.submit(int).result()  # They are forked now, before we have other threads.
         steps = fit(_learner, None, checkpoint, steps=job.steps, seconds=seconds)
     graph = Graph(lesson.network)
@@ -72,7 +74,9 @@ class _Learner:
         changes, totals = (list(self.by_name(x).values()) for x in (self.changes, self.total))
         for change, total in zip(changes, totals, strict=True):
             change.grad = total
-        self.optimiser = lesson.optimiser(changes)
+        # A new thread would start a team of its own for each product.
+        self.threads = ThreadPoolExecutor(min(job.threads, 4), "", torch.set_num_threads, [1])
+        self.optimiser = Soap(changes, self._each)
 
         places = torch.from_numpy(shared((1 + job.threads, len(self.start)), np.float32))
         self.weights, self.gradients = places[0], places[1:]
@@ -86,6 +90,9 @@ class _Learner:
         return {
             name: x.view(shape) for (name, shape), x in zip(self.shapes.items(), parts, strict=True)
         }
+
+    def _each(self, function: Callable, items: Iterable) -> None:
+        list(self.threads.map(function, items))
 
     def _publish(self) -> None:
         torch.addcmul(self.start, self.changes, self.scales, out=self.weights)
@@ -116,7 +123,7 @@ class _Learner:
         parts = self.job.threads
         loss = fmean(self.pool.map(_work, [next(batches)] * parts, range(parts)))
         pieces = zip(self.gradients.split(PIECE, 1), self.total.split(PIECE), strict=True)
-        self.job.map(lambda piece: torch.sum(piece[0], 0, out=piece[1]), pieces)
+        self._each(lambda piece: torch.sum(piece[0], 0, out=piece[1]), pieces)
         self.total.mul_(self.scales).nan_to_num_(0, 0, 0)
         rate = self.lesson.rate * min(parts, 16) ** 0.5
         self.optimiser.param_groups[0]["lr"] = rate * min(
@@ -158,32 +165,39 @@ class Soap(torch.optim.Optimizer):
     """Adam along the principal axes of each matrix's gradients (Vyas and others, 2024). Pixels are
     so alike that along their own axes a first layer learns slowly."""
 
-    def __init__(self, tensors: list[Tensor]):
+    def __init__(self, tensors: list[Tensor], each: Callable):
         super().__init__(tensors, {"lr": 0.0})
+        self._each = each
 
     def step(self) -> None:
         [group] = self.param_groups
-        for tensor in group["params"]:
-            state, gradient = self.state[tensor], tensor.grad.view(len(tensor), -1)
-            # The channels of a bias or a depthwise layer have nothing to do with each other.
-            is_matrix = tensor.ndim > 1 and tensor.shape[1] > 1
-            moments = [gradient @ gradient.T, gradient.T @ gradient] if is_matrix else []
-            if not state:
-                axes = [torch.linalg.eigh(moment)[1].flip(1) for moment in moments]
-                mean, square = torch.zeros(2, *gradient.shape)
-                state.update(count=0, moments=moments, axes=axes, mean=mean, square=square)
-            count = state["count"] = state["count"] + 1
-            for side, moment in enumerate(moments):
-                state["moments"][side].lerp_(moment, 0.03)
-                if count % 10 == 0:
-                    state["axes"][side] = torch.linalg.qr(
-                        state["moments"][side] @ state["axes"][side]
-                    )[0]
+        self._each(lambda x: self._move(x, self.state[x], group["lr"]), group["params"])
 
-            left, right = state["axes"] or (None, None)
-            both = torch.stack([gradient, state["mean"].lerp_(gradient, 0.1)])
-            gradient, mean = left.T @ both @ right if is_matrix else both
-            change = mean / (state["square"].lerp_(gradient.square(), 0.03).sqrt() + 1e-12)
-            change = left @ change @ right.T if is_matrix else change
-            rate = group["lr"] * (1 - 0.97**count) ** 0.5 / (1 - 0.9**count)
-            tensor.sub_(change.view_as(tensor), alpha=rate)
+    @staticmethod
+    def _move(tensor: Tensor, state: dict, rate: float) -> None:
+        gradient = tensor.grad.view(len(tensor), -1)
+        # The channels of a bias or a depthwise layer have nothing to do with each other.
+        is_matrix = tensor.ndim > 1 and tensor.shape[1] > 1
+        sides = {"rows": gradient, "columns": gradient.T} if is_matrix else {}
+        moments = {side: x @ x.T for side, x in sides.items() if len(x) <= MOST_AXES}
+        if not state:
+            axes = {side: torch.linalg.eigh(x)[1].flip(1) for side, x in moments.items()}
+            mean, square = torch.zeros(2, *gradient.shape)
+            state.update(count=0, moments=moments, axes=axes, mean=mean, square=square)
+        count = state["count"] = state["count"] + 1
+        axes = state["axes"]
+        for side, moment in moments.items():
+            average = state["moments"][side].lerp_(moment, 0.03)
+            if count % 10 == 0:
+                axes[side] = torch.linalg.qr(average @ axes[side])[0]
+
+        mean, gradient = (_along(x, **axes) for x in (state["mean"].lerp_(gradient, 0.1), gradient))
+        change = mean / (state["square"].lerp_(gradient.square(), 0.03).sqrt() + 1e-12)
+        change = _along(change, **{side: x.T for side, x in axes.items()})
+        rate *= (1 - 0.97**count) ** 0.5 / (1 - 0.9**count)
+        tensor.sub_(change.view_as(tensor), alpha=rate)
+
+
+def _along(matrix: Tensor, rows: Tensor | None = None, columns: Tensor | None = None) -> Tensor:
+    matrix = matrix if rows is None else rows.T @ matrix
+    return matrix if columns is None else matrix @ columns

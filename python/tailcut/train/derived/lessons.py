@@ -11,7 +11,7 @@ from ..job import Job
 from . import network as networks
 from .interpreter import Interpreter
 from .layers import Layer, tap
-from .learning import Lesson, Soap
+from .learning import Lesson
 from .network import Cannot
 from .search import Trial
 from .stem import Stem
@@ -23,7 +23,7 @@ PATCH = 96
 """The side of the part of a photo from which a stem learns."""
 
 STEM_RATE = 4e-3
-RATE = 2.5e-4
+RATE = 1.5e-4
 """Of each weight's own scale, for a step of one batch."""
 
 
@@ -50,7 +50,7 @@ def imitate(job: Job, stem: Stem, teacher: onnx.ModelProto) -> Lesson:
 
     spread = maps(job.held_out.pixels[:BATCH]).var((0, 2, 3)).mean()
     scales = {name: torch.from_numpy(scale) for name, scale in stem.scales.items()}
-    return Lesson(stem.network, scales, loss, Soap, STEM_RATE)
+    return Lesson(stem.network, scales, loss, STEM_RATE)
 
 
 def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: bool) -> Lesson:
@@ -62,8 +62,10 @@ def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: boo
     def loss(weights: dict[str, Tensor], step: int, random: np.random.Generator) -> Tensor:
         trial = trials[step % 8 == 7]
         pixels = altered(_photos(job, random), random)
+        # One photo's maps stay in the core's cache, and a batch's do not.
+        exact = np.concatenate([job.model.run(photo[None]) for photo in pixels])
         # One image that the model fails on must not turn every weight to NaN.
-        exact = np.nan_to_num(job.model.run(pixels), posinf=0, neginf=0)
+        exact = np.nan_to_num(exact, posinf=0, neginf=0)
         parts = torch.from_numpy(trial.view(pixels)).split(BATCH if batches else 1)
         logits = torch.cat([student(part, weights)["logits"] for part in parts])
         logits = logits.float() / trial.temperature + trial.shift
@@ -72,11 +74,7 @@ def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: boo
         return form.loss(logits, torch.from_numpy(exact), 1.0) + error / spread
 
     scales = _scales(network, student(torch.from_numpy(tiles), {}))
-    return Lesson(network, scales, loss, _adam, RATE)
-
-
-def _adam(tensors: list[Tensor]) -> torch.optim.Optimizer:
-    return torch.optim.Adam(tensors, betas=(0.9, 0.99), fused=True)
+    return Lesson(network, scales, loss, RATE)
 
 
 def _interpreter(network: onnx.ModelProto, pixels: np.ndarray) -> Interpreter:

@@ -82,6 +82,7 @@ def quantised(
     if skipped := _narrow_first_layers(graph):
         _take_in_scale(graph)
     else:
+        _read_patches(graph)
         _fourth_channel(graph)
     network = finish(graph)
     for number, node in enumerate(network.graph.node):
@@ -146,6 +147,15 @@ def _take_in_scale(graph: Graph) -> None:
     if first.input[0] == NORMALISED and attributes(first).get("group", 1) == 1:
         centred, scale = graph.maker(NORMALISED).input
         first.input[:2] = centred, graph.constant(graph.value(first.input[1]) * graph.value(scale))
+
+
+def _read_patches(graph: Graph) -> None:
+    """A stem treats all colours alike, so its first layer can read their bytes as they are."""
+    scaling = graph.maker(NORMALISED)
+    if scaling and (scale := graph.value(scaling.input[1])).ndim == 0:
+        centring = graph.maker(scaling.input[0])
+        patches, grey = graph.maker(centring.input[0]).input[0], graph.value(centring.input[1])
+        graph.replace(NORMALISED, graph.add("DequantizeLinear", patches, scale, np.uint8(grey)))
 
 
 def _fourth_channel(graph: Graph) -> None:

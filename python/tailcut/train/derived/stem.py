@@ -1,7 +1,7 @@
-"""Five cheap layers, to stand in for all of a network's first ones.
+"""A few cheap layers, to stand in for all of a network's first ones.
 
-Until its maps are an eighth of a photo's side, a mobile network spends two fifths of its time on
-few multiply-adds. A stem that takes half as long leaves time for many more pixels.
+Until its maps are a sixteenth of a photo's side, a mobile network spends two fifths of its time on
+few multiply-adds. A stem that takes a third as long leaves time for many more pixels.
 """
 
 import math
@@ -17,8 +17,10 @@ from .layers import tap
 from .network import NORMALISED, finish, joints, up_to
 
 STRIDE = 8
+PATCH = 4
+GREY = 127
 
-WIDTH, WIDTH_REPLACES = 64, 1900
+WIDTH, WIDTH_REPLACES = 64, 2300
 """The first layer's channels, where the stem replaces this many multiply-adds for each pixel."""
 
 
@@ -43,16 +45,17 @@ def with_stem(network: onnx.ModelProto, photos: np.ndarray) -> Stem | None:
 
     if not (narrowest(STRIDE) and narrowest(2 * STRIDE)):
         return None
-    cut, probe = narrowest(STRIDE)[0], narrowest(2 * STRIDE)[-1]
+    blocks = narrowest(STRIDE)
+    cut, probe = blocks[-1], narrowest(2 * STRIDE)[-1]
     replaced = multiply_adds(up_to(network, cut), {"pixels": photos[:1]}) / photos[0, 0].size
     width = 16 * max(1, round(WIDTH / 16 * (replaced / WIDTH_REPLACES) ** (1 / 3)))
     maps = np.concatenate([tap(network, [cut])(photo[None])[cut] for photo in photos[:8]])
 
     graph, random, scales = Graph(network), np.random.default_rng(0), {}
     graph.rename(NORMALISED, "tailcut/replaced")
-    grey, contrast = (np.full((1, photos.shape[1], 1, 1), x, np.float32) for x in (127, 1 / 128))
-    centred = graph.add("Sub", graph.add("Cast", "pixels", to=TensorProto.FLOAT), grey)
-    graph.rename(graph.add("Mul", centred, contrast), NORMALISED)
+    patches = graph.add("Cast", _patches(graph, photos.shape[1]), to=TensorProto.FLOAT)
+    centred = graph.add("Sub", patches, np.float32(GREY))
+    graph.rename(graph.add("Mul", centred, np.float32(1 / 128)), NORMALISED)
 
     def layer(x: str, weights: np.ndarray, bias, scale, stride=1, pad=0, group=1) -> str:
         zeros, end = np.zeros(len(weights), np.float32), weights.shape[2] - 1 - pad
@@ -66,21 +69,41 @@ def with_stem(network: onnx.ModelProto, photos: np.ndarray) -> Stem | None:
     def noise(*shape: int) -> np.ndarray:
         return random.normal(size=shape) * (2 / math.prod(shape[1:])) ** 0.5
 
-    # The padding puts each of its outputs over the same pixels as the one that it stands in for.
-    steps, pixels = divmod(int(np.clip(round(8.5 - centres[cut]), 0, 11)), 4)
-    edges, wide = noise(width, photos.shape[1], 6, 6), 3 * width
-    x = NORMALISED
-    for weights, scale, settings in (
-        (edges - edges.mean((2, 3), keepdims=True), 1, {"stride": 4, "pad": pixels}),
-        (noise(width, 1, 3, 3), 3, {"pad": steps, "group": width}),
-        (noise(wide, width, 2, 2), 1, {"stride": 2}),
-        (noise(wide, 1, 3, 3), 3, {"pad": 1, "group": wide}),
-    ):
-        x = graph.add("Relu", layer(x, weights, 0, scale, **settings))
+    def rectified(x: str, weights: np.ndarray, scale=1, **settings) -> str:
+        return graph.add("Relu", layer(x, weights, 0, scale, **settings))
+
+    edges = noise(width, photos.shape[1] * PATCH**2, 2, 2)
+    by_colour = edges.reshape(width, photos.shape[1], -1)
+    by_colour -= by_colour.mean(2, keepdims=True)
+    # The padding puts each of its outputs near the same pixels as the one that it stands in for.
+    x = rectified(NORMALISED, edges, pad=int(centres[cut] < PATCH))
+    x, wide = rectified(x, noise(width, width, 2, 2), stride=2), 3 * width
+    for _ in blocks:
+        inner = rectified(x, noise(wide, width, 1, 1))
+        inner = rectified(inner, noise(wide, 1, 3, 3), 3, pad=1, group=wide)
+        x = graph.add("Add", layer(inner, noise(width, wide, 1, 1), 0, 1), x)
     mean, spread = maps.mean((0, 2, 3)), maps.std((0, 2, 3))
-    weights = noise(len(mean), wide, 1, 1) * spread[:, None, None, None] / 10
+    weights = noise(len(mean), width, 1, 1) * spread[:, None, None, None] / 10
     graph.replace(cut, layer(x, weights, mean, spread))
     return Stem(finish(graph), scales, probe)
+
+
+def _patches(graph: Graph, colours: int) -> str:
+    """A map with a place for each square of pixels, and a channel for each value in the square.
+
+    A convolution in int8 is slow on three channels. The runtime has a quick way to move one axis at
+    a time, and the last move cancels with its own, as it works with channels last.
+    """
+    short = graph.add("Mod", graph.add("Sub", [0], graph.add("Shape", "pixels", start=2)), [PATCH])
+    x = graph.add("Pad", "pixels", graph.concat([0] * 6, short), np.uint8(GREY))
+    x = graph.add("Unsqueeze", x, [3])
+    for shape, order in (
+        ([0, 0, -1, PATCH, 0], [0, 2, 1, 3, 4]),
+        ([0, 0, colours * PATCH, -1, PATCH], [0, 1, 3, 2, 4]),
+        ([0, 0, 0, colours * PATCH**2], [0, 3, 1, 2]),
+    ):
+        x = graph.add("Transpose", graph.add("Reshape", x, shape), perm=order)
+    return x
 
 
 def _geometry(network: onnx.ModelProto) -> tuple[dict[str, int], dict[str, float]]:
