@@ -41,9 +41,9 @@ class View:
             return np.ascontiguousarray(pixels[..., top : top + height, left : left + width])
         for axis in (0, 1):
             taps = _taps(pixels.shape[-2], self.corner[axis], self.window[axis], self.tile[axis])
-            total = sum(pixels[..., rows, :] * weights for rows, weights in taps)
-            pixels = (total + 0.5).clip(0, 255).astype(np.uint8).swapaxes(-1, -2)
-        return np.ascontiguousarray(pixels)
+            total = sum(np.float32(pixels.take(rows, -2)) * weights for rows, weights in taps)
+            pixels = (total + 0.5).clip(0, 255).astype(np.uint8).swapaxes(-1, -2).copy()
+        return pixels
 
 
 @cache
