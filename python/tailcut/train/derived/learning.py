@@ -1,14 +1,14 @@
 """Trains some of a network's constants, on every core.
 
 PyTorch's own threads do little for small batches of a mobile network, and Python's wait for each
-other. So each core has a process, which alone prepares some photos and works out their gradient.
+other. So each core has a process, which prepares some photos or works out their gradient.
 """
 
 import ctypes
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from multiprocessing import get_context
 from statistics import fmean
@@ -37,8 +37,10 @@ class Lesson:
     network: onnx.ModelProto
     scales: dict[str, Tensor]
     """The constants to train. The optimiser works on their changes, in these units."""
-    loss: Callable[[dict[str, Tensor], int, np.random.Generator], Tensor]
-    """Of those constants at this step, on a batch that it draws."""
+    draw: Callable[[int, np.random.Generator], tuple]
+    """One worker's batch for this step, with the model's answers."""
+    loss: Callable[..., Tensor]
+    """Of those constants, on such a batch."""
     rate: float
 
 
@@ -82,7 +84,9 @@ class _Learner:
         self.weights, self.gradients = places[0], places[1:]
         self._publish()
         # bfloat16 is twice as fast on some CPUs, and far slower on others.
-        self.in_bfloat16 = min((False, True), key=lambda x: min(self._time(x) for _ in range(2)))
+        batch = self.draw(0, 0)
+        self.in_bfloat16 = min((False, True, False, True), key=lambda x: self._time(batch, x))
+        self.drawn: list[Future] = []
         self.pool = ProcessPoolExecutor(job.threads, get_context("fork"), _become_a_worker)
 
     def by_name(self, vector: Tensor) -> dict[str, Tensor]:
@@ -97,31 +101,41 @@ class _Learner:
     def _publish(self) -> None:
         torch.addcmul(self.start, self.changes, self.scales, out=self.weights)
 
-    def _loss(self, weights: dict[str, Tensor], step: int, part: int, in_bfloat16: bool) -> Tensor:
-        random = np.random.default_rng([self.job.seed, step, part])
+    def _loss(self, weights: dict[str, Tensor], batch: tuple, in_bfloat16: bool) -> Tensor:
         with torch.autocast("cpu", enabled=in_bfloat16, cache_enabled=False):
-            return self.lesson.loss(weights, step, random)
+            return self.lesson.loss(weights, *batch)
 
-    def _time(self, in_bfloat16: bool) -> float:
+    def _time(self, batch: tuple, in_bfloat16: bool) -> float:
         start = time.thread_time()
-        self._loss(self.by_name(self.weights), 0, 0, in_bfloat16)
+        self._loss(self.by_name(self.weights), batch, in_bfloat16)
         return time.thread_time() - start
 
     def prepare(self, number: int) -> int:
-        """Nothing is done ahead: on weights that were two steps old, a stem learned nothing."""
+        """The workers draw the batches, in `learn`."""
         return number
 
-    def work(self, step: int, part: int) -> float:
+    def draw(self, step: int, part: int) -> tuple:
+        return self.lesson.draw(step, np.random.default_rng([self.job.seed, step, part]))
+
+    def work(self, batch: tuple, part: int) -> float:
         weights = self.by_name(self.weights)
         weights = {name: x.detach().requires_grad_() for name, x in weights.items()}
-        loss = self._loss(weights, step, part, self.in_bfloat16)
+        loss = self._loss(weights, batch, self.in_bfloat16)
         gradients = torch.autograd.grad(loss, list(weights.values()))
         torch.cat([x.flatten() for x in gradients], out=self.gradients[part])
         return loss.item()
 
     def learn(self, batches: Iterator[int], progress: float) -> float:
-        parts = self.job.threads
-        loss = fmean(self.pool.map(_work, [next(batches)] * parts, range(parts)))
+        step, parts = next(batches), self.job.threads
+
+        def draw(step: int) -> list[Future]:
+            return [self.pool.submit(_draw, step, part) for part in range(parts)]
+
+        losses = self.pool.map(_work, (x.result() for x in self.drawn or draw(step)), range(parts))
+        # Workers draw while the optimiser runs. They take no gradient ahead: on weights that were
+        # two steps old, a stem learned nothing.
+        self.drawn = draw(step + 1)
+        loss = fmean(losses)
         pieces = zip(self.gradients.split(PIECE, 1), self.total.split(PIECE), strict=True)
         self._each(lambda piece: torch.sum(piece[0], 0, out=piece[1]), pieces)
         self.total.mul_(self.scales).nan_to_num_(0, 0, 0)
@@ -146,8 +160,12 @@ _learner: _Learner
 """A forked worker finds its own copy here."""
 
 
-def _work(step: int, part: int) -> float:
-    return _learner.work(step, part)
+def _draw(step: int, part: int) -> tuple:
+    return _learner.draw(step, part)
+
+
+def _work(batch: tuple, part: int) -> float:
+    return _learner.work(batch, part)
 
 
 def _become_a_worker() -> None:

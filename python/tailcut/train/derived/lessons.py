@@ -15,12 +15,16 @@ from .learning import Lesson
 from .network import Cannot
 from .search import Trial
 from .stem import Stem
+from .views import View
 
-BATCH = 16
-"""Photos in one worker's turn."""
+STEM_BATCH, BATCH = 16, 8
+"""Photos in one worker's turn. With many workers, more steps do more good than larger ones."""
 
-PATCH = 96
+PATCH = 64
 """The side of the part of a photo from which a stem learns."""
+
+MOST_SHRUNK = 1.4
+"""A stem learns on shrunken parts too, as a full group's tiles are."""
 
 STEM_RATE = 4e-3
 RATE = 1.5e-4
@@ -35,22 +39,29 @@ def imitate(job: Job, stem: Stem, teacher: onnx.ModelProto) -> Lesson:
     sides = np.array(job.model.image_shape[1:])
     patch = np.minimum(sides, PATCH)
 
-    def maps(pixels: np.ndarray) -> Tensor:
-        return torch.from_numpy(np.concatenate([run(x[None])["maps"] for x in pixels]))
+    def maps(pixels: np.ndarray) -> np.ndarray:
+        return np.concatenate([run(x[None])["maps"] for x in pixels])
 
-    def loss(weights: dict[str, Tensor], step: int, random: np.random.Generator) -> Tensor:
-        corners = random.integers(sides - patch + 1, size=(BATCH, 2))
-        parts = zip(_photos(job, random), corners, corners + patch, strict=True)
-        pixels = np.stack([x[:, a[0] : b[0], a[1] : b[1]] for x, a, b in parts])
+    def draw(step: int, random: np.random.Generator) -> tuple:
+        def part(photo: np.ndarray) -> np.ndarray:
+            window = np.minimum(patch * random.uniform(1, MOST_SHRUNK), sides).astype(int)
+            (top, left), (height, width) = random.integers(sides - window + 1), window
+            view = View(tuple(patch), (0, 0), (height, width))
+            return view(photo[:, top : top + height, left : left + width])
+
+        pixels = np.stack([part(photo) for photo in _photos(job, STEM_BATCH, random)])
         pixels[::2] = pixels[::2, ..., ::-1]
-        found, wanted = student(torch.from_numpy(pixels), weights)["maps"], maps(pixels)
+        return pixels, maps(pixels)
+
+    def loss(weights: dict[str, Tensor], pixels: np.ndarray, wanted: np.ndarray) -> Tensor:
+        found = student(torch.from_numpy(pixels), weights)["maps"]
         # A network that does not pad has slightly smaller maps than the stem makes.
         found = found[..., : wanted.shape[2], : wanted.shape[3]]
-        return (found.float() - wanted).square().mean() / spread
+        return (found.float() - torch.from_numpy(wanted)).square().mean() / spread
 
-    spread = maps(job.held_out.pixels[:BATCH]).var((0, 2, 3)).mean()
+    spread = float(maps(job.held_out.pixels[:STEM_BATCH]).var((0, 2, 3)).mean())
     scales = {name: torch.from_numpy(scale) for name, scale in stem.scales.items()}
-    return Lesson(stem.network, scales, loss, STEM_RATE)
+    return Lesson(stem.network, scales, draw, loss, STEM_RATE)
 
 
 def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: bool) -> Lesson:
@@ -59,14 +70,16 @@ def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: boo
     form, tiles = job.model.form, trials[0].view(job.held_out.pixels[: BATCH if batches else 1])
     student, spread = _interpreter(network, tiles), float(form.logits(job.held_out.exact).var())
 
-    def loss(weights: dict[str, Tensor], step: int, random: np.random.Generator) -> Tensor:
+    def draw(step: int, random: np.random.Generator) -> tuple:
         trial = trials[step % 8 == 7]
-        pixels = altered(_photos(job, random), random)
+        pixels = altered(_photos(job, BATCH, random), random)
         # One photo's maps stay in the core's cache, and a batch's do not.
         exact = np.concatenate([job.model.run(photo[None]) for photo in pixels])
         # One image that the model fails on must not turn every weight to NaN.
-        exact = np.nan_to_num(exact, posinf=0, neginf=0)
-        parts = torch.from_numpy(trial.view(pixels)).split(BATCH if batches else 1)
+        return trial, trial.view(pixels), np.nan_to_num(exact, posinf=0, neginf=0)
+
+    def loss(weights: dict, trial: Trial, pixels: np.ndarray, exact: np.ndarray) -> Tensor:
+        parts = torch.from_numpy(pixels).split(BATCH if batches else 1)
         logits = torch.cat([student(part, weights)["logits"] for part in parts])
         logits = logits.float() / trial.temperature + trial.shift
         # With few photos to learn from, the scores of the unlikely classes are worth having too.
@@ -74,7 +87,7 @@ def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: boo
         return form.loss(logits, torch.from_numpy(exact), 1.0) + error / spread
 
     scales = _scales(network, student(torch.from_numpy(tiles), {}))
-    return Lesson(network, scales, loss, RATE)
+    return Lesson(network, scales, draw, loss, RATE)
 
 
 def _interpreter(network: onnx.ModelProto, pixels: np.ndarray) -> Interpreter:
@@ -103,11 +116,11 @@ def _scales(network: onnx.ModelProto, values: dict[str, Tensor]) -> dict[str, Te
     return scales
 
 
-def _photos(job: Job, random: np.random.Generator) -> np.ndarray:
+def _photos(job: Job, count: int, random: np.random.Generator) -> np.ndarray:
     photos = ()
     while not len(photos):
-        photos, _ = job.images.read(random.choice(job.training, BATCH))
-    return np.resize(photos, (BATCH, *photos.shape[1:]))
+        photos, _ = job.images.read(random.choice(job.training, count))
+    return np.resize(photos, (count, *photos.shape[1:]))
 
 
 def altered(photos: np.ndarray, random: np.random.Generator) -> np.ndarray:

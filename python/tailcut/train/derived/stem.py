@@ -77,13 +77,15 @@ def with_stem(network: onnx.ModelProto, photos: np.ndarray) -> Stem | None:
     by_colour -= by_colour.mean(2, keepdims=True)
     # The padding puts each of its outputs near the same pixels as the one that it stands in for.
     x = rectified(NORMALISED, edges, pad=int(centres[cut] < PATCH))
-    x, wide = rectified(x, noise(width, width, 2, 2), stride=2), 3 * width
+    wide, narrow = 5 * width // 2, 3 * width // 4
+    x = rectified(x, noise(wide, width, 2, 2), stride=2)
+    x = layer(x, noise(narrow, wide, 1, 1), 0, 1)
     for _ in blocks:
-        inner = rectified(x, noise(wide, width, 1, 1))
+        inner = rectified(x, noise(wide, narrow, 1, 1))
         inner = rectified(inner, noise(wide, 1, 3, 3), 3, pad=1, group=wide)
-        x = graph.add("Add", layer(inner, noise(width, wide, 1, 1), 0, 1), x)
+        x = graph.add("Add", layer(inner, noise(narrow, wide, 1, 1), 0, 1), x)
     mean, spread = maps.mean((0, 2, 3)), maps.std((0, 2, 3))
-    weights = noise(len(mean), width, 1, 1) * spread[:, None, None, None] / 10
+    weights = noise(len(mean), narrow, 1, 1) * spread[:, None, None, None] / 10
     graph.replace(cut, layer(x, weights, mean, spread))
     return Stem(finish(graph), scales, probe)
 
