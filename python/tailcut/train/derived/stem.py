@@ -77,7 +77,7 @@ def with_stem(network: onnx.ModelProto, photos: np.ndarray) -> Stem | None:
     by_colour -= by_colour.mean(2, keepdims=True)
     # The padding puts each of its outputs near the same pixels as the one that it stands in for.
     x = rectified(NORMALISED, edges, pad=int(centres[cut] < PATCH))
-    wide, narrow = 5 * width // 2, 3 * width // 4
+    wide, narrow = 2 * width, 3 * width // 4
     x = rectified(x, noise(wide, width, 2, 2), stride=2)
     x = layer(x, noise(narrow, wide, 1, 1), 0, 1)
     for _ in blocks:

@@ -39,23 +39,22 @@ class View:
         (top, left), (height, width) = self.corner, self.window
         if self.is_crop:
             return np.ascontiguousarray(pixels[..., top : top + height, left : left + width])
-        for axis in (0, 1):
-            taps = _taps(pixels.shape[-2], self.corner[axis], self.window[axis], self.tile[axis])
-            total = sum(np.float32(pixels.take(rows, -2)) * weights for rows, weights in taps)
-            pixels = (total + 0.5).clip(0, 255).astype(np.uint8).swapaxes(-1, -2).copy()
-        return pixels
+        down, across = map(_weights, pixels.shape[-2:], self.corner, self.window, self.tile)
+        # Most weights are 0, but a product lets other threads run, and picking out rows does not.
+        return _whole(np.float32(_whole(down @ np.float32(pixels))) @ across.T)
+
+
+def _whole(values: np.ndarray) -> np.ndarray:
+    return (values + 0.5).clip(0, 255).astype(np.uint8)
 
 
 @cache
-def _taps(side: int, start: int, length: int, count: int) -> list[tuple[np.ndarray, np.ndarray]]:
-    """The four rows that each new row is interpolated from, with Catmull and Rom's weights."""
+def _weights(side: int, start: int, length: int, count: int) -> np.ndarray:
+    """For each new row, Catmull and Rom's weight for each old one."""
     centres = start + (np.arange(count) + 0.5) * length / count - 0.5
-    rows = np.floor(centres).astype(int) + np.arange(-1, 3)[:, None]
-    x = np.abs(rows - centres)
+    x = np.abs(np.arange(side) - centres[:, None]).clip(max=2)
     weights = np.where(x < 1, (1.5 * x - 2.5) * x * x + 1, ((2.5 - 0.5 * x) * x - 4) * x + 2)
-    weights *= (rows >= 0) & (rows < side)
-    weights = np.float32(weights / weights.sum(0))[..., None]
-    return list(zip(rows.clip(0, side - 1), weights, strict=True))
+    return np.float32(weights / weights.sum(1, keepdims=True))
 
 
 class Views:
