@@ -44,7 +44,7 @@ add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
 add("--weights", choices=WEIGHTS, help="the model's own, a new network's, or the better (default)")
 add("--parity-cost", type=float, help=f"a full group's time, in queries (default: {PARITY_COST})")
 add("--no-quantise", dest="quantise", action="store_false", help="keep the model's own precision")
-add("--serve", choices=SERVE, help="int8 needs about half the servers (default: original)")
+add("--serve", choices=SERVE, help="int8 saves a third to a half of the CPU (default: original)")
 
 add = parser.add_argument_group("what the ONNX file does not say").add_argument
 add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
