@@ -28,6 +28,8 @@ const TURNS_TO_FADE: u32 = 8;
 const BATCH_TOLL: f32 = 1.5;
 /// What is left of a job that another frontend has sent meanwhile, as a share of a turn.
 const UNSEEN_WAIT: f32 = 0.4;
+/// Our own jobs would count this many times more if reports were a whole turn old.
+const OWN_WEIGHT: f32 = 32.0;
 
 pub struct Link {
     pub id: LinkId,
@@ -377,6 +379,13 @@ impl Link {
                 (1.0 - (now - self.last_heard).div_duration_f32(TURNS_TO_FADE * turn)).max(0.0);
         }
         (others + self.flights.len() as f32) / f32::from(self.lanes)
+    }
+
+    /// How much fuller it ranks for our own jobs. Frontends that act on old reports all choose the
+    /// same server, but what each knows of its own jobs is never old.
+    pub fn own_load(&self, turn: Duration) -> f32 {
+        let weight = OWN_WEIGHT * self.pace.round_trip.div_duration_f32(turn);
+        weight * self.flights.len() as f32 / f32::from(self.lanes)
     }
 
     /// What to hold against it, besides the wait that we know of.

@@ -75,6 +75,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
+        let own = if blind { 0.0 } else { link.own_load(turn) };
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
@@ -82,7 +83,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
             delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
             // The noise breaks ties, so that frontends do not all favour the same server.
-            load: fullness + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
+            load: fullness + own + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
         };
         (
             cost,
