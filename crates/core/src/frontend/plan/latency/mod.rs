@@ -181,8 +181,9 @@ impl Latency {
             overdue: median + 2 * leaving(0.05).saturating_sub(median).max(median / 20),
             turn: median,
             round_trip: network(0.5),
-            // A long way delays every heartbeat alike. Only its jitter makes gaps between them.
-            grace: LEAST_GRACE + 2 * (network(0.9) - network(0.1)),
+            // Not the jitter alone: a network is slow when it is busy, and quicker heartbeats and
+            // false alarms would make it busier.
+            grace: LEAST_GRACE + 2 * network(0.9),
         }
     }
 
@@ -292,6 +293,15 @@ mod tests {
         record(&mut latency, Role::Model, (0..4000).map(|n| 10.0 + n as f32 / 400.0));
         assert_eq!((median_ms(&latency, Role::Model), median_ms(&latency, SMALL)), (20, 10));
         assert!(latency.curve(Role::Model).unwrap().unfinished(0.021) < 0.002);
+    }
+
+    #[test]
+    fn a_slow_network_is_given_more_grace_however_steady_it_has_been() {
+        let (mut latency, ms) = (latency(), Duration::from_millis);
+        for _ in 0..100 {
+            latency.record(Role::Model, Sample { total: ms(36), queued: ms(0), ran: ms(32) });
+        }
+        assert!(latency.measured(Role::Model).unwrap().grace > ms(8));
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub struct Timing {
     pub turn: Duration,
     /// To a server and back, which the times above include.
     pub round_trip: Duration,
-    /// How much later than usual a message can be before we wonder about its sender.
+    /// How late a message can be before we wonder about its sender.
     pub grace: Duration,
 }
 
