@@ -1,6 +1,6 @@
 # Serving int8, and learning only where it pays
 
-*This replaces the fine-tuning of entries [105](105-the-models-own-weights.md) and [109](109-choosing-a-tile-on-a-busy-machine.md).*
+*This replaces the fine-tuning of entries [105](105-the-models-own-weights.md) and [109](109-choosing-a-tile-on-a-busy-machine.md). [Entry 173](173-a-deeper-stem.md) replaces its stem.*
 
 **Problem.** Fine-tuning a float model's parity model took 4.5 minutes and added 0.0 points, because int8 had already bought the pixels. But a user can
 serve int8 in the first place, on half the servers. Then only fewer pixels can save time, and a group of four agreed on 70%.

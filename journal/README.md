@@ -46,7 +46,8 @@ The rows and scripts beside an entry have its number.
 - [110](110-real-photos-measured-again.md) Real photos, measured again *(replaced by 171 and 172)*
 - [170](170-rare-classes.md) Rare classes: keep them, or rebuild nothing
 - [171](171-a-better-quantiser.md) A better quantiser
-- [172](172-learning-where-it-pays.md) Serving int8, and learning only where it pays
+- [172](172-learning-where-it-pays.md) Serving int8, and learning only where it pays *(partly replaced by 173)*
+- [173](173-a-deeper-stem.md) A deeper stem, and more steps
 - [50](050-catching-a-shift.md) Catching a shift in the inputs
 - [90](090-taggers.md) Taggers: what it means to agree, and why their logits need a level
 - [91](091-outputs-that-cannot-be-rebuilt.md) Outputs that cannot be rebuilt, and models with no parity
