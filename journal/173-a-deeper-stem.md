@@ -71,8 +71,8 @@ By `tailcut eval` on the 2,000 test photos. These are all the runs of the final 
 
 On held-out photos, learning took the int8 model's four from 59.7-62.3% to 77.0-78.1%. Its own top-1 was 73.6-73.7, against 73.6 in floats. We have not run on 32 cores.
 
-**Lite0's four is five points worse than in [entry 171](171-a-better-quantiser.md), and the cause is the processor.** Four 192s took about 1.2 on that AMD EPYC. On this Xeon three
-take 1.08, so four would take about 1.45, and only 168 fits. The code from before this entry chose 176 in one run, when the machine was busier. A profile showed no waste to cut: moving and converting
+**Lite0's four is five points worse than in [entry 171](171-a-better-quantiser.md), and the cause is the processor.** Four 192s took about 1.2 on that AMD EPYC. On this Xeon they
+take 1.40 (seed 78, with `--parity-cost 1.5`, agreeing on 88.1%), so only 168 fits. The code from before this entry chose 176 in one run, when the machine was busier. A profile showed no waste to cut: moving and converting
 values is 5% of the time. A wide learned stem on tiles of 208 might win some back, but a lone member would need the model's own layers beside it. We have not tried that.
 
 On a fleet of four servers with no redundancy, int8 took 0.58, 0.58 and 0.53 of the float model's CPU for each query, in alternating runs. That is between the two processors of entry 172.
