@@ -63,7 +63,7 @@ The rows and scripts beside an entry have its number.
 - [97](097-a-photos-way.md) Pixels between nodes, and not floats or files
 - [111](111-what-a-photo-costs-a-frontend.md) A quicker resize that saved nothing
 - [165](165-decoding-at-a-reduced-size.md) Decoding large JPEGs at a reduced size, with the decoder that we had
-- [166](166-one-deadline-for-a-photo.md) One deadline for a photo, and more photos than a core can decode
+- [166](166-one-deadline-for-a-photo.md) One deadline for a photo, and more photos than a core can decode *(partly replaced by 164)*
 - [96](096-logs-and-clients-that-have-gone.md) Logs that block, and clients that have gone
 - [06](006-frames-not-grpc.md) Frames on TCP between nodes, and not gRPC
 - [07](007-one-loop-per-node.md) One loop for each node, which survives being frozen
@@ -74,8 +74,10 @@ The rows and scripts beside an entry have its number.
 - [48](048-fewer-wake-ups.md) Fewer wake-ups, and why they did not decide `kestrel-quarter` *(partly replaced by 160)*
 - [130](130-a-hot-frontend.md) A hot frontend: refuse in time, and take a second core *(partly replaced by 161 and 162)*
 - [160](160-one-door.md) One door for frontends and proxies
-- [161](161-overload.md) Overload: leave requests unread, and serve the newest
+- [161](161-overload.md) Overload: leave requests unread, and serve the newest *(partly replaced by 164)*
 - [162](162-a-frontend-that-loses-cpu.md) A frontend that loses CPU *(partly replaced by 144)*
+- [163](163-late-at-the-proxies.md) Late responses at the proxies
+- [164](164-overload-measured-again.md) Overload measured again, and the memory for a photo's pixels
 - [131](131-where-the-extra-cpu-went.md) Where the CPU went since release 0.1
 - [132](132-starting-a-fleet.md) What starting a fleet costs etcd
 - [133](133-what-a-query-cost-in-release-0.1.md) What a query and a photo cost in release 0.1
