@@ -117,6 +117,27 @@ fn a_burst_may_take_five_seconds_worth_of_smaller_jobs_and_lasting_overload_may_
 }
 
 #[test]
+fn a_query_keeps_its_own_job_for_longer_when_few_smaller_ones_are_left() {
+    let h = &mut full(CPU);
+    let mut given_up_after = |inputs: std::ops::Range<i64>| {
+        fill(h, 30);
+        for input in inputs.clone() {
+            h.query(input);
+            h.sent.pop().inspect(|sent| h.complete(sent));
+        }
+        fill(h, 10);
+        h.query(inputs.end);
+        let own = h.sent.pop().unwrap();
+        own.job.start_by - own.job.sent_at
+    };
+    let (with_all_left, with_few) = (given_up_after(0..0), given_up_after(1..110));
+    assert!(
+        with_few > with_all_left + Duration::from_micros(100),
+        "{with_few:?} {with_all_left:?}"
+    );
+}
+
+#[test]
 fn a_server_gets_no_more_patient_jobs_than_it_would_queue() {
     let mut h = Harness::new(Policy::Plain, 1, 1);
     h.warm_up(1);

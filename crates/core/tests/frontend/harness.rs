@@ -108,6 +108,8 @@ pub struct Harness {
     pub asked_to_collect: Vec<LinkId>,
     /// What every server reports of itself.
     pub load: Load,
+    /// The part of each job's time that its server says was not spent there.
+    pub round_trip: Duration,
     pub disconnected: Vec<(LinkId, Disconnect)>,
     /// Whether spot checks are among the jobs `sent`. If not, they get true answers at once.
     pub shows_checks: bool,
@@ -144,6 +146,7 @@ impl Harness {
             cancelled: Vec::new(),
             asked_to_collect: Vec::new(),
             load: Load::default(),
+            round_trip: Duration::ZERO,
             disconnected: Vec::new(),
             shows_checks: false,
             reloaded: Vec::new(),
@@ -199,7 +202,7 @@ impl Harness {
     }
 
     pub fn reply(&mut self, sent: &Sent, bundle: Digest, output: i64) {
-        let (queued, ran) = (Duration::ZERO, self.now - sent.job.sent_at);
+        let (queued, ran) = (Duration::ZERO, self.now - (sent.job.sent_at + self.round_trip));
         self.tell(sent.link, Update::Done { job: sent.job.id, bundle, output, queued, ran });
     }
 

@@ -5,6 +5,7 @@ mod busy;
 mod coding;
 mod collection;
 mod harness;
+mod network;
 mod planning;
 mod recovery;
 mod rescue;

@@ -1,0 +1,69 @@
+//! Servers that are a long way off.
+
+use std::time::Duration;
+
+use tailcut_core::Code;
+use tailcut_core::frontend::{LinkId, Policy};
+use tailcut_core::protocol::{Load, Opening, Update};
+
+use crate::harness::Harness;
+
+const ROUND_TRIP_MS: u64 = 8;
+
+/// Two servers, whose jobs take 20 ms there and back.
+fn far_away(policy: Policy) -> (Harness, Vec<LinkId>) {
+    let mut h = Harness::new(policy, 2, 2);
+    h.round_trip = Duration::from_millis(ROUND_TRIP_MS);
+    h.warm_up(20);
+    let links = h.servers.keys().copied().collect();
+    (h, links)
+}
+
+/// The server has one lane, which another frontend's job holds for this long.
+fn report(h: &mut Harness, link: LinkId, wait_ms: u64) {
+    let opening = Opening { wait: Duration::from_millis(wait_ms), room: 1, is_batch: false };
+    h.load = Load { others: 1, opening: Some(opening), ..Load::default() };
+    h.tell(link, Update::Serving { lanes: 1, bundles: vec![h.versions[0].digest()] });
+}
+
+#[test]
+fn a_gap_in_heartbeats_is_noticed_as_soon_as_on_a_short_way_but_the_first_has_time_to_come() {
+    for (heard_for_ms, noticed_within_ms) in
+        [(0, ROUND_TRIP_MS..2 * ROUND_TRIP_MS), (ROUND_TRIP_MS, 0..ROUND_TRIP_MS)]
+    {
+        let (mut h, _) = far_away(Policy::Resend);
+        h.query(1);
+        let first = h.sent[0].clone();
+        h.run_until(h.now_ms() + heard_for_ms, &[]);
+        let beat_due_ms = h.now_ms() + first.job.heartbeat.unwrap().as_millis() as u64;
+        while h.jobs(1).len() < 2 && h.outcome(1).is_none() {
+            h.run_until(h.now_ms() + 1, &[first.link]);
+        }
+        let took_ms = h.now_ms() - beat_due_ms;
+        assert!(noticed_within_ms.contains(&took_ms), "{took_ms} ms after {heard_for_ms}");
+    }
+}
+
+#[test]
+fn a_lane_that_opens_while_a_job_is_on_its_way_is_no_wait_and_leaving_it_must_be_worth_a_trip() {
+    let patience_with = |wait_ms| {
+        let (mut h, links) = far_away(Policy::Plain);
+        links.iter().for_each(|&link| report(&mut h, link, wait_ms));
+        h.query(1);
+        h.sent[0].job.patience.as_millis() as u64
+    };
+    assert_eq!(patience_with(ROUND_TRIP_MS), patience_with(0));
+    assert!(patience_with(0) >= ROUND_TRIP_MS + 5);
+}
+
+#[test]
+fn a_job_that_crossed_a_report_still_counts() {
+    let (mut h, links) = far_away(Policy::Plain);
+    report(&mut h, links[0], 0);
+    report(&mut h, links[1], ROUND_TRIP_MS + 10);
+    h.query(1);
+    h.pause(1);
+    report(&mut h, links[0], 0);
+    h.query(2);
+    assert_eq!([h.jobs(1)[0].link, h.jobs(2)[0].link], links[..]);
+}
