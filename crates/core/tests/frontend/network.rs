@@ -27,21 +27,19 @@ fn report(h: &mut Harness, link: LinkId, wait_ms: u64) {
 }
 
 #[test]
-fn a_gap_in_heartbeats_is_noticed_as_soon_as_on_a_short_way_but_the_first_has_time_to_come() {
-    for (heard_for_ms, noticed_within_ms) in
-        [(0, ROUND_TRIP_MS..2 * ROUND_TRIP_MS), (ROUND_TRIP_MS, 0..ROUND_TRIP_MS)]
-    {
+fn a_jobs_first_heartbeat_has_a_round_trip_longer_than_the_others() {
+    let silence_borne_ms = |heard_for_ms| {
         let (mut h, _) = far_away(Policy::Resend);
-        h.query(1);
-        let first = h.sent[0].clone();
+        h.query_with(1, |query| query.deadline = query.deadline + Duration::from_millis(10));
+        let first = h.sent[0].link;
         h.run_until(h.now_ms() + heard_for_ms, &[]);
-        let beat_due_ms = h.now_ms() + first.job.heartbeat.unwrap().as_millis() as u64;
+        let last_heard_ms = h.now_ms();
         while h.jobs(1).len() < 2 && h.outcome(1).is_none() {
-            h.run_until(h.now_ms() + 1, &[first.link]);
+            h.run_until(h.now_ms() + 1, &[first]);
         }
-        let took_ms = h.now_ms() - beat_due_ms;
-        assert!(noticed_within_ms.contains(&took_ms), "{took_ms} ms after {heard_for_ms}");
-    }
+        h.now_ms() - last_heard_ms
+    };
+    assert_eq!(silence_borne_ms(0), silence_borne_ms(ROUND_TRIP_MS) + ROUND_TRIP_MS);
 }
 
 #[test]
