@@ -31,13 +31,6 @@ impl Priority {
         let lowered = || {
             // On Linux this is the calling thread's alone. A sandbox may forbid it.
             let _ = rustix::process::setpriority_process(None, LOWEST);
-            if std::env::var_os("TRY_SCHED_IDLE").is_some() {
-                let param = libc::sched_param { sched_priority: 0 };
-                #[expect(unsafe_code, reason = "a trial")]
-                unsafe {
-                    libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const param);
-                }
-            }
             step()
         };
         thread::scope(|scope| scope.spawn(lowered).join())
