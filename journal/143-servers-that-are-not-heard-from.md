@@ -6,8 +6,8 @@ It replaces "The limit of 5%" and the margin of a fifth in [141](141-a-smaller-j
 demo's parity sizes and no time for decoding. We gave it Lite2's bundle, a 26 ms model with a spread of 0.15, and a 55 ms deadline in place of decoding's share.
 Call that `up`. It missed 0.088%, or 0.40% with a 2 ms round trip, mostly for want of room, as the real runs did. Yet servers were idle a fifth of the time.
 
-All figures here are simulated, from seed 601 on, and are missed %. [Journal 146](146-the-final-figures.md) has real processes.
-The commit "Try ways to judge a server that is not heard from" has every option below behind a variable.
+All figures here are simulated, from seed 601 on, and are missed %. [Journal 147](147-real-jpegs-and-the-simulator.md) has real processes.
+`b9519e8` has every option below behind a variable.
 
 ## A server that says nothing
 A server writes to a frontend only while it has one of that frontend's jobs. On one lane it often has none. If its last report said that

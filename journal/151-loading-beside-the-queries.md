@@ -34,3 +34,15 @@ other changes to the frontend. We had no time for a control without the rollout,
 runs only `SCHED_IDLE` work were free, and does no such thing for nice 19. But on a core that is never idle, it would make one step of
 Lite2's load take about three minutes, by our arithmetic, and that is when a rollback is wanted. The next thing to try is `SCHED_IDLE`
 for loads, with a step that is late begun again at normal priority.
+
+## With a control
+We then ran that control, and `SCHED_IDLE` again (`9cb387d`). These are 30 s runs on 10 cores, seeds 5102 to 5107, with three fleets side by side on a quiet machine. Median and range of missed %.
+
+| | `c4701b8` | `6dea871`, with [144](144-a-frontend-prices-its-own-cpu.md) |
+|---|--:|--:|
+| No rollout | 0.099 (0.021 to 0.21) | 0.037 (0.009 to 0.081) |
+| Loading at nice 19 | 0.75 (0.27 to 1.2), twelve runs | 0.39 (0.25 to 0.53) |
+| Loading under `SCHED_IDLE` | | 0.41 (0.29 to 0.61) |
+
+So the rollout does cost misses there, and the priority of the servers' loading is not why. Over 95% of them have the cause `socket` or `frontend_pause`: 76 nodes and the load generator share cores that are four fifths busy,
+and the frontends are the ones that wait. A rollout adds about 7 s of CPU in all. We did not find out how much of that is at normal priority. **This is not mended.** Spreading the loads over more than 2 s is the next thing to try.

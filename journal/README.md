@@ -26,6 +26,7 @@ The rows and scripts beside an entry have its number.
 - [142](142-a-smaller-core.md) A smaller core: each rule judged, and two figures that are missed
 - [143](143-servers-that-are-not-heard-from.md) One-core servers: the one that is not heard from, and a burst's smaller jobs
 - [144](144-a-frontend-prices-its-own-cpu.md) A frontend prices its own CPU
+- [145](145-a-slow-network.md) A slow network: reports that are a round trip old, and rationing smaller jobs
 - [57](057-a-client-that-moves-on.md) A client that moves on from a frozen frontend *(replaced by 100)*
 - [100](100-receipts.md) Receipts: another frontend collects the output
 - [101](101-when-to-leave-a-frontend.md) When to leave a frontend
