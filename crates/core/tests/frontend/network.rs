@@ -37,6 +37,7 @@ fn a_jobs_first_heartbeat_has_a_round_trip_longer_than_the_others() {
         while h.jobs(1).len() < 2 && h.outcome(1).is_none() {
             h.run_until(h.now_ms() + 1, &[first]);
         }
+        assert_eq!((h.jobs(1).len(), h.outcome(1)), (2, None), "it was not sent again in time");
         h.now_ms() - last_heard_ms
     };
     assert_eq!(silence_borne_ms(0), silence_borne_ms(ROUND_TRIP_MS) + ROUND_TRIP_MS);
