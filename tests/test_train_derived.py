@@ -225,10 +225,10 @@ def test_a_stem_in_int8_reads_the_pixels_own_bytes(tmp_path, photos, monkeypatch
     model = Model(export(tmp_path, Uneven()), form="logits", **SCALING)
     pixels, _ = Images(photos, model.image_shape).read(np.arange(40))
     stem = with_stem(networks.from_model(model), pixels)
+    quantised = in_int8(stem.network, pixels)
+    assert "Cast" not in {node.op_type for node in quantised.graph.node}
     for side in (SIDE, 50):
         tiles = pixels[..., :side, :side]
-        quantised = in_int8(stem.network, tiles)
-        assert "Cast" not in {node.op_type for node in quantised.graph.node}
         found, wanted = (networks.run(x, tiles) for x in (quantised, stem.network))
         assert np.allclose(found, wanted, 0, 0.03 * np.ptp(wanted))
 
