@@ -1,0 +1,32 @@
+# Were the tests that changed just before the release as strict?
+
+**Problem.** [The last review](192-the-last-changed-tests.md) ended before `bdabc1f`. Every test that changed from there to `2d8c9c2` was read apart from the work that changed it, inline Rust tests included.
+Nothing in `audit/`, in the checker's rules or in the simulator's random faults changed.
+
+**None excuses a wrong answer. One was loosened without cause, and one could pass without testing anything.**
+
+## Put right
+| Test | |
+|---|---|
+| `test_a_stem_in_int8_reads_the_pixels_own_bytes` | `d9bccee` had it quantise anew for each size of tile that it checks. But training quantises on one size and serves them all, as the test first did. **That form is back, and it failed when it was restored.** Quantised at 80 pixels, the network with a stem is off by 0.8% of its range at 80 and by 10.3% at 50, where the limit is 3%. Without a stem it is off by 1.1% and 1.4%. The test's stem has learned nothing, and a bundle's agreement is measured for each size after quantising, so no published figure is overstated by this. |
+| `a_jobs_first_heartbeat_has_a_round_trip_longer_than_the_others` | `2d8c9c2` replaced a test of a rule that had been [taken back](145-a-slow-network.md). The new equation also held if both queries simply ran out of time. It now asks that the job was sent again, and passes. |
+
+## Changed with cause, but covering less
+| Test | |
+|---|---|
+| `test_the_model_keeps_its_share_of_the_deadline` | It sends `exact_only`, since any other photo may now have a smaller job. No test sends a photo that gets one that way. |
+| `test_the_counts_are_what_clients_were_told` | Its late request has two rows where it had three. A larger one is no longer parsed [after its deadline](163-late-at-the-proxies.md#two-more-holes), and counts once, as the documents say. No test checks that count. |
+| `models_that_do_not_fit_the_manifest_are_refused` | The same five bundles are refused, but four of them now in ONNX Runtime's words. The hint that follows is not checked. |
+| `slow_network.rs`, which is new | Its limit was guessed at 0.03 before it was committed, and set to 0.06 when the mended code gave 0.032. The code before gave 0.18, so it still tells the two apart. Those are its author's figures. It has no faults. |
+
+## As strict, or stricter
+| Test | |
+|---|---|
+| `a_smaller_job_is_sent_from_a_queue_that_is_barely_short_enough...` | Its waits went from 18 and 23 ms to 23 and 27, as [the margin of a fifth](143-servers-that-are-not-heard-from.md#the-margin-of-a-fifth-is-gone) was removed. It still holds the threshold from both sides, within 4 ms where it was 5. |
+| `test_a_refusal_does_not_wait_for_a_photo_to_be_decoded` | Its photo is grey and a little smaller, since the old one is now `too_large`. It still must be refused while it is being decoded. |
+| `a_slow_frontend_that_answers_pings_keeps_its_call` | It has a `timeout` now, since a call with none no longer waits without end. A new test holds that case to the deadline. |
+| `a_server_that_is_not_heard_from...`, which is new | Its cases were rewritten with its rule in `35d87d3`. It still asks for each of the two choices. |
+| `a_watch_catches_up_when_what_it_missed_was_compacted` | The watch is held still by blocking its thread, since it has no buffer to fill. The fault and the checks are the same. |
+| The roster's four tests, the router's, the manager's and the data sets' | They follow changed interfaces, with the same cases and numbers. |
+| `advice.rs`, lost servers; `test_up_serves_an_onnx_file...`; Triton's test backend | Each keeps its check. The first has two more cases, and the last now runs a batch as one tensor. |
+| `a_message_that_the_peer_is_too_old_for_is_left_out` | It was removed with its mechanism, which no message used. It is the only test that was removed. |
