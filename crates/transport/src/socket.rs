@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant, SystemTime};
 
+use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{RecvFlags, Shutdown, SocketFlags};
@@ -89,7 +90,8 @@ impl Listener {
             return Err(ErrorKind::ConnectionAborted.into());
         }
         let fd = register(fd, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Socket { fd, arrival: Arrival::default(), emptied: Instant::now(), pulse: None })
+        let (arrival, emptied) = (Arrival::default(), Instant::now());
+        Ok(Socket { fd, arrival, emptied, left_since: None, pulse: None })
     }
 }
 
@@ -120,6 +122,8 @@ pub struct Socket {
     pub arrival: Arrival,
     /// When nothing was last known to be waiting in it.
     emptied: Instant,
+    /// The start of a pause of ours, if what waits in it may have come during that.
+    left_since: Option<Instant>,
     pulse: Option<Arc<Pulse>>,
 }
 
@@ -129,6 +133,11 @@ impl Socket {
     /// own must count from the pause's start.
     pub fn carries_many_requests(&mut self) {
         self.pulse = Some(Pulse::shared());
+        // It may have been opened, and written to, long before we accepted it.
+        if rustix::io::ioctl_fionread(&self.fd).is_ok_and(|bytes| bytes > 0) {
+            let age = age_of_new(self.fd.as_fd());
+            self.left_since = Instant::now().checked_sub(age).filter(|_| age > PAUSE);
+        }
     }
 
     pub async fn first_byte(&self) -> io::Result<u8> {
@@ -165,21 +174,20 @@ impl AsyncRead for Socket {
         loop {
             let mut ready = ready!(this.fd.poll_read_ready(cx))?;
             let Ok(received) = ready.try_io(|_| this.receive(buf.initialize_unfilled())) else {
+                (this.emptied, this.left_since) = (Instant::now(), None);
                 continue;
             };
-            let (bytes, mut arrived) = received?;
-            if let Some(pulse) = &this.pulse {
+            let (bytes, stamp) = received?;
+            if let (Some(pulse), None) = (&this.pulse, this.left_since) {
                 let unheard_since = this.emptied.max(pulse.beat_before_last());
-                if unheard_since.elapsed() > PAUSE {
-                    arrived = arrived.min(unheard_since);
-                }
+                this.left_since = Some(unheard_since).filter(|it| it.elapsed() > PAUSE);
             }
-            this.arrival.advance_to(arrived);
+            this.arrival.advance_to(this.left_since.map_or(stamp, |since| since.min(stamp)));
             // A short read has emptied the socket. Telling tokio so saves the read that would find
             // nothing.
             if 0 < bytes && bytes < buf.remaining() {
                 ready.clear_ready_matching(Ready::READABLE);
-                this.emptied = Instant::now();
+                (this.emptied, this.left_since) = (Instant::now(), None);
             }
             buf.advance(bytes);
             return Poll::Ready(Ok(()));
@@ -222,6 +230,19 @@ impl AsyncWrite for Socket {
     }
 }
 
+/// How long ago a TCP connection was opened, if we have sent nothing on it. Zero for any other socket.
+#[expect(unsafe_code, reason = "no crate of ours has a safe binding for `TCP_INFO`")]
+fn age_of_new(socket: BorrowedFd) -> Duration {
+    let (fd, mut size) = (socket.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: it is all integers, and the kernel writes no more than `size` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(fd, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut size);
+        info
+    };
+    Duration::from_millis(info.tcpi_last_data_sent.into())
+}
+
 /// The last two times at which this thread was seen to run. It beats only while a socket needs it.
 struct Pulse(Mutex<[Instant; 2]>);
 
@@ -248,5 +269,37 @@ impl Pulse {
     /// All that came before this has been read. The last beat may be the first since a pause.
     fn beat_before_last(&self) -> Instant {
         self.0.lock().unwrap()[0]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn all_that_came_in_a_pause_counts_from_its_start_however_late_it_is_accepted_or_read() {
+        for is_accepted_first in [true, false] {
+            let (listener, address) = Listener::tcp(([127, 0, 0, 1], 0).into()).unwrap();
+            let mut client = std::net::TcpStream::connect(address).unwrap();
+            let accept = async || {
+                let mut socket = listener.accept().await.unwrap();
+                socket.carries_many_requests();
+                socket
+            };
+            let accepted = if is_accepted_first { Some(accept().await) } else { None };
+            std::thread::sleep(10 * PAUSE);
+            let woke = Instant::now();
+            client.write_all(b"abc").unwrap();
+            let mut socket = if let Some(socket) = accepted { socket } else { accept().await };
+            for _ in 0..3 {
+                socket.read_u8().await.unwrap();
+                assert!(socket.arrival.get() < woke - 5 * PAUSE);
+                tokio::time::sleep(5 * BEAT).await;
+            }
+        }
     }
 }
