@@ -39,5 +39,5 @@ In turns, `c4701b8` against `6dea871`, three runs each with random seeds. Missed
 | 7 | 0.44, 0.90, 1.1 | 0.22, 0.83, 0.87 | 1.34 | 1.16 |
 | 9 | 8.8, 10, 27 | 1.4, 6.4, 19 | 1.42 | 1.11 |
 
-**It is a trade.** Near the edge it gives up some cover that it could have afforded, and misses up to a tenth of a percent more. Past the edge it misses a third less or better, and it no longer adds to the load.
+**It is a trade.** Near the edge it gives up some cover that it could have afforded, and misses up to a tenth of a percent more. Past the edge it misses about a third less, and it no longer adds to the load.
 On `rollout` with too few cores it [halves the misses](151-loading-beside-the-queries.md#with-a-control). A full machine still misses a great deal.

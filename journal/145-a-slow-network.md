@@ -25,10 +25,10 @@ Simulated, missed %, over seeds 7301 to 7303. `3afcb06` has each option behind a
 | The bold row without patience | 0.13 | 0.054 | 0.090 | 0.050 |
 
 On one seed, rationing alone took the first column from 0.63 to 0.22, and the third from 0.35 to 0.11. Letting only lasting overload forbid a long queue changed nothing.
-At 0.2 ms, eleven named workloads moved by no more than chance.
+At 0.2 ms, ten named workloads moved by no more than chance.
 
 ## What we got wrong
-**We judged a server's silence by the network's jitter, and not by its whole delay,** since a long way delays every heartbeat alike. In the simulator that took a third off the stalled queries at 2 ms. On real machines it
+**We judged a server's silence by the network's jitter, and not by its whole delay,** since a long way delays every heartbeat alike. In the simulator that took over a third off the stalled queries at 2 ms. On real machines it
 doubled the misses, in five pairs of runs out of five, and `d8c89ed` took it back. The simulator charges nothing for a heartbeat, and a real network is slow because it is busy.
 
 ## What is left
