@@ -4,12 +4,13 @@ import gzip
 import hashlib
 import json
 import os
+import random
 import shutil
 import signal
 import socket
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -146,11 +147,13 @@ def rewrite_manifest(folder: Path, **changes):
 
 
 def free_ports(count: int) -> list[str]:
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [str(each.getsockname()[1]) for each in sockets]
+    """From below the range that Linux gives to outgoing connections, which could take one first."""
+    ports: set[str] = set()
+    while len(ports) < count:
+        port = random.randrange(10_000, 20_000)
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.add(str(port))
+    return list(ports)
 
 
 def digest_of(bundle: Path) -> str:
