@@ -153,6 +153,7 @@ The rows and scripts beside an entry have its number.
 - [192](192-the-last-changed-tests.md) Were the last changed tests as strict?
 - [195](195-the-full-audit-of-0.3.md) The full audit of release 0.3
 - [196](196-the-tests-changed-before-the-release.md) Were the tests that changed just before the release as strict?
+- [197](197-what-a-waking-frontend-does.md) What a waking frontend does first: a larger backlog than it seemed, and no mend
 - [119](119-as-an-outsider.md) Trying to break a promise as an outsider would
 - [61](061-as-a-new-user.md) Following the README as a new user
 - [62](062-reading-it-all.md) Reading it all: four states that never recovered
