@@ -51,7 +51,7 @@ A third of the size, everything stalls, missed %. The machines of the last two c
 
 With a frontend machine cut off, one that dropped packets and one that lost power, a minute missed 0.061% (seed 12523). Three starts failed: two when etcd was slow to answer, and one at full size for which we left only 14 s.
 
-[Kestrel at full size](../benchmarks/kestrel.md) has the final runs. On a quick network nothing changed: simulated `frontend-stalls` missed 0.0052, 0.0038 and 0.0031% before, and
+[Entry 128](128-the-last-series.md#every-run) has the final runs. On a quick network nothing changed: simulated `frontend-stalls` missed 0.0052, 0.0038 and 0.0031% before, and
 0.0049, 0.0028 and 0.0056% after (seeds 12501-12503).
 
 **Link upkeep is not shared** between the client and the frontend, but for the wait before a retry. One judges a link by pings and the other by its jobs, and a common state machine would have been mostly flags.
