@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Draws the README's chart: misses against servers, for each policy and each peer.
+"""Draws misses against the number of servers, or how busy they are, for each policy and peer.
 
 benchmarks/matrix.py run lean --servers 18,20,24,30,36,48 --seeds 11,12,13 --out runs/servers.jsonl
-.venv/bin/python benchmarks/chart.py runs/servers.jsonl
+.venv/bin/python benchmarks/chart.py runs/servers.jsonl --by busy
+
+A peer that ran with several settings is drawn at its best at each point.
 """
 
 import argparse
@@ -10,18 +12,16 @@ import statistics
 import sys
 import tomllib
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 import matrix
 from matplotlib.ticker import FuncFormatter, MaxNLocator
 
-HEDGING = "envoy:hedge_ms=20:budget=10"
 # Each line's name and colour. Peers are dashed, and any other that ran is grey.
 LINES = {
-    "envoy": ("Envoy, least request", "#8c939d"),
-    HEDGING: ("Envoy, hedging", "#8d6e63"),
-    f"{HEDGING}:check_ms=5:silence_ms=5:shared=4": ("Envoy, best tuned", "#8064a2"),
+    "envoy": ("Envoy, at its best", "#8064a2"),
     "ray": ("Ray Serve", "#57606a"),
     "plain": ("plain: no redundancy", "#7fa6cf"),
     "hedge": ("hedge: copy slow queries", "#d99a2b"),
@@ -37,12 +37,27 @@ FLOOR, CEILING = 0.0001, 100
 LABEL_GAP = 2
 
 
-def draw_line(axes, policy, runs) -> tuple:
+def busy(workload, servers) -> float:
+    """The percentage of the servers' time that the queries alone would take."""
+    service = workload["service"]
+    return 100 * peak_qps(workload) * service["median_ms"] / 1000 / (servers * service["lanes"])
+
+
+def peak_qps(workload):
+    return max(rate for _, rate in workload["traffic"]["qps"])
+
+
+def best_at_each_point(runs, position) -> dict:
+    """From left to right, the percentages missed by the setting with the lowest median there."""
+    points = defaultdict(lambda: defaultdict(list))
+    for run in runs:
+        points[position(run["servers"])][run["policy"]].append(max(100 * run["missed"], FLOOR))
+    return {x: min(points[x].values(), key=statistics.median) for x in sorted(points)}
+
+
+def draw_line(axes, policy, shares) -> tuple:
     """Returns where the line ends, with its name and colour."""
     name, colour = LINES.get(policy, (policy, "#8c939d"))
-    shares = defaultdict(list)
-    for run in sorted(runs, key=lambda run: run["servers"]):
-        shares[run["servers"]].append(max(100 * run["missed"], FLOOR))
     medians = [statistics.median(found) for found in shares.values()]
     style = {"color": colour, "clip_on": False, "zorder": 3 + (policy == "auto")}
     dashes = "-" if policy in matrix.POLICIES else "--"
@@ -64,28 +79,43 @@ def label_lines(axes, ends):
 def caption(results, workload) -> str:
     machines = " and ".join(sorted({run["machine"].split(",")[0] for run in results}))
     how = "Simulated" if results[0]["mode"] == "sim" else f"Real processes ({machines})"
-    qps = max(rate for _, rate in workload["traffic"]["qps"])
+    qps = peak_qps(workload)
     stalls = [fault["share"] for fault in workload.get("faults", []) if fault["kind"] == "stalls"]
     frozen = f", each server frozen {stalls[0]:.0%} of the time" if stalls else ""
     median_ms = workload["service"]["median_ms"]
     model = f"a {median_ms} ms model" if median_ms else "real inference"
     return (
         f"{results[0]['workload']}.toml: {qps:,} queries a second, {model}{frozen}.\n"
-        f"{how}. Dots are medians, and the bars span all runs."
+        f"{how}. Dots are medians and bars span all runs. "
+        f"None missed is drawn at {FLOOR:g}%."
     )
 
 
-def draw(results, path):
+def draw(results, by, path):
     workload = tomllib.loads(matrix.workload_path(results[0]["workload"]).read_text())
     runs = defaultdict(list)
     for run in results:
-        runs[run["policy"]].append(run)
+        runs[run["policy"].split(":")[0]].append(run)
     figure, axes = plt.subplots(figsize=(8.6, 5))
-    figure.subplots_adjust(left=0.1, right=0.75, top=0.88, bottom=0.21)
-    label_lines(axes, [draw_line(axes, policy, found) for policy, found in runs.items()])
+    figure.subplots_adjust(left=0.1, right=0.75, top=0.88, bottom=0.24)
+    if by == "busy":
+        if not workload["service"]["median_ms"]:
+            sys.exit(
+                "error: the workload does not say how long a job takes\nhint: use `--by servers`"
+            )
+        position = partial(busy, workload)
+        sizes = sorted({run["servers"] for run in results})
+        ticks = {position(n): f"{position(n):.0f}%\n{n} servers" for n in sizes}
+        axes.set_xticks(list(ticks), list(ticks.values()))
+        axes.set_xlabel("how busy the servers are with queries alone")
+    else:
+        position = int
+        axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+        axes.set_xlabel("model servers, spares included")
+    lines = {policy: best_at_each_point(found, position) for policy, found in runs.items()}
+    label_lines(axes, [draw_line(axes, policy, shares) for policy, shares in lines.items()])
 
-    axes.set(yscale="log", ylim=(FLOOR, CEILING), xlabel="model servers, spares included")
-    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.set(yscale="log", ylim=(FLOOR, CEILING))
     axes.yaxis.set_major_formatter(FuncFormatter(lambda share, _: f"{share:g}%"))
     axes.minorticks_off()
     axes.grid(color="#e6e8eb")
@@ -103,6 +133,7 @@ def main():
     parser.add_argument("files", nargs="+", help="results of matrix.py")
     parser.add_argument("--workload", help="a name in workloads/, if the files have several")
     parser.add_argument("--policies", type=matrix.listed(), help="default: all that ran")
+    parser.add_argument("--by", choices=["servers", "busy"], default="servers", help="the x axis")
     parser.add_argument("--out", type=Path, default=matrix.ROOT / "docs/img/missed.svg")
     args = parser.parse_args()
     results = [
@@ -117,7 +148,7 @@ def main():
             f"error: found runs of {', '.join(kinds) or 'nothing'}\n"
             "hint: give runs of one workload, all real or all simulated; `--workload` picks one"
         )
-    draw(results, args.out)
+    draw(results, args.by, args.out)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 # The figures on one machine, measured again
 
+*Replaced by [146](146-the-final-figures.md), which measured release 0.3.*
+
 The real-process figures in [BENCHMARKS.md](../BENCHMARKS.md) were of `4d51d4a`. Since then the frontend had changed, and the benchmark had
 [stopped repeating its images](075-every-input-is-new.md). They also came from a machine that lost up to 15% of its time to its neighbours.
 
@@ -11,7 +13,7 @@ For each seed, release 0.1 (`bc3ff6e`) played the first three workloads, and the
 `costly-parity`, `frontend-stalls` with `--client tailcut`, `uneven`; `rack-loss`, `rollout`, `overload`.
 
 At most 0.5% of the machine's time was stolen, and the generator's lag was at most 0.7 ms at p99.9. The 63 rows are in
-[one-machine-last.jsonl](../benchmarks/results/one-machine-last.jsonl). They are rounded, and hold only some of the summary's fields:
+[one-machine-last.jsonl](136-one-machine-last.jsonl). They are rounded, and hold only some of the summary's fields:
 not the counts for each second, the time to refuse, or whether the rollout finished. `cbccf32`, which changes when the quarantine holds a trial, came afterwards.
 
 ## What we found
@@ -36,7 +38,7 @@ They had 10 cores where they had had 15, beside `overload`. Our guess is that se
 [release 0.1](079-the-first-rounds-figures.md) missed 0.45% and 0.32% on five cores, and had one such second in three runs on 16. But the code changed too, and inputs no longer repeat,
 so it might have been a regression.
 
-It was the cores. In turns on 16, seeds 138201 to 138203 ([rows](../benchmarks/results/sixteen-cores.jsonl)), queries missed of 576,000 were:
+It was the cores. In turns on 16, seeds 138201 to 138203 ([rows](136-sixteen-cores.jsonl)), queries missed of 576,000 were:
 
 | | `4d51d4a`, whose images repeat | `cbccf32` |
 |---|---|---|

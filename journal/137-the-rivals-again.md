@@ -1,5 +1,7 @@
 # The rivals again: real inference, Envoy and Ray Serve
 
+*The figures for Envoy and Ray Serve were replaced by [146](146-the-final-figures.md).*
+
 **The problem.** The peers had only met release 0.1, and only on 30 servers. `photos.toml` had [missed 5% to 16%](097-a-photos-way.md)
 with a deadline too short for the machine, and `auto` had not been set beside `resend` and `plain` there.
 
@@ -9,10 +11,10 @@ runs were shortened. Every run that began is here, none was repeated, and none b
 | | seeds | a run | cores | rows |
 |---|---|--:|---|---|
 | `photos` | 137101 to 137105 | 20 s | 18 | [real-inference.jsonl](../benchmarks/results/real-inference.jsonl) |
-| `slice` | 137201 to 137203 | 20 s | peers 18, tailcut 9, side by side | [peers.jsonl](../benchmarks/results/peers.jsonl) |
-| `lean` on 20, 24 and 30 | 137301 to 137303 | 15 s | the same | [servers-real.jsonl](../benchmarks/results/servers-real.jsonl) |
+| `slice` | 137201 to 137203 | 20 s | peers 18, tailcut 9, side by side | [peers.jsonl](137-peers.jsonl) |
+| `lean` on 20, 24 and 30 | 137301 to 137303 | 15 s | the same | [servers-real.jsonl](137-servers-real.jsonl) |
 
-The last two are in [benchmarks/peers.md](../benchmarks/peers.md). Time ran out on `lean`: Envoy had the first two seeds, and Ray the first, and the second on 20 servers.
+On `slice`, Envoy with hedging missed 0.21%, Ray 0.35% and `auto` 0.0010%. Time ran out on `lean`: Envoy had the first two seeds, and Ray the first, and the second on 20 servers.
 
 ## Real inference
 EfficientNet-Lite0 on 15 one-lane servers, with ImageNet photos sent as tensors, each one new. JPEG decoding is not in it.

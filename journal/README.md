@@ -122,7 +122,7 @@ The rows and scripts beside an entry have its number.
 - [27](027-the-rivals.md) The rival policies, tuned as their advocates would
 - [24](024-the-simulator.md) A simulator that runs the real core, and how far to trust it
 - [25](025-fair-peers.md) Envoy and Ray Serve, compared fairly
-- [137](137-the-rivals-again.md) The rivals again: real inference, Envoy and Ray Serve
+- [137](137-the-rivals-again.md) The rivals again: real inference, Envoy and Ray Serve *(partly replaced by 146)*
 - [26](026-the-sweep.md) The sweep: where parity wins, and where it does not, with [its results](026-where-parity-won-in-release-0.1.md) for release 0.1
 - [28](028-workloads-we-were-not-given.md) Workloads we were not given
 - [45](045-splitting-a-run.md) Splitting a run over many machines
@@ -137,7 +137,8 @@ The rows and scripts beside an entry have its number.
 - [66](066-the-survey.md) Finding out before adopting: the survey
 - [67](067-kestrel-at-release-0.1.md) Every full-size run up to release 0.1 *(replaced by 128)*
 - [68](068-real-machines-with-tls.md) Real machines again: TLS, proxies and photos
-- [136](136-the-figures-on-one-machine.md) The figures on one machine, measured again, and those that they replace
+- [136](136-the-figures-on-one-machine.md) The figures on one machine, measured again, and those that they replace *(replaced by 146)*
+- [146](146-the-final-figures.md) The final figures of release 0.3, beside release 0.2, Envoy and Ray Serve
 - [127](127-kestrel-before-the-mends.md) Kestrel on real machines, before the hot frontend and the proxies were mended *(replaced by 128)*
 - [128](128-the-last-series.md) The last series of release 0.2 at Kestrel's size *(replaced by 168)*
 - [168](168-kestrel-again.md) Release 0.3 on real machines: old reports of load, and heartbeats that slow the network
