@@ -35,3 +35,19 @@ Nothing in `audit/`, in the checker's rules or in the simulator's random faults 
 It is not mended, and its 50-pixel case is marked as a known failure, with the same limit. That untrained stem is within 1% at 80 and 78 pixels, and 2% to 18% off at seven smaller sizes, whether or not they are
 padded. So we take the cause to be ranges that were set on one size and clip the others. Setting them on several would change every parity model, and we had not measured that. Each size's agreement is measured
 as it is served, so what this costs is agreement at small sizes, and not a false figure.
+
+## The last fix, and the last changed tests
+What changed from `5fc041d` to `1a7aea1` was read in the same way. Nothing in `audit/` changed.
+
+| Test | |
+|---|---|
+| `free_ports`, for the Compose tests | **As strict.** The fault test's setup had failed before any fault, when port 37497, which is in the range for outgoing connections, was taken between being chosen and being bound. Ports now come from below that range. No limit, timing, workload or seed changed. |
+| `test_a_stem_in_int8_reads_the_pixels_own_bytes` | **Not as strict.** The 50-pixel case keeps its input and its limit, and fails the suite if it ever passes. But the suite now passes with a known defect, however large it grows, and with any exception in that case. The 80-pixel case is held as before. It is no fault test. |
+| `all_that_came_in_a_pause_counts_from_its_start...`, which is new | It covers a connection that is accepted before the pause and one that is accepted after it, and reads that outlast two beats. It does not cover an open connection whose first read comes that late, nor that a later request counts as fresh again. |
+
+`f7448d4` can only make a request seem older, so it may cost a refusal and never a wrong answer. It can refuse a fresh gRPC call in two new ways, neither of which we reproduced:
+
+- A pause now counts until the socket is next found empty, where it used to be forgotten after two beats. On a connection that is written to as fast as it is read, that has no bound. HTTP/2's flow control should usually empty it.
+- If a connection is accepted over 15 ms after it was opened, all that waits in it counts from its opening, even a call that was just sent. That needs no pause: a crowded frontend accepts only 100 connections a second.
+
+[The second audit](195-the-full-audit-of-0.3.md#the-second-run) shows no more such refusals than the first. But most of its clients send one call at a time on a connection, so it could hardly show the first way.
