@@ -10,7 +10,7 @@ runs were shortened. Every run that began is here, none was repeated, and none b
 
 | | seeds | a run | cores | rows |
 |---|---|--:|---|---|
-| `photos` | 137101 to 137105 | 20 s | 18 | [real-inference.jsonl](../benchmarks/results/real-inference.jsonl) |
+| `photos` | 137101 to 137105 | 20 s | 18 | [real-inference.jsonl](137-real-inference.jsonl) |
 | `slice` | 137201 to 137203 | 20 s | peers 18, tailcut 9, side by side | [peers.jsonl](137-peers.jsonl) |
 | `lean` on 20, 24 and 30 | 137301 to 137303 | 15 s | the same | [servers-real.jsonl](137-servers-real.jsonl) |
 

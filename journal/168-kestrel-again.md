@@ -67,3 +67,15 @@ So that machine's network stood still, which here is one thread of a tunnel. We 
   TLS is not the CPU's difference, which was the same without it. On a slow network the planner prefers groups of three, and does not know that their messages slow it further.
 - **The simulator has no network that fills.** It would have shown neither the heartbeats' cost nor the proxies' collapse.
 - **`missed_by` cannot see a network.** A frontend machine's slow tunnel is mostly called `slow_model`, and a full one between proxies and frontends `frontend_pause`. The advice for the first is wrong there.
+
+## The proxies in turns with release 0.2
+To tell a regression from noise we then played a fifth of `kestrel-everything-stalls` for 25 s, with 6 machines for the racks, 6 for the frontends and 5 for the proxies, of 4 cores each.
+The order was fixed beforehand, and there were no violations ([rows](168-proxies-in-turns.jsonl)). Missed %, with the most CPU time that a frontend's or a proxy's machine lost.
+
+| Seed | `b62e2ee` | `d8c89ed` |
+|---|--:|--:|
+| 16901 | 0.30 (28%) | 0.14 (16%) |
+| 16902 | 0.92 (34%) | 0.20 (20%) |
+| 16903 | 0.23 (22%) | 0.070 (20%) |
+
+So there is no sign of a regression at that size. The old release had the noisier minutes, so it does not show a gain either.
