@@ -221,7 +221,9 @@ def test_a_stem_learns_to_stand_in_for_the_first_layers(tmp_path):
 
 
 CLIPPED = pytest.mark.xfail(
-    strict=True, reason="ranges are set on one size of tile, and clip others: see journal/196"
+    strict=True,
+    raises=AssertionError,
+    reason="ranges are set on one size of tile, and clip others: see journal/196",
 )
 
 
