@@ -28,7 +28,7 @@ One change to the code came afterwards: `f7448d4` dates the requests that waited
 | No workload is worse than in 0.2 | | `batches` missed 48 queries against 40 | **not shown** for `batches` |
 | CPU on `slice` | no more than release 0.1 | 2% more than 0.2, which took 5% more than 0.1 | **missed**, by inference |
 
-Release 0.1 and `f8a2ef6` were not in these series, for want of time. Nor were `uploads`, `kestrel-busy` and the random workloads.
+Release 0.1 and `f8a2ef6` were not in these series, for want of time. Nor were `uploads`, `kestrel-busy` and the random workloads. [147](147-real-jpegs-and-the-simulator.md) has them all.
 Of release 0.2's own limits, `costly-parity` (0.0062% against 0.005%) and `crowded` (0.14% against 0.1%) are still missed.
 
 | | queries missed by seed, 0.2 | now | CPU us a query in frontends and servers, 0.2 | now |

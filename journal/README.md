@@ -139,6 +139,7 @@ The rows and scripts beside an entry have its number.
 - [68](068-real-machines-with-tls.md) Real machines again: TLS, proxies and photos
 - [136](136-the-figures-on-one-machine.md) The figures on one machine, measured again, and those that they replace *(replaced by 146)*
 - [146](146-the-final-figures.md) The final figures of release 0.3, beside release 0.2, Envoy and Ray Serve
+- [147](147-real-jpegs-and-the-simulator.md) Release 0.3 on real JPEGs, in the simulator, and beside older commits
 - [127](127-kestrel-before-the-mends.md) Kestrel on real machines, before the hot frontend and the proxies were mended *(replaced by 128)*
 - [128](128-the-last-series.md) The last series of release 0.2 at Kestrel's size *(replaced by 168)*
 - [168](168-kestrel-again.md) Release 0.3 on real machines: old reports of load, and heartbeats that slow the network
