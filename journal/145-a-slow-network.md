@@ -34,3 +34,5 @@ doubled the misses, in five pairs of runs out of five, and `d8c89ed` took it bac
 ## What is left
 A query on 91% busy servers ends about 38 ms after it came. A stall after about 34 ms is noticed too late for even the smallest job. Covering those would take a smaller job for nearly a third of the
 queries, and there are no lanes for that. So we estimate that about 0.05% stays missed at this round trip, whatever the routing.
+
+The final code, with the whole delay as grace, misses 0.066% to 0.075% of `busy` at 3 ms (simulated, seeds 14761 to 14763).

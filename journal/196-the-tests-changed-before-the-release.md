@@ -51,3 +51,7 @@ What changed from `5fc041d` to `1a7aea1` was read in the same way. Nothing in `a
 - If a connection is accepted over 15 ms after it was opened, all that waits in it counts from its opening, even a call that was just sent. That needs no pause: a crowded frontend accepts only 100 connections a second.
 
 [The second audit](195-the-full-audit-of-0.3.md#the-second-run) shows no more such refusals than the first. But most of its clients send one call at a time on a connection, so it could hardly show the first way.
+
+## A pause that the benchmark lost
+`test_no_process_outlives_a_bench` then failed twice in one run, waiting for a server to freeze. The test was right. A node starts as a small command that `exec`s it, and that command had gained the allocator's thread.
+A SIGSTOP that comes during such an `exec` can be lost: 277 of 600 were, when we aimed them at it. The command now starts no thread, and 0 of 600 were lost. Only a pause in a node's first moment was at risk, and the test is unchanged.

@@ -28,6 +28,10 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
+    // An `exec` ends all other threads, and a SIGSTOP that one of them has just taken is lost with it.
+    if !matches!(command, Command::DieWithParent(_)) {
+        crate::allocator::start()?;
+    }
     match command {
         Command::Sim(args) => tailcut_sim::command::run(args),
         Command::SimRandom(args) => tailcut_sim::random::run(args),

@@ -46,7 +46,9 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
-    allocator::start()?;
+    if !matches!(command, Command::Lab(_)) {
+        allocator::start()?;
+    }
     match command {
         Command::Lab(command) => lab::run(command),
         Command::Train(args) => train::run(args),
