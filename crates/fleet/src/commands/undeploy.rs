@@ -100,7 +100,10 @@ async fn remove_model(store: &dyn Store, name: &str, force: bool) -> Result<()> 
         })
         .await?;
         let Some(stored) = stored else { break };
-        if store.remove(Section::Models, name, &stored).await? {
+        if store
+            .write_if(&[(Section::Models, name, Some(&stored))], &[(Section::Models, name, None)])
+            .await?
+        {
             break;
         }
     }

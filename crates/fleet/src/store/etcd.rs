@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
-use super::{Credentials, Entries, Lease, Section, Store, View};
+use super::{Credentials, Entries, Entry, Lease, Section, Store, View};
 use crate::backoff::Backoff;
 
 /// The etcd user whose password is the admin token. Without the token, the user is the common name
@@ -122,12 +122,6 @@ impl Etcd {
         ))
     }
 
-    async fn write_if(&self, condition: Compare, write: TxnOp) -> Result<bool> {
-        let write = &Txn::new().when([condition]).and_then([write]);
-        let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
-        Ok(reply.await?.succeeded())
-    }
-
     /// The first `most` keys under `prefix` that begin with `start`, and the revision they were read at.
     async fn read(&self, prefix: &str, start: &str, most: usize) -> Result<(Entries, i64)> {
         // To etcd, a limit of 0 is none.
@@ -200,24 +194,18 @@ impl Store for Etcd {
         Ok(self.read(&self.prefix(section), start, most).await?.0)
     }
 
-    async fn swap(
-        &self,
-        section: Section,
-        key: &str,
-        old: Option<&str>,
-        new: &str,
-    ) -> Result<bool> {
-        let key = self.prefix(section) + key;
-        let unchanged = match old {
-            Some(old) => Compare::value(&*key, CompareOp::Equal, old),
-            None => Compare::version(&*key, CompareOp::Equal, 0),
-        };
-        self.write_if(unchanged, TxnOp::put(key, new, None)).await
-    }
-
-    async fn remove(&self, section: Section, key: &str, old: &str) -> Result<bool> {
-        let key = self.prefix(section) + key;
-        self.write_if(Compare::value(&*key, CompareOp::Equal, old), TxnOp::delete(key, None)).await
+    async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        let unchanged = read.iter().map(|&(section, key, old)| match old {
+            Some(old) => Compare::value(self.prefix(section) + key, CompareOp::Equal, old),
+            None => Compare::version(self.prefix(section) + key, CompareOp::Equal, 0),
+        });
+        let writes = writes.iter().map(|&(section, key, new)| match new {
+            Some(new) => TxnOp::put(self.prefix(section) + key, new, None),
+            None => TxnOp::delete(self.prefix(section) + key, None),
+        });
+        let write = &Txn::new().when(Vec::from_iter(unchanged)).and_then(Vec::from_iter(writes));
+        let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
+        Ok(reply.await?.succeeded())
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {

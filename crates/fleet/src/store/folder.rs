@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Entries, Lease, Section, Store, View};
+use super::{Entries, Entry, Lease, Section, Store, View};
 use crate::files::{create_dir_durably, replace_file};
 
 /// Watches poll, because Linux allows a user only 128 inotify instances by default.
@@ -90,6 +90,9 @@ impl Folder {
         let dir = self.dir.join(section.name());
         let now = SystemTime::now();
         let (mut entries, mut expiries) = (Entries::new(), Vec::new());
+        if section == Section::Lasting && !dir.try_exists()? && Self::exists(&self.dir) {
+            return Ok((entries, None));
+        }
         for file in fs::read_dir(&dir).with_context(|| format!("reading `{}`", dir.display()))? {
             let key = file?.file_name().to_string_lossy().into_owned();
             let path = dir.join(&key);
@@ -128,24 +131,6 @@ impl Folder {
         }
     }
 
-    /// Durably makes `change` to the key's file, if that still holds `old`.
-    async fn change_if(
-        &self,
-        section: Section,
-        key: &str,
-        old: Option<&str>,
-        change: impl FnOnce(&Path) -> Result<()>,
-    ) -> Result<bool> {
-        let path = self.path(section, key)?;
-        let _lock = self.lock().await?;
-        if Record::read(&path)?.map(|record| record.value).as_deref() != old {
-            return Ok(false);
-        }
-        change(&path)?;
-        File::open(self.dir.join(section.name()))?.sync_all()?;
-        Ok(true)
-    }
-
     async fn follow(self, section: Section, view: watch::Sender<View>) {
         let dir = self.dir.join(section.name());
         let (mut scanned, mut due) = (None, SystemTime::now());
@@ -174,19 +159,27 @@ impl Store for Folder {
         Ok(all.filter(|(key, _)| key.starts_with(start)).take(most).collect())
     }
 
-    async fn swap(
-        &self,
-        section: Section,
-        key: &str,
-        old: Option<&str>,
-        new: &str,
-    ) -> Result<bool> {
-        let write = |file: &mut File| write!(file, "\n{new}").and_then(|()| file.sync_all());
-        self.change_if(section, key, old, |path| replace_file(path, write)).await
-    }
-
-    async fn remove(&self, section: Section, key: &str, old: &str) -> Result<bool> {
-        self.change_if(section, key, Some(old), |path| Ok(fs::remove_file(path)?)).await
+    async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        let _lock = self.lock().await?;
+        for &(section, key, old) in read {
+            if Record::read(&self.path(section, key)?)?.map(|it| it.value).as_deref() != old {
+                return Ok(false);
+            }
+        }
+        for &(section, key, new) in writes {
+            let (dir, path) = (self.dir.join(section.name()), self.path(section, key)?);
+            if section == Section::Lasting {
+                create_dir_durably(&dir)?;
+            }
+            match new {
+                Some(new) => replace_file(&path, |file| {
+                    write!(file, "\n{new}").and_then(|()| file.sync_all())
+                })?,
+                None => fs::remove_file(path)?,
+            }
+            File::open(dir)?.sync_all()?;
+        }
+        Ok(true)
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {

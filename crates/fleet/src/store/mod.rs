@@ -24,6 +24,9 @@ pub enum Section {
     Models,
     /// Each model's defaults and placement, and what was undeployed. Durable, and watched likewise.
     Settings,
+    /// What an older release would drop from the two above as it rewrites them. Durable, and watched
+    /// likewise. A store that such a release made has no such section.
+    Lasting,
     /// Who is in the fleet. Leased, and watched by frontends only.
     Members,
     /// What each node has loaded. Leased, and watched by nobody, since every step of a rollout
@@ -34,13 +37,14 @@ pub enum Section {
 }
 
 impl Section {
-    const ALL: [Self; 5] =
-        [Self::Models, Self::Settings, Self::Members, Self::Reports, Self::Suspects];
+    const ALL: [Self; 6] =
+        [Self::Models, Self::Settings, Self::Lasting, Self::Members, Self::Reports, Self::Suspects];
 
     fn name(self) -> &'static str {
         match self {
             Self::Models => "models",
             Self::Settings => "settings",
+            Self::Lasting => "lasting",
             Self::Members => "members",
             Self::Reports => "reports",
             Self::Suspects => "suspects",
@@ -50,6 +54,9 @@ impl Section {
 
 /// A section's keys and their values.
 pub type Entries = BTreeMap<String, String>;
+
+/// A durable key, and what it holds or is to hold. `None` is no such key.
+pub type Entry<'a> = (Section, &'a str, Option<&'a str>);
 
 /// A section, as its watch knows it.
 #[derive(Clone, Debug, Default)]
@@ -79,12 +86,21 @@ pub trait Store: Send + Sync {
     /// The same, but only the first `most` of the keys that begin with `start`.
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries>;
 
-    /// Durably writes `new` if the key still holds `old`, and says whether it did.
-    async fn swap(&self, section: Section, key: &str, old: Option<&str>, new: &str)
-    -> Result<bool>;
+    /// Durably makes the `writes`, each to a key of its own, if all that was `read` still holds, and
+    /// says whether it did. No other writer comes in between. But on a folder a reader may see only
+    /// the first few of them, and a crash may leave only those, so their order matters.
+    async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool>;
 
-    /// Durably removes the key if it still holds `old`, and says whether it did.
-    async fn remove(&self, section: Section, key: &str, old: &str) -> Result<bool>;
+    /// Durably writes `new` if the key still holds `old`, and says whether it did.
+    async fn swap(
+        &self,
+        section: Section,
+        key: &str,
+        old: Option<&str>,
+        new: &str,
+    ) -> Result<bool> {
+        self.write_if(&[(section, key, old)], &[(section, key, Some(new))]).await
+    }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease>;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tailcut_fleet::store::Section::{Members, Models};
+use tailcut_fleet::store::Section::{Lasting, Members, Models};
 use tailcut_fleet::store::{Entries, View};
 use tokio::sync::watch::Receiver;
 
@@ -11,6 +11,7 @@ use crate::harness::{Harness, PATIENCE, until};
 
 on_both_stores!(
     racing_swaps_lose_no_write,
+    a_write_holds_only_if_every_key_that_it_read_is_unchanged,
     a_key_lasts_as_long_as_its_lease,
     a_key_belongs_to_the_lease_that_wrote_it_last,
 );
@@ -55,6 +56,20 @@ async fn racing_swaps_lose_no_write(fleet: &Harness) {
     assert!(!fleet.store.swap(Models, "log", None, "anew").await.unwrap());
     assert!(!fleet.store.swap(Models, "absent", Some(""), "anew").await.unwrap());
     mirror.shows("log", Some(&log)).await;
+}
+
+async fn a_write_holds_only_if_every_key_that_it_read_is_unchanged(fleet: &Harness) {
+    let store = &fleet.store;
+    assert!(store.swap(Models, "m", None, "1").await.unwrap());
+    let writes = [(Lasting, "l", Some("2")), (Models, "m", None)];
+    let stale = [(Lasting, "l", None), (Models, "m", None)];
+    assert!(!store.write_if(&stale, &writes).await.unwrap());
+    assert!(store.list(Lasting).await.unwrap().is_empty());
+
+    let read = [(Lasting, "l", None), (Models, "m", Some("1"))];
+    assert!(store.write_if(&read, &writes).await.unwrap());
+    assert_eq!(store.list(Lasting).await.unwrap()["l"], "2");
+    assert!(store.list(Models).await.unwrap().is_empty());
 }
 
 async fn a_key_lasts_as_long_as_its_lease(fleet: &Harness) {
