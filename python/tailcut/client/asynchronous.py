@@ -10,6 +10,7 @@ import numpy as np
 
 from .messages import Request, decode
 from .outcomes import Answer, Refused
+from .owner import Owner
 from .proxy import Proxy
 
 # The event loop's timers round up to a millisecond, so we give up that much early.
@@ -45,14 +46,20 @@ class AsyncClient:
         self._calls = 0
         self._no_calls = asyncio.Event()
         self._is_open = False
+        self._owner = Owner()
 
     async def __aenter__(self) -> "AsyncClient":
+        if not self._proxy.is_started:
+            self._owner = Owner()
+        self._owner.check()
         await self._proxy.open()
         self._is_open = True
         return self
 
     async def __aexit__(self, *_: object) -> None:
         """Waits for the calls under way, each of which ends by its deadline."""
+        if not self._owner.is_this_process:
+            return
         self._is_open = False
         while self._calls:
             await self._no_calls.wait()
@@ -77,6 +84,7 @@ class AsyncClient:
         """
         if not self._is_open:
             raise RuntimeError("the client is closed; call it inside `async with`")
+        self._owner.check()
         deadline = self.deadline if deadline is None else check_deadline(deadline)
         give_up_at = (since or monotonic()) + deadline - TIMER_SLACK_S
         request = Request.infer(

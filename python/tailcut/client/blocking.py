@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Coroutine
 from concurrent.futures import Future
-from threading import Thread
+from threading import RLock, Thread, current_thread
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -11,6 +11,7 @@ import numpy as np
 
 from .asynchronous import AsyncClient
 from .outcomes import Answer
+from .owner import Owner
 
 T = TypeVar("T")
 
@@ -18,13 +19,16 @@ T = TypeVar("T")
 class Client:
     """An `AsyncClient` on a thread of its own, with the same arguments.
 
-    Any number of threads may share one. Make it after a fork, not before.
+    Any number of threads may share one. In the child of a fork its calls raise, so make one there.
     """
 
     def __init__(self, frontends: str | list[str], model: str, **options: Any):
         self._client = AsyncClient(frontends, model, **options)
+        self._owner, self._is_closed = Owner(), False
+        # Held to queue a call, so that none is queued once `close` has begun.
+        self._lock = RLock()
         self._loop = asyncio.new_event_loop()
-        self._thread = Thread(target=self._loop.run_forever, name="tailcut", daemon=True)
+        self._thread = Thread(target=self._serve, name="tailcut", daemon=True)
         self._thread.start()
         try:
             self._run(self._client.__aenter__()).result()
@@ -44,24 +48,36 @@ class Client:
 
     def submit(self, batch: np.ndarray, **options: Any) -> Future[Answer]:
         """`infer` without the wait. Leave `batch` unchanged until the outcome has come."""
-        if self._loop.is_closed():
-            raise RuntimeError("the client is closed")
+        self._owner.check()
         options.setdefault("since", monotonic())
-        return self._run(self._client.infer(batch, **options))
+        with self._lock:
+            if self._is_closed:
+                raise RuntimeError("the client is closed")
+            return self._run(self._client.infer(batch, **options))
 
     def close(self) -> None:
         """Waits for the calls under way, each of which ends by its deadline."""
-        if not self._loop.is_closed():
-            self._run(self._finish()).result()
-            self._run(self._loop.shutdown_default_executor()).result()
-            self._loop.call_soon_threadsafe(self._loop.stop)
+        if not self._owner.is_this_process:
+            return
+        with self._lock:
+            was_closed, self._is_closed = self._is_closed, True
+        if not was_closed:
+            self._run(self._finish())
+        if current_thread() is not self._thread:
             self._thread.join()
-            self._loop.close()
+
+    def _serve(self) -> None:
+        self._loop.run_forever()
+        self._loop.close()
 
     async def _finish(self) -> None:
-        await self._client.__aexit__()
-        while others := asyncio.all_tasks() - {asyncio.current_task()}:
-            await asyncio.wait(others)
+        try:
+            await self._client.__aexit__()
+            while others := asyncio.all_tasks() - {asyncio.current_task()}:
+                await asyncio.wait(others)
+            await self._loop.shutdown_default_executor()
+        finally:
+            self._loop.stop()
 
     def _run(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)

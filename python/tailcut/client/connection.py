@@ -7,6 +7,8 @@ from typing import cast
 
 import httptools
 
+from .owner import Owner
+
 
 @dataclass
 class Response:
@@ -19,7 +21,7 @@ class Connection(asyncio.Protocol):
     """Calls `on_idle` once a response is whole, even if nobody waits for it any more."""
 
     def __init__(self, on_idle: Callable[["Connection"], None]):
-        self._on_idle = on_idle
+        self._on_idle, self._owner = on_idle, Owner()
         self._parser = httptools.HttpResponseParser(self)
         self._response = Response()
         self._waiter: asyncio.Future[Response] | None = None
@@ -29,6 +31,8 @@ class Connection(asyncio.Protocol):
         return not self._transport.is_closing()
 
     def exchange(self, request: bytes) -> asyncio.Future[Response]:
+        # A call that began before a fork may get here after it.
+        self._owner.check()
         self._waiter = asyncio.get_running_loop().create_future()
         self._transport.write(request)
         return self._waiter

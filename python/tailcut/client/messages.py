@@ -37,6 +37,8 @@ class Request:
     ) -> "Request":
         if getattr(batch, "dtype", None) not in DATATYPES:
             raise BadRequest("bad_input", "pass a NumPy array of uint8 or float32, as [rows, ...]")
+        if parameters.get("timeout") is not None:
+            raise BadRequest("bad_input", "the client sets `timeout`; pass `deadline`, in seconds")
         path = f"/v2/models/{quote(model, safe='')}"
         if version is not None:
             path += f"/versions/{quote(str(version), safe='')}"

@@ -26,12 +26,22 @@ class Proxy:
         names = ",".join(f"{scheme}://{url.netloc}" for url in urls)
         self._flags = [f"--frontends={names}", f"--patience={patience or 0}"]
         authorities = tls.get_ca_certs(binary_form=True) if tls else []
+        if tls and not authorities:
+            # The proxy would trust the system's in their place.
+            raise ValueError(
+                "`tls` lists no authority, as when it has only a `capath`; load one with `cafile` "
+                "or `cadata`. For the system's, leave `tls` out and write https://HOST:PORT"
+            )
         self._authorities = "".join(map(ssl.DER_cert_to_PEM_cert, authorities))
         self._process: subprocess.Popen[bytes] | None = None
         self._starting: asyncio.Future[None] | None = None
         self._socket = ""
         self._idle: list[Connection] = []
         self._connections: WeakSet[Connection] = WeakSet()
+
+    @property
+    def is_started(self) -> bool:
+        return self._starting is not None
 
     async def open(self) -> None:
         """Returns once it runs. A caller that gives up leaves the start to go on for the others."""
@@ -46,6 +56,7 @@ class Proxy:
         for connection in self._connections:
             connection.close()
         self._stop()
+        self._starting = None
 
     async def connection(self) -> Connection:
         while self._idle:
