@@ -13,7 +13,7 @@ use tailcut_core::{Digest, ParitySize, Role};
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
-use crate::{Graph, Photo, PhotoError, onnx};
+use crate::{Graph, Photo, PhotoError, onnx, weights};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
@@ -52,10 +52,15 @@ pub enum BundleError {
          `{MODEL_FILE}` ({model})\nhint: each model needs its own parity model: run `tailcut train`"
     )]
     WrongParity { path: PathBuf, trained_for: String, model: String },
+    #[error(
+        "`{path}` is not whole: {problem}\nhint: a model may read no file but its own. Pass the \
+         original ONNX file to `tailcut deploy` or `tailcut train` again, which take its weights in"
+    )]
+    NotWhole { path: PathBuf, problem: String },
 }
 
 impl Bundle {
-    /// Checks the manifest, every file's content, and that the two models belong together.
+    /// Checks the manifest, every file's content, and that the models are whole and belong together.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, BundleError> {
         let dir = dir.as_ref().to_path_buf();
         let path = dir.join(MANIFEST_FILE);
@@ -79,9 +84,14 @@ impl Bundle {
         for file in bundle.manifest.files.clone().keys() {
             let content = Bytes::from(bundle.read_verified(file)?);
             if [MODEL_FILE, PARITY_FILE].contains(&file.as_str()) {
-                let model = onnx::Model::decode(content).map_err(|error| BundleError::Invalid {
+                let model =
+                    onnx::Model::decode(content.clone()).map_err(|error| BundleError::Invalid {
+                        path: bundle.dir.join(file),
+                        problem: format!("it is not an ONNX model ({error})"),
+                    })?;
+                weights::check_whole(&content).map_err(|error| BundleError::NotWhole {
                     path: bundle.dir.join(file),
-                    problem: format!("it is not an ONNX model ({error})"),
+                    problem: error.to_string(),
                 })?;
                 if file == PARITY_FILE {
                     bundle.check_trained_for(&model)?;

@@ -23,6 +23,7 @@ mod photo;
 mod runtime;
 mod scores;
 mod tensor;
+mod weights;
 
 pub use bundle::{Bundle, BundleError};
 pub use coding::InputTensor;

@@ -2,17 +2,15 @@
 
 import hashlib
 import json
-import os
 import re
 from pathlib import Path
 
 import onnx
 
 from .errors import Unusable
+from .folder import publish
 from .images import reduce_to
 from .model import Model
-
-MANIFEST_FILE = "manifest.json"
 
 
 def check_name(flag: str, name: str) -> None:
@@ -21,23 +19,6 @@ def check_name(flag: str, name: str) -> None:
             f"`{name}` cannot be part of a URL",
             f"pass `{flag}` with only letters, digits, `.`, `_` and `-`",
         )
-
-
-def check_free(out: Path) -> None:
-    if (out / MANIFEST_FILE).exists():
-        raise Unusable(
-            f"`{out}` already holds a bundle, and a bundle never changes",
-            "pass another `--out`, or delete that folder",
-        )
-
-
-def make_folder(out: Path) -> None:
-    try:
-        out.mkdir(parents=True, exist_ok=True)
-        if not os.access(out, os.W_OK):
-            raise PermissionError("permission denied")
-    except OSError as error:
-        raise Unusable(f"cannot write to `{out}`: {error}", "pass another `--out`") from None
 
 
 def write(
@@ -50,12 +31,13 @@ def write(
     labels: list[str] | None,
     code: dict,
     measured: dict,
+    extras: dict[str, bytes],
 ) -> None:
     parity = onnx.load_from_string(parity)
     onnx.helper.set_model_props(parity, {"tailcut.trained_for": sha256(model.bytes)})
     files = {"model.onnx": model.bytes, "parity.onnx": parity.SerializeToString()}
     coding = {"code": code, "measured": measured}
-    _write(out, model, name, version, labels, files, coding)
+    _write(out, model, name, version, labels, files, coding, extras)
 
 
 def write_exact_only(
@@ -67,7 +49,7 @@ def write_exact_only(
     why: str | None = None,
 ) -> None:
     measured = {"measured": {"agreement": 0, "why_exact_only": why}} if why else {}
-    _write(out, model, name, version, labels, {"model.onnx": model.bytes}, measured)
+    _write(out, model, name, version, labels, {"model.onnx": model.bytes}, measured, {})
 
 
 def _write(
@@ -78,7 +60,9 @@ def _write(
     labels: list[str] | None,
     files: dict[str, bytes],
     coding: dict,
+    extras: dict[str, bytes],
 ) -> None:
+    """`extras` are files that lie beside the models, and that the manifest does not list."""
     manifest = {
         "format": 3,
         "model": name,
@@ -98,14 +82,7 @@ def _write(
         "files": {file: sha256(content) for file, content in files.items()},
         **coding,
     }
-    # The manifest goes last: a folder that has one is a whole bundle.
-    for file, content in (files | {MANIFEST_FILE: readable_json(manifest).encode()}).items():
-        draft = out / f"{file}.draft"
-        with draft.open("wb") as handle:
-            handle.write(content)
-            handle.flush()
-            os.fsync(handle.fileno())
-        draft.replace(out / file)
+    publish(out, files | extras, readable_json(manifest).encode())
 
 
 def readable_json(value: object, indent: str = "") -> str:

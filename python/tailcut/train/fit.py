@@ -1,5 +1,6 @@
 """The training loop: bounded by steps and by time, and able to stop and carry on."""
 
+import os
 import signal
 import threading
 import time
@@ -16,6 +17,7 @@ import torch
 
 from .console import say
 from .errors import Unusable
+from .folder import DRAFTS, is_checkpoint
 
 SAVE_EVERY_S = 20
 SHOW_EVERY_S = 10
@@ -44,6 +46,8 @@ class Checkpoint:
         self.saved: dict | None = None
         if not path.exists():
             return
+        if not is_checkpoint(path):
+            raise Unusable(f"`{path}` is not a checkpoint of training's", "move it away")
         try:
             self.saved = torch.load(path, map_location="cpu")
             earlier = self.saved["settings"]
@@ -62,9 +66,13 @@ class Checkpoint:
 
     def save(self, **state) -> None:
         # Renaming keeps the last checkpoint whole if we are killed while writing the next.
-        draft = self.path.with_suffix(".draft")
+        draft = self.path.parent / DRAFTS / self.path.name
         try:
             torch.save(state | {"settings": self.settings}, draft)
+            with draft.open("rb") as handle:
+                os.fsync(handle.fileno())
+            if os.path.lexists(self.path) and not is_checkpoint(self.path):
+                raise FileExistsError("a file that is not training's has that name")
             draft.replace(self.path)
         except (OSError, RuntimeError) as error:
             # A disk that is full for a moment should cost a checkpoint, and not the run.

@@ -10,6 +10,7 @@ import onnxruntime as ort
 
 from . import outputs
 from .errors import Unusable
+from .weights import as_one_file
 
 Feed = dict[str, np.ndarray]
 """A model's inputs, by name."""
@@ -50,7 +51,7 @@ class Model:
             raise Unusable(f"`--channels` is `{channels}`", f"pass {' or '.join(CHANNELS)}")
         self.path, self.resize, self.is_bgr = path, resize, channels == "bgr"
         try:
-            self.bytes = _as_one_file(path)
+            self.bytes = as_one_file(path)
             self.session = open_session(self.bytes, gpu=True)
         except Exception as error:
             raise Unusable(
@@ -185,12 +186,3 @@ class Model:
 
     def sample_feed(self) -> Feed:
         return {self.input_name: self.tensor(np.zeros((1, *self.image_shape), np.uint8))}
-
-
-def _as_one_file(path: Path) -> bytes:
-    """PyTorch saves weights in a second file by default. A bundle needs them inside."""
-    content = path.read_bytes()
-    tensors = onnx.load_from_string(content).graph.initializer
-    if any(tensor.data_location == onnx.TensorProto.EXTERNAL for tensor in tensors):
-        return onnx.load(path).SerializeToString()
-    return content

@@ -1,5 +1,6 @@
 """What a run ends with: its figures, and a picture of groups, parity queries and rebuilt labels."""
 
+import io
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -119,7 +120,7 @@ class Report:
         return (self.bundle / PICTURE_FILE).read_bytes()
 
 
-def draw(path: Path, title: str, job: Job, measured: Measured, names: list[str]) -> None:
+def draw(title: str, job: Job, measured: Measured, names: list[str]) -> bytes:
     k, full = job.code.k, measured.full
     partial = measured.best(k - 1)
     # The first groups, not the best ones, and then the next with a mistake.
@@ -142,7 +143,8 @@ def draw(path: Path, title: str, job: Job, measured: Measured, names: list[str])
         axis.set_title(f"member {slot + 1}" if slot < k else "parity query", fontsize=10)
     by_size = [measured.best(members) for members in range(1, k + 1)]
     _draw_charts(charts, by_size, measured.one_class, full.curve)
-    figure.savefig(path, dpi=90)
+    figure.savefig(picture := io.BytesIO(), format="png", dpi=90)
+    return picture.getvalue()
 
 
 def _draw_group(

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import onnx
 
-from . import bundle, normalisation, report
+from . import bundle, folder, normalisation, report
 from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
@@ -20,6 +20,7 @@ from .errors import Unusable
 from .held_out import hold_out
 from .images import Images
 from .job import Candidate, Job
+from .labels import first_misnamed
 from .measure import UNCOMMON_FLOOR, Measured, Rebuilt, measure
 from .model import Model
 from .report import ExactOnly, Report
@@ -77,14 +78,14 @@ def train(
     _check_positive(minutes=minutes, threads=threads, parity_cost=parity_cost)
     bundle.check_name("--name", name)
     bundle.check_name("--version", version)
-    bundle.check_free(out)
+    folder.check_free(out)
 
     model = Model(Path(model), mean, std, size, output, resize, form, threshold, channels)
     for note in model.outputs.notes:
         say(f"note: {note}")
     if model.form is None:
-        bundle.make_folder(out)
-        bundle.write_exact_only(out, model, name, version)
+        with folder.claimed(out):
+            bundle.write_exact_only(out, model, name, version)
         return ExactOnly(out)
     _check_fit(model, k, labels)
     images = Images(Path(data), model.image_shape, resize, model.is_bgr)
@@ -93,8 +94,13 @@ def train(
     held_out, training = hold_out(model, images, threads, seconds=3 * minutes)
     if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
         say("warning: the model gives every image the same answer; check `--mean` and `--std`")
-    if labels is None and held_out.truth is not None:
-        labels = images.class_names if len(images.class_names or ()) == model.classes else None
+    doubts = []
+    has_folders = held_out.truth is not None and len(images.class_names or ()) == model.classes
+    if labels is None and has_folders:
+        if misnamed := first_misnamed(model, images, threads):
+            doubts.append(_unnamed(misnamed))
+        else:
+            labels = images.class_names
 
     settings = {
         "model": bundle.sha256(model.bytes),
@@ -124,7 +130,7 @@ def train(
         started=started,
         minutes=minutes,
     )
-    doubts = [doubt] if (doubt := normalisation.check(job)) else []
+    doubts += [doubt] if (doubt := normalisation.check(job)) else []
     served = None
     if serve == "int8":
         say("quantising the model that will be served")
@@ -132,21 +138,34 @@ def train(
         doubts += _doubts_of(served)
         held_out = held_out.labelled_by(served.model, job.map)
         job = replace(job, model=served.model, held_out=held_out)
-    bundle.make_folder(out)
     for doubt in doubts:
         say(doubt)
 
-    contest = _Contest(job)
-    if weights != "new" and isinstance(job.code, Stacked):
-        contest.try_own_weights(model, quantise)
-    if weights != "own":
-        contest.try_new_weights()
-    winner = contest.winner()
+    with folder.claimed(out):
+        contest = _Contest(job)
+        if weights != "new" and isinstance(job.code, Stacked):
+            contest.try_own_weights(model, quantise)
+        if weights != "own":
+            contest.try_new_weights()
+        return _conclude(contest, name, version, labels and list(labels), doubts, served)
+
+
+def _conclude(
+    contest: "_Contest",
+    name: str,
+    version: str,
+    labels: list[str] | None,
+    doubts: list[str],
+    served: Served | None,
+) -> Report | ExactOnly:
+    """Says what is doubtful about the winner, and writes a bundle with it or without it."""
+    job, winner = contest.job, contest.winner()
+    model, images = job.model, job.images
     if winner.full.size.is_last_resort and not winner.erasing:
         contest.notes.append("smaller tiles erase rare classes, so a full group is sent whole")
     if winner.full.size.is_last_resort or not winner.is_in_time:
         doubts.append(
-            f"warning: nothing useful fits a full group in {parity_cost} times the model's time\n"
+            f"warning: nothing useful fits a full group in {job.most_time} times the model's time\n"
             "hint: a smaller `--k` is quicker, and a busy machine measures longer times"
         )
     alone = winner.best(1)
@@ -161,18 +180,13 @@ def train(
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
 
-    labels = labels and list(labels)
     if winner.erasing:
         why = _erasure(winner.erasing, labels)
-        bundle.write_exact_only(out, job.model, name, version, labels, why)
+        bundle.write_exact_only(job.out, model, name, version, labels, why)
         hint = "add photos of the rare classes to `--data`, or try `--no-quantise`"
         doubts.append(f"warning: {why}\nhint: {hint}")
-        result = ExactOnly(out, [str(served), *doubts] if served else doubts)
-    else:
-        result = _finish(contest, winner, name, version, labels, doubts, served)
-    for checkpoint in ("checkpoint", "stem", "tuning", "stem-tuning"):
-        (out / f"{checkpoint}.pt").unlink(missing_ok=True)
-    return result
+        return ExactOnly(job.out, [str(served), *doubts] if served else doubts)
+    return _finish(contest, winner, name, version, labels, doubts, served)
 
 
 class _Contest:
@@ -247,6 +261,14 @@ def _outcome(entry: Measured) -> str:
     return (
         f"{entry.candidate.description}: {full.agreement:.1%} agreement in full groups, "
         f"in {full.time:.2f} times the model's time"
+    )
+
+
+def _unnamed(misnamed: str) -> str:
+    return (
+        f"warning: the classes get numbers and no names, since most photos in `{misnamed}` are not "
+        "of the class that has that folder's place in the alphabet\n"
+        "hint: pass `--labels`, with one name a line in the order of the model's scores"
     )
 
 
@@ -355,7 +377,7 @@ def _finish(
 
     title = f"{name} version {version}: code {job.code.name}, k = {k}, on held-out images"
     names = labels or [f"class {number}" for number in range(model.classes)]
-    report.draw(job.out / report.PICTURE_FILE, title, job, winner, names)
+    picture = report.draw(title, job, winner, names)
     measured = {
         "base_top1": result.base_top1 and round(result.base_top1, 4),
         "agreement": round(result.agreement, 4),
@@ -373,5 +395,6 @@ def _finish(
         labels=labels,
         code=code,
         measured=measured,
+        extras={report.PICTURE_FILE: picture},
     )
     return result

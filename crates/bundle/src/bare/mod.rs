@@ -4,7 +4,6 @@
 mod input;
 mod outputs;
 mod triton;
-mod weights;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,7 +14,8 @@ use prost::Message;
 
 use crate::bundle::sha256;
 use crate::manifest::{Channels, FORMAT, Resize};
-use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime, library, onnx};
+use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime};
+use crate::{library, onnx, weights};
 
 /// What an ONNX file does not say.
 #[derive(Debug, Default, PartialEq, clap::Args)]
@@ -95,8 +95,11 @@ pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<Str
 fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> {
     let write = || {
         let folder = path.parent().unwrap_or(path);
-        let model = weights::as_one_file(&fs::read(path)?, folder).context(NOT_ONNX)?;
-        let (manifest, notes) = describe(path, &model, args)?;
+        let (model, files) = weights::as_one_file(fs::read(path)?, folder).context(NOT_ONNX)?;
+        let (manifest, mut notes) = describe(path, &model, args)?;
+        if !files.is_empty() {
+            notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));
+        }
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
         fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;

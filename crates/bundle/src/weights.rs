@@ -1,0 +1,196 @@
+//! An ONNX file may keep any of its tensors in another file, as PyTorch's do by default. A bundle
+//! needs them all inside, or its digest would not cover what runs, and a model could read any file
+//! of a server's. `python/tailcut/train/weights.py` is the twin that trains.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::path::{Component, Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use prost::Message;
+use prost::encoding::{self, DecodeContext, WireType};
+
+use crate::onnx::Entry;
+
+/// Protobuf reads no larger message, and none that is nested more deeply.
+const MOST_BYTES: u64 = i32::MAX as u64;
+const MOST_DEPTH: usize = 100;
+
+const OPERATOR: u32 = 4;
+const RAW_DATA: u32 = 9;
+const EXTERNAL_DATA: u32 = 13;
+const DATA_LOCATION: u32 = 14;
+
+/// The messages of `onnx.proto` that can hold a tensor.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Model,
+    Training,
+    Function,
+    Graph,
+    Node,
+    Attribute,
+    SparseTensor,
+    Tensor,
+}
+
+impl Part {
+    fn in_field(self, tag: u32) -> Option<Self> {
+        use Part::*;
+
+        Some(match (self, tag) {
+            (Model, 20) => Training,
+            (Model, 25) => Function,
+            (Model, 7) | (Training, 1 | 2) | (Attribute, 6 | 11) => Graph,
+            (Graph, 1) | (Function, 7) => Node,
+            (Node, 5) | (Function, 11) => Attribute,
+            (Graph, 15) | (Attribute, 22 | 23) => SparseTensor,
+            (Graph, 5) | (Attribute, 5 | 10) | (SparseTensor, 1 | 2) => Tensor,
+            _ => return None,
+        })
+    }
+}
+
+/// Fails if running the model would read any other file.
+pub fn check_whole(model: &[u8]) -> Result<()> {
+    // ONNX Runtime would read these bytes as its own format, and so not as we do.
+    ensure!(model.get(4..8) != Some(b"ORTM"), "it is in ONNX Runtime's own format, and not ONNX");
+    rewrite(model, Part::Model, 0, &mut |tensor| {
+        bail!("some of its weights are in another file, {:?}", Place::decode(tensor)?.file()?)
+    })?;
+    Ok(())
+}
+
+/// The model with all its weights inside, and the files of `folder` that they came from.
+pub fn as_one_file(model: Vec<u8>, folder: &Path) -> Result<(Vec<u8>, BTreeSet<String>)> {
+    let (mut files, mut room) = (BTreeSet::new(), MOST_BYTES.saturating_sub(model.len() as u64));
+    let whole = rewrite(&model, Part::Model, 0, &mut |tensor| {
+        let place = Place::decode(tensor)?;
+        let values = place.read(folder, room)?;
+        room -= values.len() as u64;
+        files.insert(place.file()?.to_owned());
+        let mut copy = Vec::new();
+        for Field { tag, whole, .. } in fields(tensor)? {
+            if ![RAW_DATA, EXTERNAL_DATA, DATA_LOCATION].contains(&tag) {
+                copy.extend_from_slice(whole);
+            }
+        }
+        put(&mut copy, RAW_DATA, &values);
+        Ok(copy)
+    })?;
+    let whole = whole.unwrap_or(model);
+    check_whole(&whole)?;
+    Ok((whole, files))
+}
+
+/// Replaces each tensor whose values are elsewhere, and gives `None` if there is none. It goes field
+/// by field, since decoding a message would drop the fields that we do not know.
+fn rewrite(
+    message: &[u8],
+    part: Part,
+    depth: usize,
+    replace: &mut impl FnMut(&[u8]) -> Result<Vec<u8>>,
+) -> Result<Option<Vec<u8>>> {
+    ensure!(depth <= MOST_DEPTH, "its graphs are nested too deeply");
+    let (mut copy, mut copied, mut read) = (Vec::new(), 0, 0);
+    for Field { tag, kind, whole, value } in fields(message)? {
+        // Parsers differ on a field that is given twice, so any one of them counts.
+        if (part, tag) == (Part::Tensor, DATA_LOCATION) && value != [0] {
+            return replace(message).map(Some);
+        }
+        if (part, tag, value) == (Part::Node, OPERATOR, b"EPContext") {
+            bail!("it was compiled for one device, and may load that code from another file");
+        }
+        if let (Some(inner), WireType::LengthDelimited) = (part.in_field(tag), kind)
+            && let Some(value) = rewrite(value, inner, depth + 1, replace)?
+        {
+            copy.extend_from_slice(&message[copied..read]);
+            put(&mut copy, tag, &value);
+            copied = read + whole.len();
+        }
+        read += whole.len();
+    }
+    Ok((copied > 0).then(|| {
+        copy.extend_from_slice(&message[copied..]);
+        copy
+    }))
+}
+
+/// Where a tensor says that its values are.
+#[derive(Message)]
+struct Place {
+    #[prost(message, repeated, tag = "13")]
+    entries: Vec<Entry>,
+}
+
+impl Place {
+    fn entry(&self, key: &str) -> Option<&str> {
+        self.entries.iter().rfind(|entry| entry.key == key).map(|entry| &*entry.value)
+    }
+
+    fn file(&self) -> Result<&str> {
+        self.entry("location").context("a weight does not say which file it is in")
+    }
+
+    fn read(&self, folder: &Path, room: u64) -> Result<Vec<u8>> {
+        let name = self.file()?;
+        let mut file = open_inside(folder, Path::new(name))?;
+        let number = |key| self.entry(key).map(str::parse::<u64>).transpose();
+        let offset = number("offset")?.unwrap_or(0);
+        let rest = file.metadata()?.len().saturating_sub(offset);
+        let length = number("length")?.unwrap_or(rest);
+        ensure!(length <= rest, "its weights in {name:?} are cut off; copy that file again");
+        ensure!(length <= room, "with its weights it is over 2 GB, the most that one file holds");
+        let mut values = vec![0; length as usize];
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_exact(&mut values)?;
+        Ok(values)
+    }
+}
+
+/// Otherwise a model could have any file on this machine copied into the bundle store.
+fn open_inside(folder: &Path, name: &Path) -> Result<File> {
+    let is_inside = |part| matches!(part, Component::Normal(_) | Component::CurDir);
+    ensure!(name.components().all(is_inside), "its weights are outside its folder, in {name:?}");
+    let unreadable = || format!("cannot read its weights in {name:?}");
+    let folder = Path::new(".").join(folder).canonicalize().with_context(unreadable)?;
+    let path = folder.join(name).canonicalize().with_context(unreadable)?;
+    ensure!(
+        path.starts_with(&folder),
+        "its weights are outside its folder, since {name:?} leads to {path:?}\n\
+         hint: if those are its weights, copy them in place of the link, as `cp -rL` does"
+    );
+    ensure!(path.is_file(), "its weights in {name:?} are not a plain file");
+    File::open(path).with_context(unreadable)
+}
+
+struct Field<'a> {
+    tag: u32,
+    kind: WireType,
+    whole: &'a [u8],
+    /// What follows its key, and its length if it has one.
+    value: &'a [u8],
+}
+
+fn fields(mut rest: &[u8]) -> Result<Vec<Field<'_>>> {
+    let mut fields = Vec::new();
+    while !rest.is_empty() {
+        let whole = rest;
+        let (tag, kind) = encoding::decode_key(&mut rest)?;
+        let mut value = rest;
+        encoding::skip_field(kind, tag, &mut rest, DecodeContext::default())?;
+        if kind == WireType::LengthDelimited {
+            encoding::decode_varint(&mut value)?;
+        }
+        let [whole, value] = [whole, value].map(|bytes| &bytes[..bytes.len() - rest.len()]);
+        fields.push(Field { tag, kind, whole, value });
+    }
+    Ok(fields)
+}
+
+fn put(message: &mut Vec<u8>, tag: u32, value: &[u8]) {
+    encoding::encode_key(tag, WireType::LengthDelimited, message);
+    encoding::encode_varint(value.len() as u64, message);
+    message.extend_from_slice(value);
+}

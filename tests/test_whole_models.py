@@ -1,0 +1,110 @@
+"""A bundle holds all of its model's weights, and a model reads no file but its own."""
+
+import os
+
+import numpy as np
+import onnx
+import pytest
+from onnx import TensorProto, helper, numpy_helper
+
+from clients import Triton
+from fleets import DEMO_BUNDLE, copy_of, rewrite_manifest
+from handmade import sha256
+from tailcut.train import Unusable
+from tailcut.train.model import Model
+
+BIAS = np.arange(1, 11, dtype=np.float32)
+PLACES = ["initializer", "constant", "subgraph", "function", "sparse"]
+
+
+def export(folder, place: str, location="weights.bin"):
+    """The demo's model with a bias, which the graph has in `place` and keeps in another file."""
+    folder.mkdir(exist_ok=True)
+    bias = numpy_helper.from_array(BIAS, "bias")
+    onnx.external_data_helper.set_external_data(bias, location, length=BIAS.nbytes)
+    bias.ClearField("raw_data")
+    model = onnx.load(DEMO_BUNDLE / "model.onnx")
+    graph, nodes = model.graph, []
+    constant = helper.make_node("Constant", [], ["bias"], value=bias)
+    if place == "initializer":
+        graph.initializer.append(bias)
+    elif place == "constant":
+        nodes = [constant]
+    elif place == "sparse":
+        indices = numpy_helper.from_array(np.arange(10))
+        graph.sparse_initializer.append(helper.make_sparse_tensor(bias, indices, [10]))
+    elif place == "subgraph":
+        bias.name, port = "inner", helper.make_tensor_value_info("chosen", TensorProto.FLOAT, [10])
+        copy = helper.make_node("Identity", ["inner"], ["chosen"])
+        branch = helper.make_graph([copy], "branch", [], [port], [bias])
+        graph.initializer.append(numpy_helper.from_array(np.array(True), "yes"))
+        nodes = [helper.make_node("If", ["yes"], ["bias"], then_branch=branch, else_branch=branch)]
+    elif place == "function":
+        opsets = model.opset_import
+        model.functions.append(helper.make_function("own", "B", [], ["bias"], [constant], opsets))
+        opsets.append(helper.make_opsetid("own", 1))
+        nodes = [helper.make_node("B", [], ["bias"], domain="own")]
+    [last] = (node for node in graph.node if node.output[0] == "scores")
+    last.output[0] = "unbiased"
+    graph.node.extend([*nodes, helper.make_node("Add", ["unbiased", "bias"], ["scores"])])
+    (path := folder / "model.onnx").write_bytes(model.SerializeToString())
+    return path
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_weights_are_taken_in_wherever_they_are(nodes, tmp_path, images, oracle, place):
+    model = export(tmp_path / "theirs", place)
+    (weights := model.with_name("weights.bin")).write_bytes(BIAS.tobytes())
+    nodes.run("deploy", model, "--name=fashion", "--form=logits")
+    trained = Model(model, form="logits")
+    weights.unlink()
+
+    expected = oracle.scores(images[:2]) + BIAS
+    assert trained.replaced_by(trained.bytes).run(images[:2]) == pytest.approx(expected, abs=1e-4)
+    nodes.server().ready()
+    with Triton(nodes.frontend(), "http") as triton:
+        assert triton.infer(images[:2]).scores == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("trick", ["link", "linked folder", "pipe", "cut off"])
+def test_weights_come_only_from_whole_files_in_the_models_folder(nodes, tmp_path, trick):
+    (secret := tmp_path / "secret").write_bytes(BIAS.tobytes())
+    location = "up/secret" if trick == "linked folder" else "weights.bin"
+    model = export(tmp_path / "theirs", "initializer", location)
+    weights, phrase = model.with_name("weights.bin"), "outside its folder"
+    if trick == "link":
+        weights.symlink_to(secret)
+    elif trick == "linked folder":
+        model.with_name("up").symlink_to("..")
+    elif trick == "pipe":
+        os.mkfifo(weights)
+        phrase = "not a plain file"
+    else:
+        weights.write_bytes(BIAS[:5].tobytes())
+        phrase = "cut off"
+    assert phrase in nodes.run("deploy", model, "--form=logits", check=False).stderr
+    with pytest.raises(Unusable, match=phrase):
+        Model(model, form="logits")
+
+
+def test_a_link_may_stay_within_the_models_folder(nodes, tmp_path):
+    model = export(tmp_path / "theirs", "initializer")
+    model.with_name("blob").write_bytes(BIAS.tobytes())
+    model.with_name("weights.bin").symlink_to("blob")
+    (tmp_path / "latest").symlink_to("theirs")
+    linked = tmp_path / "latest/model.onnx"
+    assert "weights.bin" in nodes.run("deploy", linked, "--form=logits").stderr
+    Model(linked, form="logits")
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_bundle_that_refers_to_another_file_is_refused(nodes, tmp_path, place):
+    bundle = copy_of(DEMO_BUNDLE, tmp_path / "bundle")
+    content = export(bundle, place, "tls.key").read_bytes()
+    parity = onnx.load(bundle / "parity.onnx")
+    helper.set_model_props(parity, {"tailcut.trained_for": sha256(content)})
+    onnx.save(parity, bundle / "parity.onnx")
+    files = {file.name: sha256(file.read_bytes()) for file in bundle.glob("*.onnx")}
+    rewrite_manifest(bundle, files=files)
+    said = nodes.run("deploy", bundle, check=False).stderr
+    assert 'weights are in another file, "tls.key"' in said
