@@ -87,6 +87,11 @@ def json_request(batch: np.ndarray, parameters=None, **changes) -> dict:
     return {"inputs": [tensor | changes], "parameters": parameters or {}}
 
 
+def is_out_of_time(message: str, start="deadline") -> bool:
+    """A door that was paused as the request came cannot know its age, and says that instead."""
+    return message.startswith((start, "overloaded: the request waited unread"))
+
+
 def connect(address: str) -> socket.socket:
     host, port = address.rsplit(":", 1)
     return socket.create_connection((host, int(port)), timeout=PATIENCE_S)

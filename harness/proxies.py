@@ -28,8 +28,8 @@ def addresses(fleet) -> list[str]:
 
 
 @contextmanager
-def running_proxy(frontends: list[str], *flags, **options):
-    ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
+def running_proxy(frontends: list[str], *flags, http="127.0.0.1:0", **options):
+    ports = [f"--http={http}", "--grpc=127.0.0.1:0"]
     command = [TAILCUT, "proxy", "--frontends", ",".join(frontends), *ports, *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, **options) as process:
         try:

@@ -27,6 +27,7 @@ from clients import (
     TRANSPORTS,
     Triton,
     connect,
+    is_out_of_time,
     json_request,
     post_head,
     read_response,
@@ -182,7 +183,7 @@ def test_the_callers_timeout_holds_when_every_frontend_is_frozen(start_fleet, tr
         started = time.monotonic()
         with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException) as raised:
             client.infer(images[:1], timeout=200_000)
-        assert raised.value.message().startswith("deadline: no frontend answered")
+        assert is_out_of_time(raised.value.message(), "deadline: no frontend answered")
         assert time.monotonic() - started < 30
 
 
@@ -197,7 +198,7 @@ def test_a_models_own_deadline_holds_with_no_word_from_a_frontend(start_fleet, t
         started = time.monotonic()
         with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException) as raised:
             client.infer(images[:1])
-        assert raised.value.message().startswith("deadline: no frontend answered")
+        assert is_out_of_time(raised.value.message(), "deadline: no frontend answered")
         assert time.monotonic() - started < 30
 
 

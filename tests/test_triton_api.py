@@ -23,7 +23,7 @@ from PIL import Image
 from tritonclient.grpc import service_pb2, service_pb2_grpc
 from tritonclient.utils import InferenceServerException
 
-from clients import INFER, TRANSPORTS, Triton, request
+from clients import INFER, TRANSPORTS, Triton, is_out_of_time, request
 from fleets import PATIENCE_S, ROOT, frozen, wait_until
 from monitoring import metric
 from proxies import addresses, running_proxy
@@ -178,7 +178,7 @@ def test_each_request_in_a_stream_keeps_its_own_deadline(start_fleet, images):
         with frozen(*fleet.pids("servers")):
             send(images[:1], request_id="patient")
             send(images[:1], request_id="hasty", timeout=50_000)
-            assert receive()[1].message().startswith("deadline")
+            assert is_out_of_time(receive()[1].message())
         assert receive()[0].get_response().id == "patient"
 
 
@@ -201,7 +201,8 @@ def test_a_message_that_waited_out_its_time_in_the_socket_is_refused(
                 if followed:
                     send(images[:1])
                     time.sleep(0.1)
-            assert receive()[1].message().startswith("deadline")
+            message = receive()[1].message()
+            assert is_out_of_time(message) if followed else message.startswith("deadline")
             assert not followed or receive()[1] is None
 
 

@@ -10,13 +10,13 @@ use hyper::header::{CONTENT_ENCODING, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use tailcut_core::client::{Reply, Stats};
-use tailcut_core::frontend::Cause;
+use tailcut_core::frontend::{Cause, Refusal};
 use tailcut_observe::{metrics, web};
 use tailcut_transport::body::{self, Encoding};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::grpc::Peeked;
-use tailcut_transport::grpc::stream::Reader;
+use tailcut_transport::grpc::stream::{Reader, Received};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
 use tailcut_transport::{Limits, Origin, Protocol, Service, grpc, http};
@@ -53,7 +53,7 @@ impl Service for Proxy {
         }
         let body = match body::read(body, &self.limits, self.memory.lease(), &mut origin).await {
             Ok(body) => body,
-            Err(error) => return http::closing(http::describe(&error)),
+            Err(error) => return http::describe(&error),
         };
         let outcome = tokio::select! {
             biased;
@@ -108,28 +108,28 @@ impl Proxy {
     fn stream(self: Arc<Self>, mut head: Parts, body: Incoming, origin: Origin) -> grpc::Response {
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");
-        let (reader, head) =
-            (Reader::new(body, origin, self.limits, self.memory.clone()), Arc::new(head));
-        let answer = move |message, origin| self.clone().exchange(head.clone(), message, origin);
-        grpc::stream::serve(reader, answer, |_| {})
+        let (reader, head) = (
+            Reader::new(&head.headers, body, origin, self.limits, self.memory.clone()),
+            Arc::new(head),
+        );
+        let answer = move |message| self.clone().exchange(head.clone(), message);
+        grpc::stream::serve(reader, answer, std::future::pending(), |_| {})
     }
 
     async fn exchange(
         self: Arc<Self>,
         head: Arc<Parts>,
-        message: Bytes,
-        origin: Origin,
+        Received { framed, id, origin }: Received,
     ) -> Frame<Bytes> {
-        let id = grpc::stream::id_of(&message);
         let infers = head.uri.path().ends_with(grpc::stream::METHOD);
-        match self.call(Protocol::Grpc, &head, message, &origin).await {
+        match self.call(Protocol::Grpc, &head, framed, &origin).await {
             // The frontend could not take this one. Others of the caller's may be under way.
             Ok(Response { body, trailers: Some(it), .. }) if infers && body.is_empty() => {
-                grpc::stream::response(id, Err(grpc::message_in(&it)))
+                Frame::data(grpc::stream::response(id, Err(grpc::message_in(&it))))
             }
             Ok(it) if it.body.is_empty() => Frame::trailers(it.trailers.unwrap_or(it.headers)),
             Ok(it) => Frame::data(it.body),
-            Err(error) if infers => grpc::stream::response(id, Err(error)),
+            Err(error) if infers => Frame::data(grpc::stream::response(id, Err(error))),
             Err(error) => grpc::ending(Err(&error)),
         }
     }
@@ -147,11 +147,15 @@ impl Proxy {
         }
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
-        let Reply { frontend, mut response } = self.client.call(request, arrived, timeout).await?;
-        // The core released it in time, but in a flood our own turn comes milliseconds later.
-        if timeout.is_some_and(|timeout| origin.arrived.elapsed() > timeout) {
-            return Err(Error::too_late("answered"));
+        timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
+        let reply = self.client.call(request, arrived, timeout).await;
+        let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;
+        // The frontend was told only the earliest time at which the request can have come.
+        let reason = response.headers.get("reason");
+        if reason.is_some_and(|it| it == Refusal::Deadline.reason()) && origin.due.is_in_doubt() {
+            return Err(origin.due.explain(Error::too_late("answered")));
         }
+        response.body = self.memory.hold_response(response.body)?;
         let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
         response.headers.insert(&FRONTEND, frontend);
         Ok(response)

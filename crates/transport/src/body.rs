@@ -15,6 +15,9 @@ use crate::error::{Error, Reason};
 use crate::memory::{Lease, SMALL_BYTES};
 use crate::{Limits, Origin};
 
+/// Room for a message's model, id and parameters.
+const START_BYTES: usize = 2 << 10;
+
 /// Its time counts from now, since the time that it waited for us is no stall of the client's.
 pub async fn read(
     body: impl Body<Data = Bytes>,
@@ -29,14 +32,16 @@ pub async fn read(
         longest_wait = longest_wait.max(now - origin.last_read());
         origin.uploaded = now - longest_wait;
     });
-    tokio::time::timeout(limits.read_timeout(), reading).await.unwrap_or_else(|_| {
+    let body = tokio::time::timeout(limits.read_timeout(), reading).await.unwrap_or_else(|_| {
         let advice = format!(
             "the body was not complete after {} ms; send as many bytes as you declared, \
              without pausing",
             limits.read_timeout_ms
         );
         Err(Error::new(Reason::Stalled, advice))
-    })
+    })?;
+    origin.body_was_read();
+    Ok(body)
 }
 
 /// Memory is charged as bytes arrive. If it went by the declared length, a client could take all
@@ -107,6 +112,24 @@ impl Encoding {
         }
     }
 
+    /// As much of the start as can be had in microseconds, and so on the runtime's thread.
+    pub fn start_of(self, body: &Bytes) -> Bytes {
+        if self == Self::Identity {
+            return body.clone();
+        }
+        let (packed, mut plain) = (&body[..body.len().min(START_BYTES)], Vec::new());
+        _ = self.decoder(packed).take(START_BYTES as u64).read_to_end(&mut plain);
+        plain.into()
+    }
+
+    fn decoder(self, body: &[u8]) -> Box<dyn Read + '_> {
+        match self {
+            Self::Identity => Box::new(body),
+            Self::Gzip => Box::new(MultiGzDecoder::new(body)),
+            Self::Deflate => Box::new(ZlibDecoder::new(body)),
+        }
+    }
+
     /// Gives up beyond `limit`, so that a bomb costs no more than an honest body of that size.
     pub fn decode(
         self,
@@ -114,12 +137,7 @@ impl Encoding {
         limit: usize,
         mut lease: Lease,
     ) -> Result<Option<Bytes>, Error> {
-        let mut decoder: Box<dyn Read> = match self {
-            Self::Identity => Box::new(body),
-            Self::Gzip => Box::new(MultiGzDecoder::new(body)),
-            Self::Deflate => Box::new(ZlibDecoder::new(body)),
-        };
-        let mut plain = Vec::new();
+        let (mut decoder, mut plain) = (self.decoder(body), Vec::new());
         while plain.len() <= limit {
             lease.grow_to(plain.len())?;
             let read = (&mut decoder).take(SMALL_BYTES as u64).read_to_end(&mut plain);

@@ -1,34 +1,28 @@
 //! Accepts clients' connections, and ends each one without losing a response.
 
-use std::convert::Infallible;
-use std::future::poll_fn;
 use std::io;
-use std::pin::{Pin, pin};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::task::Poll;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::future::join_all;
 use hyper::body::Incoming;
-use hyper::server::conn::{http1, http2};
-use hyper::service::service_fn;
-use hyper::{Request, StatusCode};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper::{HeaderMap, Request};
 use rustix::process::{Resource, getrlimit};
 use tailcut_secure::EdgeTls;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Reason};
-use crate::gate::{Gate, Turn};
-use crate::hangup::SharedSocket;
-use crate::origin::{Activity, Line};
+use crate::gate::Gate;
+use crate::hangup::{SharedSocket, Wanted};
+use crate::http1::Conversation;
+use crate::line::{Activity, Line};
+use crate::runtime::Owned;
 use crate::socket::{BACKLOG, Listener, Socket};
-use crate::{Limits, Origin, Protocol, grpc, http, runtime};
+use crate::strangers::Strangers;
+use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, http, http2, runtime};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
@@ -41,10 +35,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const LINGER: Duration = Duration::from_millis(250);
 /// How long a new connection has for its first request, even in a drain.
 const FIRST_CALL: Duration = Duration::from_secs(1);
-/// Bounds a request's head, and how much of a body is read in one turn.
-const READ_BUFFER_BYTES: usize = 64 << 10;
-/// One gRPC connection may carry all of a frontend's traffic.
-const STREAMS: u32 = 4096;
+/// Open calls on all gRPC connections and relays together, besides the first of each.
+const SPARE_CALLS: usize = 8192;
+/// A connection that carries many requests may leave responses unread for this much longer than
+/// others. So one stream that is not read is ended, and told why, before all of them are.
+const SHARED_PATIENCE: Duration = Duration::from_secs(10);
 /// Descriptors kept for links to servers, files, and telling clients that there is no room.
 const SPARE_DESCRIPTORS: usize = 1024;
 const TURNED_AWAY_AT_ONCE: usize = 64;
@@ -75,12 +70,23 @@ pub trait Service: Send + Sync + 'static {
     fn upgraded(
         self: &Arc<Self>,
         _socket: impl Io,
+        _line: &Arc<Line>,
         _stop: impl Future<Output = ()> + Send,
     ) -> impl Future<Output = ()> + Send {
         async {}
     }
 
-    /// There was no room for a connection, and so for the request that it was opened for.
+    /// Whether a request with these headers has a token, or needs none.
+    fn is_welcome(&self, _headers: &HeaderMap) -> bool {
+        true
+    }
+
+    /// Whether clients should move elsewhere, though they are still served.
+    fn is_draining(&self) -> bool {
+        false
+    }
+
+    /// There was no room for a call, or for a connection and so for the request that it was opened for.
     fn turned_away(&self, _error: &Error) {}
 
     /// Ends once all requests so far have been sent on their way, if another task does that.
@@ -103,6 +109,8 @@ pub struct Door<S> {
     /// With no more places than this left, idle connections give theirs up.
     few_places: usize,
     turning_away: Arc<Semaphore>,
+    spare_calls: Arc<Semaphore>,
+    strangers: Strangers,
     /// Each connection holds a receiver.
     stop: watch::Sender<bool>,
 }
@@ -130,6 +138,8 @@ impl<S: Service> Door<S> {
             places: Arc::new(Semaphore::new(connections)),
             few_places: connections / 16,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
+            spare_calls: Arc::new(Semaphore::new(SPARE_CALLS)),
+            strangers: Strangers::default(),
             stop: watch::Sender::new(false),
         });
         let this = door.clone();
@@ -169,26 +179,31 @@ impl<S: Service> Door<S> {
         }
     }
 
-    fn admit(self: &Arc<Self>, mut socket: Socket, port: &Port) {
+    fn admit(self: &Arc<Self>, socket: Socket, port: &Port) {
+        self.strangers.make_room(self.places.available_permits() == 0);
         let Ok(place) = self.places.clone().try_acquire_owned() else {
             return self.turn_away(socket, port);
         };
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
-        if protocol == Protocol::Grpc {
-            socket.carries_many_requests();
-        }
-        let line = Arc::new(Line {
-            arrival: socket.arrival.clone(),
-            activity: Mutex::new((Activity::Idle, Instant::now())),
-            gate: self.gate.clone(),
-            stopping: self.stop.subscribe(),
-        });
+        let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare_calls.clone());
+        let (line, awaited_by_drain) = (Arc::new(line), self.stop.subscribe());
+        line.introduce(|| self.service.is_welcome(&HeaderMap::new()));
         tokio::spawn(async move {
-            match tls {
-                None => door.converse(socket, &line, protocol).await,
-                Some(tls) => Box::pin(door.converse_in_tls(socket, &line, protocol, tls)).await,
+            let mut conversation = pin!(async {
+                match tls {
+                    None => door.converse(socket, &line, protocol).await,
+                    Some(it) => Box::pin(door.converse_in_tls(socket, &line, protocol, it)).await,
+                }
+            });
+            let place = if line.is_known() {
+                Some(place)
+            } else {
+                Box::pin(door.strangers.watch(conversation.as_mut(), &line, protocol, place)).await
+            };
+            if place.is_some() {
+                conversation.await;
             }
-            drop(place);
+            drop((place, awaited_by_drain));
         });
     }
 
@@ -226,7 +241,7 @@ impl<S: Service> Door<S> {
         };
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
         let handshake = timeout(self.limits.read_timeout(), handshake);
-        if let Ok(Ok(Some(socket))) = runtime::handshakes().spawn(handshake).await {
+        if let Ok(Ok(Some(socket))) = Owned(runtime::handshakes().spawn(handshake)).await {
             self.converse(socket, line, protocol).await;
         }
     }
@@ -241,32 +256,13 @@ impl<S: Service> Door<S> {
     }
 
     async fn converse_in_http(&self, socket: &mut impl Io, line: &Arc<Line>) {
-        let mut socket = &SharedSocket::new(socket, line.clone());
-        let (wind_down, is_upgraded) = (Notify::new(), AtomicBool::new(false));
-        let connection = async {
-            loop {
-                let start = tokio::select! {
-                    biased;
-                    start = socket.peek() => start,
-                    () = wind_down.notified() => return,
-                };
-                let mut origin = Origin::on(line);
-                match start.first() {
-                    None => return,
-                    // Health checks never wait.
-                    Some(b'G') => {}
-                    Some(_) => origin.take_turn().await,
-                }
-                let turn = origin.turn;
-                drop((start, origin));
-                if !Box::pin(self.exchange(socket, line, turn, &is_upgraded)).await {
-                    return;
-                }
-            }
-        };
-        let ending = self.supervise(connection, |_| wind_down.notify_one(), line).await;
-        if is_upgraded.load(Relaxed) {
-            Box::pin(self.service.upgraded(socket, self.stopping())).await;
+        let (mut socket, patience) =
+            (&SharedSocket::new(socket, line.clone()), self.limits.read_timeout());
+        let conversation = Conversation::new(&*self.service, socket, line);
+        let ending = self.supervise(pin!(conversation.run()), line, patience).await;
+        if conversation.is_upgraded() {
+            socket.want(Wanted::Everything);
+            Box::pin(self.converse_upgraded(socket, line)).await;
         } else if let Ending::StalledHead = ending {
             let advice = format!(
                 "the request's head was not complete after {} ms; send it at once, and end it \
@@ -277,90 +273,38 @@ impl<S: Service> Door<S> {
         }
     }
 
-    /// Serves the requests that have come, and returns whether the connection is open for more.
-    /// Hyper is given it only for that long, since its buffers are most of what a connection costs.
-    async fn exchange(
-        &self,
-        socket: &SharedSocket<impl Io>,
-        line: &Arc<Line>,
-        turn: Turn,
-        is_upgraded: &AtomicBool,
-    ) -> bool {
-        let first_turn = Mutex::new(Some(turn));
-        let service = service_fn(|request| {
-            let (mut origin, busy) = (Origin::on(line), line.busy());
-            let first_turn = first_turn.lock().unwrap().take();
-            async move {
-                let _busy = busy;
-                match first_turn {
-                    Some(turn) => origin.turn = turn,
-                    None => origin.take_turn().await,
-                }
-                let response = self.service.http(request, origin, socket.gone()).await;
-                is_upgraded.store(response.status() == StatusCode::SWITCHING_PROTOCOLS, Relaxed);
-                // A pipelined request has been waiting for this one, and not for us.
-                line.arrival.advance_to(Instant::now());
-                let is_last = *line.stopping.borrow() && !is_upgraded.load(Relaxed);
-                Ok::<_, Infallible>(if is_last { http::closing(response) } else { response })
+    async fn converse_upgraded(&self, socket: impl Io, line: &Arc<Line>) {
+        let patience = self.limits.read_timeout();
+        let unread = async {
+            while !is_unread(line, patience + SHARED_PATIENCE) {
+                sleep(patience / 4).await;
             }
-            .boxed()
-        });
-        let mut connection = http1::Builder::new()
-            .half_close(true)
-            .auto_date_header(false)
-            .max_buf_size(READ_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(socket), service);
-        let is_idle = || line.activity().0 == Activity::Idle && !socket.is_backed_up();
-        let is_open = poll_fn(|cx| {
-            // Only in a second poll does hyper close a connection whose body was left unread.
-            for _ in 0..2 {
-                if connection.poll_unpin(cx).is_ready() {
-                    return Poll::Ready(false);
-                } else if !is_idle() {
-                    return Poll::Pending;
-                }
-            }
-            Poll::Ready(true)
-        });
-        let is_open = is_open.await;
-        if is_open {
-            socket.unread(&connection.into_parts().read_buf);
+        };
+        tokio::select! {
+            biased;
+            () = self.service.upgraded(socket, line, self.stopping()) => {}
+            () = unread => {}
         }
-        is_open
     }
 
     async fn converse_in_grpc(&self, socket: &mut impl Io, line: &Arc<Line>) {
-        let service = service_fn(|request| {
-            let busy = line.busy();
-            self.service.clone().grpc(request, Origin::on(line)).map(move |response| {
-                drop(busy);
-                Ok::<_, Infallible>(response)
-            })
-        });
-        let connection = http2::Builder::new(TokioExecutor::new())
-            .auto_date_header(false)
-            .max_concurrent_streams(STREAMS)
-            // After a pause of ours, many calls may have been cancelled before we saw them. By
-            // default twenty would close the connection, and take its live calls along.
-            .max_pending_accept_reset_streams(STREAMS as usize)
-            .serve_connection(TokioIo::new(socket), service);
-        self.supervise(connection, |c| c.graceful_shutdown(), line).await;
+        let conversation = pin!(http2::converse(&self.service, socket, line));
+        self.supervise(conversation, line, self.limits.read_timeout() + SHARED_PATIENCE).await;
     }
 
     async fn stopping(&self) {
         _ = self.stop.subscribe().wait_for(|&stopping| stopping).await;
     }
 
-    /// Runs `connection` until it ends or has stood still for too long. `wind_down` asks it to
-    /// finish what it has accepted and take no more.
-    async fn supervise<C: Future>(
+    /// Runs `connection` until it ends, has stood still for too long, or has had none of what it is
+    /// writing taken for `to_read`.
+    async fn supervise(
         &self,
-        connection: C,
-        wind_down: impl Fn(Pin<&mut C>),
+        mut connection: impl Future + Unpin,
         line: &Line,
+        to_read: Duration,
     ) -> Ending {
         let patience = self.limits.read_timeout();
-        let mut connection = pin!(connection);
         let opened = Instant::now();
         let mut stop = pin!(async {
             self.stopping().await;
@@ -374,26 +318,33 @@ impl<S: Service> Door<S> {
                 () = sleep(patience / 4) => {}
             }
             let crowded = self.places.available_permits() <= self.few_places;
-            let idle_timeout = if crowded { patience } else { IDLE_TIMEOUT };
             match line.activity() {
+                _ if is_unread(line, to_read) => return Ending::Closed,
                 (Activity::ReadingHead, time) if time >= patience => return Ending::StalledHead,
-                (Activity::Idle, time) if time >= idle_timeout => break,
+                (Activity::Idle, time) if time >= patience && crowded => break,
+                // A stream may be silent for as long as nobody needs its place.
+                (Activity::Idle, time) if time >= IDLE_TIMEOUT && !line.has_open_calls() => break,
                 _ => {}
             }
         }
-        wind_down(connection.as_mut());
-        // Requests end by their deadlines, but a client that does not read could keep us forever.
+        line.wind_down();
         let wound_down = Instant::now();
         while timeout(LINGER, &mut connection).await.is_err() {
-            let (activity, time) = line.activity();
-            if !matches!(activity, Activity::Busy(_))
-                && time.min(wound_down.elapsed()) >= 4 * LINGER
-            {
+            let (is_sending, since_sent) = line.sending();
+            let quiet = line.activity().1.min(since_sent).min(wound_down.elapsed());
+            let is_done = !line.is_busy() && !is_sending && quiet >= 4 * LINGER;
+            // By then any request has been read and has ended, but a slow reader could keep us for ever.
+            let is_over = wound_down.elapsed() >= patience + MAX_TIMEOUT;
+            if is_done || is_over || is_unread(line, to_read) {
                 break;
             }
         }
         Ending::Closed
     }
+}
+
+fn is_unread(line: &Line, patience: Duration) -> bool {
+    matches!(line.sending(), (true, time) if time >= patience)
 }
 
 /// Many new connections at once would hold up the requests that are under way, and would all be

@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, oneshot};
+
+use crate::runtime::cpu_time;
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
 const ROUND: Duration = Duration::from_millis(2);
@@ -81,19 +82,18 @@ impl Gate {
 
     /// Starts round after round. `catch_up` ends once the work that is queued now has been done.
     pub(crate) async fn run<F: Future>(&self, catch_up: impl Fn() -> F) {
-        let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
         loop {
             self.has_waiters.notified().await;
             catch_up().await;
             let mut is_behind = true;
             while is_behind {
-                let before = cpu_time().unwrap_or_default();
+                let before = cpu_time();
                 let grant = |waiter: oneshot::Sender<_>, turn| waiter.send(turn).is_ok();
                 self.queue.lock().unwrap().start_round(Instant::now(), grant);
                 // Those that were woken run first, and the sockets are polled for newer requests.
                 tokio::task::yield_now().await;
                 catch_up().await;
-                let took = cpu_time().unwrap_or_default().saturating_sub(before);
+                let took = cpu_time().saturating_sub(before);
                 is_behind = self.queue.lock().unwrap().end_round(took);
             }
         }

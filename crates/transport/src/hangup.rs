@@ -1,5 +1,5 @@
-//! An HTTP/1 socket that can be looked into before hyper reads it, and that notices when its client
-//! has gone while it waits for a response.
+//! An HTTP/1 socket that gives hyper no more than one request, and that notices when its client has
+//! gone while it waits for a response.
 //!
 //! A client that has closed its socket looks just like one that has only finished sending, as `nc`
 //! does, and the second must still get its response. Only a write tells them apart. Every response
@@ -13,10 +13,10 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::origin::Line;
+use crate::line::{Line, Unsent};
 
 const RESPONSE_START: &[u8] = b"HTTP/1.";
 /// All of a small request, so that it takes no second read.
@@ -25,41 +25,57 @@ const PEEK_BYTES: usize = 4 << 10;
 /// A socket that hyper and [`gone`](Self::gone) share, within one task.
 pub struct SharedSocket<S>(Mutex<State<S>>);
 
+/// How far hyper may read.
+#[derive(Clone, Copy)]
+pub enum Wanted {
+    /// To the next empty line in each read. A head ends with one, and so does a body in chunks.
+    Lines,
+    Bytes(u64),
+    Everything,
+}
+
 struct State<S> {
     socket: S,
     line: Arc<Line>,
-    /// The start of the next request.
+    wanted: Wanted,
+    /// What is left of the socket's last read. There is no other read until this has been used.
     read_early: Bytes,
     /// How much of the next response has been sent.
     sent_early: usize,
-    /// Whether hyper still holds part of an earlier response.
-    is_backed_up: bool,
+    /// Hyper holds bytes that the socket would not take.
+    backed_up: Option<Unsent>,
+    is_shut: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
     pub(crate) fn new(socket: S, line: Arc<Line>) -> Self {
-        let (read_early, sent_early, is_backed_up) = Default::default();
-        Self(Mutex::new(State { socket, line, read_early, sent_early, is_backed_up }))
+        let (wanted, (read_early, sent_early, backed_up, is_shut)) =
+            (Wanted::Lines, Default::default());
+        Self(Mutex::new(State { socket, line, wanted, read_early, sent_early, backed_up, is_shut }))
     }
 
-    /// The start of the next request, which hyper will read again. It is empty if there is none.
-    pub async fn peek(&self) -> Bytes {
+    /// The first byte of the next request, which hyper will read again, if there is one.
+    pub async fn peek(&self) -> Option<u8> {
         poll_fn(|cx| self.0.lock().unwrap().poll_peek(cx)).await
     }
 
-    /// Gives back what hyper has read and not used.
-    pub fn unread(&self, bytes: &[u8]) {
-        let state = &mut *self.0.lock().unwrap();
-        state.read_early = [bytes, &state.read_early].concat().into();
+    pub fn want(&self, wanted: Wanted) {
+        self.0.lock().unwrap().wanted = wanted;
+    }
+
+    /// Whether another request has been read behind a body of this `length`.
+    pub fn has_more_than(&self, length: u64) -> bool {
+        let state = self.0.lock().unwrap();
+        state.read_early.get(length as usize..).is_some_and(|rest| !rest.iter().all(ends_line))
     }
 
     pub fn is_backed_up(&self) -> bool {
-        self.0.lock().unwrap().is_backed_up
+        self.0.lock().unwrap().is_backed_up()
     }
 
     /// Ends once the client has gone. Poll it only between a request's last byte and its response.
     pub async fn gone(&self) {
-        if self.peek().await.is_empty() {
+        if self.peek().await.is_none() {
             // A closed socket answers one write with a reset, which makes a later one fail.
             let mut pause = Duration::from_micros(500);
             while poll_fn(|cx| self.0.lock().unwrap().poll_send_early(cx)).await.is_ok() {
@@ -72,21 +88,68 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
     }
 }
 
+fn ends_line(byte: &u8) -> bool {
+    matches!(byte, b'\r' | b'\n')
+}
+
+impl Wanted {
+    /// How many of `bytes` hyper gets.
+    fn take(&mut self, bytes: &[u8]) -> usize {
+        match self {
+            Self::Everything => bytes.len(),
+            Self::Bytes(left) => {
+                let length = (*left).min(bytes.len() as u64);
+                *left -= length;
+                length as usize
+            }
+            Self::Lines => {
+                // The line before may have ended in an earlier read.
+                let is_empty = |&end: &usize| {
+                    matches!(bytes[..end], [] | [b'\r'] | [.., b'\n'] | [.., b'\n', b'\r'])
+                };
+                memchr::memchr_iter(b'\n', bytes).find(is_empty).map_or(bytes.len(), |end| end + 1)
+            }
+        }
+    }
+}
+
+impl<S> State<S> {
+    fn is_backed_up(&self) -> bool {
+        self.backed_up.is_some() || self.is_shut
+    }
+
+    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
+        if written.is_ready() {
+            self.backed_up = None;
+        } else if self.backed_up.is_none() {
+            self.backed_up = Some(self.line.unsent());
+        }
+        written
+    }
+}
+
 impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
-    fn poll_peek(&mut self, cx: &mut Context<'_>) -> Poll<Bytes> {
-        if self.read_early.is_empty() {
+    fn poll_peek(&mut self, cx: &mut Context<'_>) -> Poll<Option<u8>> {
+        loop {
+            // Some clients end a body with a line's end, which is no part of any request.
+            self.read_early.advance(self.read_early.iter().take_while(|it| ends_line(it)).count());
+            if let Some(&first) = self.read_early.first() {
+                return Poll::Ready(Some(first));
+            }
             let mut bytes = [MaybeUninit::uninit(); PEEK_BYTES];
             let mut buffer = ReadBuf::uninit(&mut bytes);
             _ = ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer));
+            if buffer.filled().is_empty() {
+                return Poll::Ready(None);
+            }
             self.read_early = Bytes::copy_from_slice(buffer.filled());
         }
-        Poll::Ready(self.read_early.clone())
     }
 
     /// Sends one more byte. It never finishes once there are no more to send.
     fn poll_send_early(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let next = RESPONSE_START.get(self.sent_early..=self.sent_early);
-        let Some(next) = next.filter(|_| !self.is_backed_up) else { return Poll::Pending };
+        let Some(next) = next.filter(|_| !self.is_backed_up()) else { return Poll::Pending };
         self.sent_early += ready!(Pin::new(&mut self.socket).poll_write(cx, next))?;
         Pin::new(&mut self.socket).poll_flush(cx)
     }
@@ -99,9 +162,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SharedSocket<S> {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock().unwrap();
-        match state.read_early.len().min(buf.remaining()) {
-            0 => ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?,
-            length => buf.put_slice(&state.read_early.split_to(length)),
+        if let Wanted::Bytes(0) = state.wanted {
+            // Nobody need wake hyper, which is dropped once it has written its response.
+            return Poll::Pending;
+        } else if state.read_early.is_empty() {
+            let start = buf.filled().len();
+            ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?;
+            let end = start + state.wanted.take(&buf.filled()[start..]);
+            state.read_early = Bytes::copy_from_slice(&buf.filled()[end..]);
+            buf.set_filled(end);
+        } else {
+            let fitting = state.read_early.len().min(buf.remaining());
+            let length = state.wanted.take(&state.read_early[..fitting]);
+            buf.put_slice(&state.read_early.split_to(length));
         }
         state.line.bytes_came();
         Poll::Ready(Ok(()))
@@ -133,20 +206,19 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &SharedSocket<S> {
             return Poll::Ready(Ok(sent));
         }
         let written = Pin::new(&mut state.socket).poll_write_vectored(cx, bufs);
-        state.is_backed_up = written.is_pending();
-        written
+        state.note_write(written)
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock().unwrap();
         let flushed = Pin::new(&mut state.socket).poll_flush(cx);
-        state.is_backed_up = flushed.is_pending();
-        flushed
+        state.note_write(flushed)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock().unwrap();
-        state.is_backed_up = true;
-        Pin::new(&mut state.socket).poll_shutdown(cx)
+        state.is_shut = true;
+        let shut = Pin::new(&mut state.socket).poll_shutdown(cx);
+        state.note_write(shut)
     }
 }

@@ -3,31 +3,41 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. Its time counts from when its bytes reached the `socket`.
-//! 2. Its `connection` is closed if its client stalls. When the client goes, the request's future is
-//!    dropped, which cancels its work. Hyper does that for gRPC, and `hangup` for HTTP.
+//! 1. Its time counts from the `arrival` of its bytes at the `socket`.
+//! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client stalls. Until it shows a
+//!    token, it is among the `strangers`. When the client goes, the request's future is dropped, which
+//!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU.
 //! 4. Its [`body`] is read, within bounds of size, time and [`memory`].
 //! 5. If it fails, [`http`] or [`grpc`] describes the [`error`].
+//! 6. Its answer is written only if that is before it is [`Due`].
 //!
 //! A proxy passes it on to a frontend by the [`relay`].
 
+mod arrival;
 pub mod body;
 mod connection;
+mod due;
 pub mod error;
 pub mod gate;
 pub mod grpc;
 mod hangup;
 pub mod http;
+mod http1;
+mod http2;
 mod limits;
+mod line;
 pub mod memory;
 mod origin;
 pub mod relay;
 pub mod runtime;
 mod socket;
+mod strangers;
 
 pub use connection::{Door, Io, Port, Service};
+pub use due::Due;
 pub use limits::{Limits, MAX_TIMEOUT};
+pub use line::{Line, STRANGERS_CALLS};
 pub use origin::Origin;
 pub use socket::Listener;
 

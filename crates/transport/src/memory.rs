@@ -49,6 +49,12 @@ impl Memory {
         self.lease().attach(bytes)
     }
 
+    /// Counts a response of any size until it has been written, unless the memory is full already.
+    pub fn hold_response(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Error> {
+        self.take(0, bytes.len() <= SMALL_BYTES)?;
+        Ok(self.lease().end_with(bytes))
+    }
+
     /// The most that large things may take up.
     pub fn for_large(&self) -> usize {
         self.limit / 4 * 3
@@ -63,7 +69,8 @@ impl Memory {
                 None => ("", "--max-buffered-mb"),
             };
             return Err(Error::overloaded(format!(
-                "this process holds too many {whose}request bodies; retry later, or raise `{flag}`"
+                "this process holds too many {whose}request bodies and responses; retry later, or \
+                 raise `{flag}`"
             )));
         }
         let taken = self.whole.as_ref().map_or(Ok(()), |whole| whole.take(bytes, is_small));
@@ -85,8 +92,14 @@ impl Lease {
         Ok(self.end_with(bytes))
     }
 
-    /// Lasts as long as `bytes` do, whatever their size.
-    pub fn end_with(self, bytes: Bytes) -> Bytes {
+    /// Lasts as long as `bytes` do. If they turn out larger than was set aside, they are counted in
+    /// full all the same, and later requests find less room.
+    pub fn end_with(mut self, bytes: Bytes) -> Bytes {
+        let more = bytes.len().saturating_sub(self.bytes);
+        for memory in [&self.memory].into_iter().chain(&self.memory.whole) {
+            memory.held.fetch_add(more, Relaxed);
+        }
+        self.bytes += more;
         Bytes::from_owner(Leased { bytes, _lease: self })
     }
 }

@@ -126,9 +126,19 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         Self { socket, buffer: BytesMut::new(), unread: 0 }
     }
 
-    /// The next frame's head. Whatever is left of the last one's body is skipped.
-    pub async fn head<H: DeserializeOwned>(&mut self) -> io::Result<H> {
+    /// Ends once the next frame has begun. Whatever is left of the last one's body is skipped.
+    pub async fn next_frame(&mut self) -> io::Result<()> {
         while self.chunk().await?.is_some() {}
+        if self.buffer.is_empty() && self.buffer.try_reclaim(2 * CHUNK_BYTES) {
+            // One long head must not cost its memory for as long as the connection lasts.
+            self.buffer = BytesMut::new();
+        }
+        self.fill(1).await
+    }
+
+    /// The next frame's head.
+    pub async fn head<H: DeserializeOwned>(&mut self) -> io::Result<H> {
+        self.next_frame().await?;
         self.fill(8).await?;
         let (length, body) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
         if length > MOST_HEAD_BYTES {

@@ -2,12 +2,17 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::pin::Pin;
 use std::sync::LazyLock;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::{JoinError, JoinHandle};
 
 pub fn build() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
@@ -24,6 +29,28 @@ pub fn on_one_thread(name: &str) -> Runtime {
     let runtime =
         Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
     runtime.expect("a thread can be started")
+}
+
+/// How much CPU this thread has used.
+pub(crate) fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// A task that ends when this is dropped.
+pub(crate) struct Owned<T>(pub JoinHandle<T>);
+
+impl<T> Future for Owned<T> {
+    type Output = Result<T, JoinError>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(cx)
+    }
+}
+
+impl<T> Drop for Owned<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 /// Lets a task wait until `source` is readable.

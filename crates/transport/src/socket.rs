@@ -1,7 +1,4 @@
 //! Clients' sockets, which know when their bytes reached this machine.
-//!
-//! A process that is frozen, or behind, reads a request long after it came. If its deadline counted
-//! from then, it would be answered late where it should have been refused.
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
@@ -11,32 +8,40 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::{self, UnixListener, UnixStream};
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, Weak};
-use std::task::{Context, Poll, ready};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{RecvFlags, Shutdown, SocketFlags};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpSocket;
 
+use crate::arrival::{Arrival, Ledger, Pulse};
 use crate::runtime::register;
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
 pub const BACKLOG: u32 = 65_535;
 /// Room for one timestamp and its header.
 const CONTROL_BYTES: usize = 64;
-const BEAT: Duration = Duration::from_millis(4);
-/// The beat before last is two beats old at most, and timers are a little late.
-const PAUSE: Duration = Duration::from_millis(15);
+/// The kernel holds no more than this that it has yet to send. With megabytes there, a client that
+/// reads slowly would look like one that does not read.
+const UNSENT_BYTES: u32 = 256 << 10;
+/// After this long a silence, the kernel asks whether a client's machine is still there.
+const KEEPALIVE: Duration = Duration::from_secs(60);
 
 pub struct Listener {
     fd: AsyncFd<OwnedFd>,
     /// Whether it serves only this user.
     is_private: bool,
+    /// A Unix socket does not say how long a connection has waited, so we must know how long we were away.
+    pulse: Option<Arc<Pulse>>,
+    /// Since when connections may have been waiting. `None` while a task waits for one.
+    unseen_since: Mutex<Option<Instant>>,
 }
 
 impl Listener {
@@ -44,15 +49,17 @@ impl Listener {
     pub fn tcp(address: SocketAddr) -> io::Result<(Self, SocketAddr)> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        // Connections inherit both of these. Nagle's algorithm and a delayed acknowledgement would
+        // Connections inherit all of these. Nagle's algorithm and a delayed acknowledgement would
         // hold a response for 40 ms. Without stamps, bytes count as having come when they are read.
         socket.set_nodelay(true)?;
         _ = setsockopt(&socket, sockopt::ReceiveTimestampns, &true);
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         socket.bind(address)?;
         let listener = socket.listen(BACKLOG)?.into_std()?;
         let address = listener.local_addr()?;
         let fd = register(listener.into(), Interest::READABLE)?;
-        Ok((Self { fd, is_private: false }, address))
+        Ok((Self { fd, is_private: false, pulse: None, unseen_since: Mutex::default() }, address))
     }
 
     /// `@NAME` is an abstract socket. It has no file, whose permissions would keep other users out,
@@ -71,7 +78,8 @@ impl Listener {
         };
         listener.set_nonblocking(true)?;
         let fd = register(listener.into(), Interest::READABLE)?;
-        Ok(Self { fd, is_private: path.starts_with('@') })
+        let (pulse, unseen_since) = (Some(Pulse::shared()), Mutex::new(Some(Instant::now())));
+        Ok(Self { fd, is_private: path.starts_with('@'), pulse, unseen_since })
     }
 
     pub(crate) async fn accept(&self) -> io::Result<Socket> {
@@ -80,6 +88,7 @@ impl Listener {
             if let Ok(accepted) = ready.try_io(|_| self.accept_waiting()) {
                 return accepted;
             }
+            *self.unseen_since.lock().unwrap() = None;
         }
     }
 
@@ -90,8 +99,13 @@ impl Listener {
             return Err(ErrorKind::ConnectionAborted.into());
         }
         let fd = register(fd, Interest::READABLE | Interest::WRITABLE)?;
-        let (arrival, emptied) = (Arrival::default(), Instant::now());
-        Ok(Socket { fd, arrival, emptied, left_since: None, pulse: None })
+        let now = Instant::now();
+        let opened = match &self.pulse {
+            Some(pulse) => *self.unseen_since.lock().unwrap().get_or_insert_with(|| pulse.last()),
+            None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
+        };
+        let intake = Arc::new(Intake(Mutex::new((Arrival::at(now), Reads::Any))));
+        Ok(Socket { fd, intake, ledger: Ledger::new(opened), writing: Writing::Free })
     }
 }
 
@@ -101,45 +115,54 @@ impl AsFd for Listener {
     }
 }
 
-/// When the newest bytes came that have been read from one connection.
-#[derive(Clone, Default)]
-pub struct Arrival(Arc<Mutex<Option<Instant>>>);
+/// What a socket shares with those who read it through TLS and hyper.
+pub(crate) struct Intake(Mutex<(Arrival, Reads)>);
 
-impl Arrival {
-    pub fn get(&self) -> Instant {
-        self.0.lock().unwrap().unwrap_or_else(Instant::now)
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reads {
+    Any,
+    One,
+    NoMore,
+}
+
+impl Intake {
+    /// When the bytes of the last read came.
+    pub fn last(&self) -> Arrival {
+        self.0.lock().unwrap().0
     }
 
-    /// It never goes back, so what has been read already counts from `time` too.
-    pub fn advance_to(&self, time: Instant) {
-        let mut arrival = self.0.lock().unwrap();
-        *arrival = Some(time).max(*arrival);
+    /// Hyper would read all that there is before it tells of any call, and [`last`](Self::last)
+    /// would then be about other bytes. So a gRPC connection reads once each time that it is polled.
+    pub fn allow_one_read(&self) {
+        self.0.lock().unwrap().1 = Reads::One;
+    }
+
+    fn note(&self, arrival: Arrival) {
+        let (last, reads) = &mut *self.0.lock().unwrap();
+        *last = arrival;
+        if *reads == Reads::One {
+            *reads = Reads::NoMore;
+        }
     }
 }
 
 pub struct Socket {
     fd: AsyncFd<OwnedFd>,
-    pub arrival: Arrival,
-    /// When nothing was last known to be waiting in it.
-    emptied: Instant,
-    /// The start of a pause of ours, if what waits in it may have come during that.
-    left_since: Option<Instant>,
-    pulse: Option<Arc<Pulse>>,
+    pub(crate) intake: Arc<Intake>,
+    ledger: Ledger,
+    writing: Writing,
+}
+
+/// A gRPC client that takes no responses is not read either, or hyper would queue ever more of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writing {
+    Free,
+    Blocked,
+    /// It has been read once since, and may not be again until a write succeeds.
+    Stuck,
 }
 
 impl Socket {
-    /// The kernel joins packets that wait, and keeps only the last one's stamp. That is no harm where
-    /// one request waits at a time. Where there may be many, all that we find after a pause of our
-    /// own must count from the pause's start.
-    pub fn carries_many_requests(&mut self) {
-        self.pulse = Some(Pulse::shared());
-        // It may have been opened, and written to, long before we accepted it.
-        if rustix::io::ioctl_fionread(&self.fd).is_ok_and(|bytes| bytes > 0) {
-            let age = age_of_new(self.fd.as_fd());
-            self.left_since = Instant::now().checked_sub(age).filter(|_| age > PAUSE);
-        }
-    }
-
     pub async fn first_byte(&self) -> io::Result<u8> {
         let mut byte = [0];
         let peek = |fd: &OwnedFd| Ok(rustix::net::recv(fd, &mut byte[..], RecvFlags::PEEK)?);
@@ -147,8 +170,8 @@ impl Socket {
         Ok(byte[0])
     }
 
-    /// The bytes read, and when the last of them came.
-    fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    /// The bytes read, and the kernel's stamp on the last of them.
+    fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, Option<Instant>)> {
         let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], [0; CONTROL_BYTES]);
         let (fd, flags) = (self.fd.as_raw_fd(), MsgFlags::empty());
         let received = recvmsg::<()>(fd, &mut buffers, Some(&mut control), flags)?;
@@ -159,8 +182,7 @@ impl Socket {
             }
             _ => None,
         });
-        let now = Instant::now();
-        Ok((received.bytes, waited.and_then(|it| now.checked_sub(it)).unwrap_or(now)))
+        Ok((received.bytes, waited.and_then(|it| Instant::now().checked_sub(it))))
     }
 }
 
@@ -172,22 +194,36 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         loop {
-            let mut ready = ready!(this.fd.poll_read_ready(cx))?;
-            let Ok(received) = ready.try_io(|_| this.receive(buf.initialize_unfilled())) else {
-                (this.emptied, this.left_since) = (Instant::now(), None);
+            let Poll::Ready(mut ready) = this.fd.poll_read_ready(cx)? else {
+                this.ledger.await_bytes();
+                return Poll::Pending;
+            };
+            this.ledger.stop_awaiting();
+            let reads = this.intake.0.lock().unwrap().1;
+            match (reads, this.writing) {
+                (Reads::Any, _) | (Reads::One, Writing::Free) => {}
+                (_, Writing::Stuck) => return Poll::Pending,
+                (Reads::One, Writing::Blocked) => this.writing = Writing::Stuck,
+                (Reads::NoMore, _) => {
+                    cx.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+            }
+            let (before, room) = (Instant::now(), buf.remaining().min(this.ledger.of_one_age()));
+            let Ok(received) = ready.try_io(|_| this.receive(buf.initialize_unfilled_to(room)))
+            else {
+                this.ledger.mark(0, before);
                 continue;
             };
             let (bytes, stamp) = received?;
-            if let (Some(pulse), None) = (&this.pulse, this.left_since) {
-                let unheard_since = this.emptied.max(pulse.beat_before_last());
-                this.left_since = Some(unheard_since).filter(|it| it.elapsed() > PAUSE);
-            }
-            this.arrival.advance_to(this.left_since.map_or(stamp, |since| since.min(stamp)));
+            this.intake.note(this.ledger.take(bytes, stamp));
             // A short read has emptied the socket. Telling tokio so saves the read that would find
             // nothing.
-            if 0 < bytes && bytes < buf.remaining() {
+            if 0 < bytes && bytes < room {
                 ready.clear_ready_matching(Ready::READABLE);
-                (this.emptied, this.left_since) = (Instant::now(), None);
+                this.ledger.mark(0, before);
+            } else if let Ok(waiting) = rustix::io::ioctl_fionread(&this.fd) {
+                this.ledger.mark(waiting, before);
             }
             buf.advance(bytes);
             return Poll::Ready(Ok(()));
@@ -209,9 +245,18 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let this = self.get_mut();
         loop {
-            let mut ready = ready!(self.fd.poll_write_ready(cx))?;
+            let Poll::Ready(mut ready) = this.fd.poll_write_ready(cx)? else {
+                if this.writing == Writing::Free {
+                    this.writing = Writing::Blocked;
+                }
+                return Poll::Pending;
+            };
             if let Ok(written) = ready.try_io(|fd| Ok(rustix::io::writev(fd, bufs)?)) {
+                if std::mem::replace(&mut this.writing, Writing::Free) == Writing::Stuck {
+                    cx.waker().wake_by_ref();
+                }
                 return Poll::Ready(written);
             }
         }
@@ -243,35 +288,6 @@ fn age_of_new(socket: BorrowedFd) -> Duration {
     Duration::from_millis(info.tcpi_last_data_sent.into())
 }
 
-/// The last two times at which this thread was seen to run. It beats only while a socket needs it.
-struct Pulse(Mutex<[Instant; 2]>);
-
-impl Pulse {
-    fn shared() -> Arc<Self> {
-        static CURRENT: Mutex<Weak<Pulse>> = Mutex::new(Weak::new());
-        let mut current = CURRENT.lock().unwrap();
-        current.upgrade().unwrap_or_else(|| {
-            let pulse = Arc::new(Self(Mutex::new([Instant::now(); 2])));
-            *current = Arc::downgrade(&pulse);
-            tokio::spawn(Self::beat(current.clone()));
-            pulse
-        })
-    }
-
-    async fn beat(pulse: Weak<Self>) {
-        while let Some(pulse) = pulse.upgrade() {
-            tokio::time::sleep(BEAT).await;
-            let beats = &mut *pulse.0.lock().unwrap();
-            *beats = [beats[1], Instant::now()];
-        }
-    }
-
-    /// All that came before this has been read. The last beat may be the first since a pause.
-    fn beat_before_last(&self) -> Instant {
-        self.0.lock().unwrap()[0]
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::Write;
@@ -280,26 +296,56 @@ mod tests {
 
     use super::*;
 
+    const PAUSE: Duration = Duration::from_millis(150);
+
     #[tokio::test]
     async fn all_that_came_in_a_pause_counts_from_its_start_however_late_it_is_accepted_or_read() {
         for is_accepted_first in [true, false] {
             let (listener, address) = Listener::tcp(([127, 0, 0, 1], 0).into()).unwrap();
             let mut client = std::net::TcpStream::connect(address).unwrap();
-            let accept = async || {
-                let mut socket = listener.accept().await.unwrap();
-                socket.carries_many_requests();
-                socket
-            };
+            let accept = async || listener.accept().await.unwrap();
             let accepted = if is_accepted_first { Some(accept().await) } else { None };
-            std::thread::sleep(10 * PAUSE);
+            std::thread::sleep(PAUSE);
             let woke = Instant::now();
             client.write_all(b"abc").unwrap();
             let mut socket = if let Some(socket) = accepted { socket } else { accept().await };
             for _ in 0..3 {
                 socket.read_u8().await.unwrap();
-                assert!(socket.arrival.get() < woke - 5 * PAUSE);
-                tokio::time::sleep(5 * BEAT).await;
+                assert!(socket.intake.last().earliest < woke - PAUSE / 2);
+                tokio::time::sleep(PAUSE / 8).await;
             }
         }
+    }
+
+    /// Sends a byte at the start of a `pause` and one at its end, and reads the first.
+    async fn after_a_pause(pause: Duration) -> (std::net::TcpStream, Socket, Instant) {
+        let (listener, address) = Listener::tcp(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut client = std::net::TcpStream::connect(address).unwrap();
+        client.set_nodelay(true).unwrap();
+        let mut socket = listener.accept().await.unwrap();
+        tokio::time::timeout(PAUSE / 8, socket.read_u8()).await.unwrap_err();
+        client.write_all(b"a").unwrap();
+        let sent = Instant::now();
+        std::thread::sleep(pause);
+        client.write_all(b"bc").unwrap();
+        socket.read_exact(&mut [0; 2]).await.unwrap();
+        (client, socket, sent)
+    }
+
+    #[tokio::test]
+    async fn a_short_pause_counts_too() {
+        let (_client, socket, sent) = after_a_pause(Duration::from_millis(5)).await;
+        assert!(socket.intake.last().earliest <= sent);
+    }
+
+    #[tokio::test]
+    async fn what_comes_after_a_pause_does_not_count_from_its_start_though_a_backlog_is_unread() {
+        let (mut client, mut socket, sent) = after_a_pause(PAUSE).await;
+        client.write_all(b"d").unwrap();
+        let mut bytes = Vec::new();
+        while !bytes.ends_with(b"d") {
+            socket.read_buf(&mut bytes).await.unwrap();
+        }
+        assert!(socket.intake.last().earliest >= sent + PAUSE);
     }
 }

@@ -1,6 +1,7 @@
 //! Who may ask, and over what.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use hyper::HeaderMap;
@@ -10,6 +11,9 @@ use tailcut_secure::{EdgeTls, Tokens};
 
 use tailcut_transport::Protocol;
 use tailcut_transport::error::{Error, Reason};
+
+/// How often a stream's token is looked up again.
+const RECHECK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Clients")]
@@ -76,6 +80,17 @@ impl Access {
             }
             _ => error,
         }
+    }
+
+    /// Ends if the token in `headers` is withdrawn.
+    pub(super) async fn revoked(&self, headers: &HeaderMap) -> Error {
+        while self.has_tenants() {
+            tokio::time::sleep(RECHECK_EVERY).await;
+            if let Err(error) = self.tenant(headers) {
+                return error;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Call it before reading the body, so that strangers cannot use up the memory for bodies.

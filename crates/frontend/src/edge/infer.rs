@@ -17,6 +17,9 @@ use crate::dispatch::{self, Prediction};
 
 /// A response that takes longer than this to write is large work.
 const SMALL_WRITING: Duration = Duration::from_millis(5);
+/// A partial answer leaves only when its last row is given up on, and is lost if we are slow just then.
+/// So its rows are given up on sooner, by one part in this many of its time.
+const PARTIAL_MARGIN: u32 = 32;
 
 impl Edge {
     /// Gives the response that `write` makes of the reply to a request, which came in `body`.
@@ -34,6 +37,7 @@ impl Edge {
         }
         let timeout = request.options.timeout.into_iter().chain(caller.timeout).min();
         let deadline = caller.arrived + timeout.unwrap_or_else(|| self.timeout_of(&request.bundle));
+        caller.due.set(deadline);
         caller.entry.is_for(&request.bundle, request.rows.len());
         request.hold(self.memory_of(caller.tenant), body)?;
         let answering = async {
@@ -69,7 +73,10 @@ impl Edge {
         let (manifest, count) = (request.bundle.manifest(), request.rows.len());
         let lease = reserve(self.memory_of(caller.tenant), manifest, count)?;
         let writing = request.selection.time_to_write(manifest, count);
-        let due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
+        let mut due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
+        if request.options.allow_partial && count > 1 {
+            due -= (deadline - caller.arrived) / PARTIAL_MARGIN;
+        }
         caller.shed(deadline)?;
         if due <= Instant::now() {
             return Err(caller.too_late("read", deadline));
@@ -79,6 +86,10 @@ impl Edge {
         self.compare_versions(&request, &rows, due - caller.arrived);
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
+            // The connection will look again, but could not count the miss.
+            if rows.iter().any(Result::is_ok) {
+                caller.due.check()?;
+            }
             caller.entry.end(&rows, caller.arrived.elapsed());
             return Reply::new(request, rows, lease).map(write).map_err(explain);
         };
@@ -154,6 +165,7 @@ impl Edge {
         let Some(work) = work else { return job() };
         // It may be a photo, whose deadline is the later one.
         let deadline = caller.uploaded + peek().unwrap_or_else(|| self.settings.deadline());
+        caller.due.set(deadline);
         caller.shed(deadline)?;
         if deadline <= Instant::now() {
             return Err(caller.too_late("decoded", deadline));

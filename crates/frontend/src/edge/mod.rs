@@ -48,9 +48,8 @@ use tailcut_core::frontend::{Cause, Tenant};
 use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
-use tailcut_transport::http::closing;
 use tailcut_transport::memory::Memory;
-use tailcut_transport::{Door, Io, Listener, Origin, Port, Protocol, Service};
+use tailcut_transport::{Door, Due, Io, Line, Listener, Origin, Port, Protocol, Service};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::receipt::ProxyCall;
@@ -89,6 +88,7 @@ struct Caller {
     uploaded: Instant,
     read: Instant,
     turn: Turn,
+    due: Due,
     entry: Arc<Entry>,
     proxy_call: Option<Arc<ProxyCall>>,
     /// That of a gRPC call, which holds beside the request's own.
@@ -107,8 +107,19 @@ impl Caller {
     ) -> Self {
         let Origin { arrived, uploaded, turn, .. } = *origin;
         let (read, entry, trace_parent) = (Instant::now(), entry.clone(), Parent::of(headers));
-        let timeout = None;
-        Self { tenant, arrived, uploaded, read, turn, entry, proxy_call, timeout, trace_parent }
+        let (timeout, due) = (None, origin.due.clone());
+        Self {
+            tenant,
+            arrived,
+            uploaded,
+            read,
+            turn,
+            due,
+            entry,
+            proxy_call,
+            timeout,
+            trace_parent,
+        }
     }
 
     /// Where its time has gone so far.
@@ -156,8 +167,7 @@ impl Service for Edge {
         if let Some(response) = relay::upgrade(&request) {
             return response;
         }
-        let response = http::handle(self, request, origin, None, gone).await;
-        if self.draining.load(Relaxed) { closing(response) } else { response }
+        http::handle(self, request, origin, None, gone).await
     }
 
     async fn grpc(
@@ -168,8 +178,21 @@ impl Service for Edge {
         grpc::handle(&self, request, origin, None).await
     }
 
-    async fn upgraded(self: &Arc<Self>, socket: impl Io, stop: impl Future<Output = ()> + Send) {
-        relay::serve(self, socket, stop).await;
+    async fn upgraded(
+        self: &Arc<Self>,
+        socket: impl Io,
+        line: &Arc<Line>,
+        stop: impl Future<Output = ()> + Send,
+    ) {
+        relay::serve(self, socket, line, stop).await;
+    }
+
+    fn is_welcome(&self, headers: &HeaderMap) -> bool {
+        self.access.tenant(headers).is_ok()
+    }
+
+    fn is_draining(&self) -> bool {
+        self.draining.load(Relaxed)
     }
 
     fn turned_away(&self, error: &Error) {

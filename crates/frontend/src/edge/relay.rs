@@ -18,12 +18,14 @@ use hyper::StatusCode;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
 use tailcut_core::{PeerClock, Time};
+use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
+use tailcut_transport::http::describe;
 use tailcut_transport::relay::{
     Deadlines, FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed,
     write_all,
 };
-use tailcut_transport::{Io, MAX_TIMEOUT, Origin, Protocol};
+use tailcut_transport::{Io, Line, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
@@ -50,11 +52,17 @@ pub(super) fn upgrade<B>(request: &hyper::Request<B>) -> Option<hyper::Response<
 }
 
 /// Serves until the proxy leaves, or until `stop` and the responses that are owed by then.
-pub(super) async fn serve(edge: &Arc<Edge>, socket: impl Io, stop: impl Future<Output = ()>) {
+pub(super) async fn serve(
+    edge: &Arc<Edge>,
+    socket: impl Io,
+    line: &Arc<Line>,
+    stop: impl Future<Output = ()>,
+) {
     let (reader, writer) = tokio::io::split(socket);
     let (outbox, outgoing) = mpsc::unbounded_channel();
     let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
-    let session = Session { edge, outbox, places, calls: Arc::default(), pinged: Notify::new() };
+    let session =
+        Session { edge, line, outbox, places, calls: Arc::default(), pinged: Notify::new() };
     let frame = |message| match message {
         Outgoing::Frame(head, body, _place) => Some((head, body)),
         Outgoing::Receipt(proxy_call) => Some((proxy_call.frame(), Bytes::new())),
@@ -83,6 +91,7 @@ pub(super) async fn serve(edge: &Arc<Edge>, socket: impl Io, stop: impl Future<O
 
 struct Session<'a> {
     edge: &'a Arc<Edge>,
+    line: &'a Arc<Line>,
     outbox: mpsc::UnboundedSender<Outgoing>,
     places: Arc<Semaphore>,
     calls: Arc<Mutex<HashMap<u64, AbortHandle>>>,
@@ -93,7 +102,10 @@ impl Session<'_> {
     async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>) -> io::Result<()> {
         let mut clock = PeerClock::default();
         loop {
-            match timeout(IDLE_TIMEOUT, reader.head()).await?? {
+            // One read may bring hundreds of frames that ask for nothing.
+            tokio::task::coop::consume_budget().await;
+            timeout(IDLE_TIMEOUT, reader.next_frame()).await??;
+            match timeout(self.edge.settings.limits.read_timeout(), reader.head()).await?? {
                 FromProxy::Ping { sent_at } => {
                     clock.prompt_arrival(Time::from_nanos(sent_at), tailcut_wire::now());
                     self.pinged.notify_one();
@@ -130,22 +142,28 @@ impl Session<'_> {
         proxy_call: ProxyCall,
         reader: &mut Reader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
-        let place = self.take_place().await;
         let (chunks, receiver) = mpsc::channel(1);
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
+        self.line.introduce(|| self.edge.is_welcome(request.headers()));
+        let place = self.take_place().await;
+        let open = self.line.open_call().inspect_err(|error| self.edge.turned_away(error));
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
         let call = tokio::spawn(async move {
             let (proxy_call, never) = (Some(Arc::new(proxy_call)), std::future::pending());
             let is_stream = request.uri().path().ends_with(stream::METHOD);
-            let (response, body) = match head.protocol {
-                Protocol::Http => {
+            let (response, body) = match (head.protocol, &open) {
+                (Protocol::Http, Ok(_)) => {
                     take_apart(http::handle(&edge, request, origin, proxy_call, never).await, false)
                         .await
                 }
-                Protocol::Grpc => {
+                (Protocol::Grpc, Ok(_)) => {
                     take_apart(grpc::handle(&edge, request, origin, proxy_call).await, is_stream)
                         .await
+                }
+                (Protocol::Http, Err(error)) => take_apart(describe(error), false).await,
+                (Protocol::Grpc, Err(error)) => {
+                    take_apart(refuse_call(error, is_stream), is_stream).await
                 }
             };
             calls.lock().unwrap().remove(&id);
@@ -187,9 +205,17 @@ impl Session<'_> {
         }
     }
 
+    /// Until a call has shown a token, each takes so many places that only a few fit.
     async fn take_place(&self) -> OwnedSemaphorePermit {
-        self.places.clone().acquire_owned().await.expect("it is never closed")
+        let count = if self.line.is_known() { 1 } else { MOST_CALLS / STRANGERS_CALLS as u32 };
+        self.places.clone().acquire_many_owned(count).await.expect("it is never closed")
     }
+}
+
+/// A stream's message fails by its trailers, since a bare head would end the caller's whole stream.
+fn refuse_call(error: &Error, is_stream: bool) -> tailcut_transport::grpc::Response {
+    use tailcut_transport::grpc::{describe, ending, respond};
+    if is_stream { respond(futures::stream::iter([ending(Err(error))])) } else { describe(error) }
 }
 
 async fn take_apart(

@@ -19,8 +19,8 @@ pub struct Reply {
     pub bundle: Arc<Bundle>,
     pub id: Option<Arc<str>>,
     pub tensors: Vec<Tensor>,
-    /// The memory that was set aside for large outputs.
-    pub lease: Option<Lease>,
+    /// The memory that was set aside for the outputs. The response keeps it until it is written.
+    pub lease: Lease,
     rows: Vec<Row>,
 }
 
@@ -35,7 +35,7 @@ pub enum Parameter<'a> {
 impl Reply {
     /// A refused row refuses the whole request unless the client allowed otherwise: one that
     /// takes the argmax of every row would read a row of NaN as class 0, which is a guess.
-    pub fn new(request: Request, rows: Vec<Row>, lease: Option<Lease>) -> Result<Self, Error> {
+    pub fn new(request: Request, rows: Vec<Row>, lease: Lease) -> Result<Self, Error> {
         let Request { bundle, id, options, selection, .. } = request;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
         match refusals().next() {

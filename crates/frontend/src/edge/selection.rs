@@ -7,7 +7,7 @@ use tailcut_bundle::Manifest;
 use tailcut_bundle::others::{ANY_SIZE, Element, MAX_OUTPUT_BYTES};
 
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::memory::{Lease, Memory, SMALL_BYTES};
+use tailcut_transport::memory::{Lease, Memory};
 
 /// Up to this long, a response is written on the runtime's thread.
 const LIGHT_WRITING: Duration = Duration::from_micros(400);
@@ -110,17 +110,11 @@ impl Selection {
 
 /// Sets memory aside for the outputs of a batch, if they are large. Servers send all of a model's
 /// outputs, whichever were asked for.
-pub fn reserve(
-    memory: &Arc<Memory>,
-    manifest: &Manifest,
-    rows: usize,
-) -> Result<Option<Lease>, Error> {
+pub fn reserve(memory: &Arc<Memory>, manifest: &Manifest, rows: usize) -> Result<Lease, Error> {
     let bytes =
         |it: Source| it.values(manifest) * it.datatype(manifest).size().unwrap_or(GUESSED_SIDE);
     let each = Source::all(manifest).map(bytes).sum::<usize>().min(MAX_OUTPUT_BYTES);
-    if rows * each <= SMALL_BYTES {
-        return Ok(None);
-    } else if rows * each > memory.for_large() {
+    if rows * each > memory.for_large() {
         let most = memory.for_large() / each;
         let advice = format!(
             "the response would be too large; send at most {most} rows, or raise `--max-buffered-mb`"
@@ -129,7 +123,7 @@ pub fn reserve(
     }
     let mut lease = memory.lease();
     lease.grow_to(rows * each)?;
-    Ok(Some(lease))
+    Ok(lease)
 }
 
 impl Source {

@@ -4,6 +4,7 @@
 //! parse them on the runtime's thread, outside our memory bound.
 
 pub mod proto;
+mod reader;
 pub mod stream;
 
 use std::convert::Infallible;
@@ -59,12 +60,22 @@ pub fn message_in(trailers: &HeaderMap) -> String {
 }
 
 pub fn frame(message: &impl Message) -> Frame<Bytes> {
+    Frame::data(framed(message))
+}
+
+/// A message with its prefix.
+pub fn framed(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
     framed.put_u8(0);
     framed.put_u32(length as u32);
     message.encode(&mut framed).expect("a vector grows");
-    Frame::data(framed.into())
+    framed.into()
+}
+
+/// The response to a call that has succeeded with one [`framed`] message.
+pub fn succeed(message: Bytes) -> Response {
+    respond(futures::stream::iter([Frame::data(message), ending(Ok(()))]))
 }
 
 pub fn respond(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> Response {

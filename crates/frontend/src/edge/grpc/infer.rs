@@ -115,7 +115,8 @@ fn data(datatype: Datatype, tensor: &Tensor, raw: &[Bytes]) -> Result<Bytes, Err
     }
 }
 
-pub fn response(reply: Reply) -> ModelInferResponse {
+/// The message that `encode` makes of a reply. It counts as memory until it has been written.
+pub fn response(reply: Reply, encode: impl FnOnce(ModelInferResponse) -> Bytes) -> Bytes {
     let manifest = reply.bundle.manifest();
     let parameters = reply.parameters().into_iter().map(|(name, value)| {
         let choice = match value {
@@ -130,12 +131,13 @@ pub fn response(reply: Reply) -> ModelInferResponse {
         shape: tensor.shape.iter().map(|&side| side as i64).collect(),
         ..Tensor::default()
     });
-    ModelInferResponse {
+    let response = ModelInferResponse {
         model_name: manifest.model.clone(),
         model_version: manifest.version.clone(),
         id: reply.id.as_deref().unwrap_or_default().into(),
         parameters: parameters.collect(),
         outputs: outputs.collect(),
         raw_output_contents: reply.tensors.into_iter().map(|tensor| tensor.data.into()).collect(),
-    }
+    };
+    reply.lease.end_with(encode(response))
 }

@@ -14,9 +14,9 @@ use prost::Message;
 use tailcut_core::frontend::Tenant;
 use tailcut_transport::Origin;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::grpc::stream::{self, Reader};
+use tailcut_transport::grpc::stream::{self, Reader, Received};
 use tailcut_transport::grpc::{
-    self, RequestBody, Response, call_timeout, describe, ending, frame, peek, proto, unframe,
+    RequestBody, Response, call_timeout, describe, framed, peek, proto, succeed, unframe,
 };
 
 use self::health::Probe;
@@ -37,8 +37,9 @@ pub async fn handle(
 ) -> Response {
     let tenant = edge.access.tenant(request.headers());
     let infers = tenant.is_ok() && request.uri().path().ends_with("/ModelInfer");
-    let entry = edge.entry(&origin, infers);
+    let (entry, due) = (edge.entry(&origin, infers), origin.due.clone());
     respond(edge, request, origin, tenant, &entry, proxy_call).await.unwrap_or_else(|error| {
+        let error = due.explain(error);
         entry.fail(&error);
         describe(&error)
     })
@@ -55,29 +56,37 @@ async fn respond(
     let uri = request.uri().clone();
     let (service, method) = uri.path().trim_start_matches('/').split_once('/').unwrap_or_default();
     if let Some(probe) = Probe::at(service, method) {
+        if let (Probe::Watch, Some(_)) = (probe, &proxy_call) {
+            // A relay carries whole responses, and this one never ends.
+            let advice = "health cannot be watched through a proxy; call Check";
+            return Err(Error::new(Reason::UnknownPath, advice));
+        }
         return Box::pin(probe.answer(edge, request.into_body())).await;
     }
     let tenant = tenant?;
     match (service, method) {
         (SERVICE, stream::METHOD) => {
             let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant).clone());
-            let reader = Reader::new(body, origin, edge.settings.limits, memory);
+            let reader = Reader::new(&head.headers, body, origin, edge.settings.limits, memory);
             let (edge, entry, headers) = (edge.clone(), entry.clone(), Arc::new(head.headers));
-            let answer = move |framed, origin| {
-                answer_message(edge.clone(), headers.clone(), framed, origin, proxy_call.clone())
+            let revoked = {
+                let (edge, headers) = (edge.clone(), headers.clone());
+                async move { edge.access.revoked(&headers).await }
             };
-            Ok(stream::serve(reader, answer, move |error| entry.fail(error)))
+            let answer =
+                move |it| answer_message(edge.clone(), headers.clone(), it, proxy_call.clone());
+            Ok(stream::serve(reader, answer, revoked, move |error| entry.fail(error)))
         }
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
-            let framed = edge.read_body(body, tenant, &mut origin).await?;
+            let body = edge.read_body(body, tenant, &mut origin).await?;
             origin.take_turn().await;
             let mut caller = Caller::new(tenant, &head.headers, &origin, entry, proxy_call);
             caller.timeout = call_timeout(&head.headers)?;
-            let message = unpack(edge, &head.headers, framed, &caller).await?;
+            let message = unpack(edge, &head.headers, body, &caller).await?;
             match method {
                 "ModelInfer" => {
-                    let write = |reply| ok(infer::response(reply));
+                    let write = |reply| succeed(infer::response(reply, |it| framed(&it)));
                     Box::pin(infer::answer(edge, message, caller, write)).await
                 }
                 _ => Box::pin(inform(edge, method, message)).await,
@@ -95,11 +104,10 @@ async fn respond(
 async fn answer_message(
     edge: Arc<Edge>,
     headers: Arc<HeaderMap>,
-    framed: Bytes,
-    origin: Origin,
+    Received { framed, mut id, origin }: Received,
     proxy_call: Option<Arc<ProxyCall>>,
 ) -> Frame<Bytes> {
-    let (mut id, entry) = (stream::id_of(&framed), edge.entry(&origin, true));
+    let entry = edge.entry(&origin, true);
     let outcome = async {
         // The token may have been withdrawn since the stream began.
         let tenant = edge.access.tenant(&headers)?;
@@ -107,10 +115,14 @@ async fn answer_message(
         let caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
         let message = unpack(&edge, &headers, framed, &caller).await?;
         id = peek(&message).id;
-        infer::answer(&edge, message, caller, infer::response).await
+        let encode = |it| stream::response(String::new(), Ok::<_, Error>(it));
+        infer::answer(&edge, message, caller, move |reply| infer::response(reply, encode)).await
     };
-    let outcome = outcome.await.inspect_err(|error| entry.fail(error));
-    stream::response(id, outcome)
+    Frame::data(outcome.await.unwrap_or_else(|error| {
+        let error = origin.due.explain(error);
+        entry.fail(&error);
+        stream::response(id, Err(error))
+    }))
 }
 
 /// The methods that run no model.
@@ -166,7 +178,7 @@ fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {
 }
 
 fn ok(message: impl Message) -> Response {
-    grpc::respond(futures::stream::iter([frame(&message), ending(Ok(()))]))
+    succeed(framed(&message))
 }
 
 /// Protobuf has no way to tell a string that was left out from an empty one.

@@ -90,10 +90,7 @@ pub fn response(reply: Reply) -> Response {
     let mut raw = reply.tensors.iter().filter(|tensor| tensor.binary).peekable();
     let json_length = raw.peek().map(|_| body.len());
     raw.for_each(|tensor| body.extend_from_slice(&tensor.data));
-    let body = match reply.lease {
-        Some(lease) => lease.end_with(body.into()),
-        None => body.into(),
-    };
+    let body = reply.lease.end_with(body.into());
     let mut response = Response::new(Full::new(body));
     let kind = if json_length.is_some() { "application/octet-stream" } else { "application/json" };
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(kind));

@@ -21,9 +21,7 @@ use tailcut_observe::web;
 use tailcut_transport::Origin;
 use tailcut_transport::body::Encoding;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::http::{
-    JSON_LENGTH, Response, closing, describe, json_response, peek_timeout,
-};
+use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
 
 use super::receipt::ProxyCall;
 use super::unsupported;
@@ -102,7 +100,9 @@ pub async fn handle(
     // A stranger's request is no query, or anyone could fill the operator's view with misses.
     let tenant = edge.access.tenant(&head.headers);
     let entry = edge.entry(&origin, tenant.is_ok() && route(&head).is_ok_and(|it| it.infers()));
+    let due = origin.due.clone();
     let fail = |error: Error| {
+        let error = due.explain(error);
         entry.fail(&error);
         describe(&error)
     };
@@ -116,7 +116,7 @@ pub async fn handle(
     // The body is read even if the path is wrong, so that the connection stays fit for reuse.
     let body = match edge.read_body(body, tenant, &mut origin).await {
         Ok(body) => body,
-        Err(error) => return closing(fail(error)),
+        Err(error) => return fail(error),
     };
     let caller = Caller::new(tenant, &head.headers, &origin, &entry, proxy_call);
     tokio::select! {

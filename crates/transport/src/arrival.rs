@@ -1,0 +1,132 @@
+//! When the bytes of a connection reached this machine.
+//!
+//! A process that is frozen, or behind, reads a request long after it came. If its deadline counted
+//! from then, it would be answered late where it should have been refused.
+//!
+//! The kernel stamps packets, but it joins those that wait and keeps only the last one's stamp, and a
+//! Unix socket has none. So we also note the moments at which we knew how much had come. Whatever
+//! lies beyond that came later.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+/// Tokio rounds this up, so that beats are two milliseconds apart.
+const BEAT: Duration = Duration::from_millis(1);
+/// A longer time without a look at a socket is a pause of ours, and not the gap between two beats.
+const PAUSE: Duration = Duration::from_millis(3);
+
+/// The bounds on when some bytes came.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub earliest: Instant,
+    pub latest: Instant,
+    /// Whether `latest` is when the last of them came, and not merely when they were read.
+    pub is_stamped: bool,
+}
+
+impl Arrival {
+    pub fn at(time: Instant) -> Self {
+        Self { earliest: time, latest: time, is_stamped: true }
+    }
+
+    /// For a request with none behind it, whose stamp is therefore its own.
+    pub fn of_last(self) -> Self {
+        if self.is_stamped { Self::at(self.latest) } else { self }
+    }
+
+    pub fn doubt(self) -> Duration {
+        self.latest - self.earliest
+    }
+}
+
+/// What is known of when the unread bytes of one socket came.
+pub(crate) struct Ledger {
+    read: u64,
+    /// At each of these times, only so many bytes had come. The first is about the next to be read.
+    marks: VecDeque<(u64, Instant)>,
+    /// Since then, bytes would have woken a task that reads them.
+    awaited_since: Option<Instant>,
+    pulse: Arc<Pulse>,
+}
+
+impl Ledger {
+    pub fn new(opened: Instant) -> Self {
+        Self { read: 0, marks: [(0, opened)].into(), awaited_since: None, pulse: Pulse::shared() }
+    }
+
+    pub fn await_bytes(&mut self) {
+        self.awaited_since.get_or_insert_with(Instant::now);
+    }
+
+    pub fn stop_awaiting(&mut self) {
+        let heard = self.pulse.last();
+        if self.awaited_since.take().is_some_and(|since| since < heard) {
+            self.mark(0, heard);
+        }
+    }
+
+    /// At `time`, no more than `waiting` bytes were unread.
+    pub fn mark(&mut self, waiting: u64, time: Instant) {
+        let end = self.read + waiting;
+        while self.marks.back().is_some_and(|&(last, _)| last >= end) {
+            self.marks.pop_back();
+        }
+        self.marks.push_back((end, time));
+        self.forget_passed();
+    }
+
+    fn forget_passed(&mut self) {
+        while self.marks.get(1).is_some_and(|&(start, _)| start <= self.read) {
+            self.marks.pop_front();
+        }
+    }
+
+    /// How much may be read at once, so that bytes which came after a pause do not count from its start.
+    pub fn of_one_age(&self) -> usize {
+        let newer = self.marks.iter().find(|&&(_, time)| time - self.marks[0].1 > 2 * PAUSE);
+        newer.map_or(usize::MAX, |&(start, _)| (start - self.read) as usize)
+    }
+
+    /// Takes note of a read, with the kernel's `stamp` on it.
+    pub fn take(&mut self, bytes: usize, stamp: Option<Instant>) -> Arrival {
+        let (unseen_since, latest) = (self.marks[0].1, stamp.unwrap_or_else(Instant::now));
+        self.read += bytes as u64;
+        self.forget_passed();
+        let earliest = if latest - unseen_since > PAUSE { unseen_since } else { latest };
+        Arrival { earliest, latest, is_stamped: stamp.is_some() }
+    }
+}
+
+/// The last time at which this thread was seen to run. It beats only while a socket needs it.
+pub(crate) struct Pulse(Mutex<Instant>);
+
+impl Pulse {
+    pub fn shared() -> Arc<Self> {
+        thread_local!(static CURRENT: RefCell<Weak<Pulse>> = const { RefCell::new(Weak::new()) });
+        CURRENT.with_borrow_mut(|current| {
+            current.upgrade().unwrap_or_else(|| {
+                let pulse = Arc::new(Self(Mutex::new(Instant::now())));
+                *current = Arc::downgrade(&pulse);
+                tokio::spawn(Self::beat(current.clone()));
+                pulse
+            })
+        })
+    }
+
+    async fn beat(pulse: Weak<Self>) {
+        while let Some(pulse) = pulse.upgrade() {
+            tokio::time::sleep(BEAT).await;
+            let now = Instant::now();
+            // This polls the sockets, and lets the tasks that they wake run first.
+            tokio::task::yield_now().await;
+            *pulse.0.lock().unwrap() = now;
+        }
+    }
+
+    /// Whoever was waiting for bytes that came before this has been to read them.
+    pub fn last(&self) -> Instant {
+        *self.0.lock().unwrap()
+    }
+}

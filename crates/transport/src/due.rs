@@ -1,0 +1,60 @@
+//! The last look at the clock, which keeps an answer from leaving after its deadline.
+//!
+//! An answer may be made in time and then wait: behind another response, for its connection's task,
+//! or through a freeze. So the code that writes it looks once more, and sends a refusal if it is late.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tailcut_core::frontend::Refusal;
+
+use crate::error::{Error, Reason};
+
+/// A request whose age is known this well is told that its deadline has passed.
+const SLIGHT_DOUBT: Duration = Duration::from_millis(6);
+
+/// One request's deadline. Its service finds that out, and its connection holds the answer to it.
+#[derive(Clone)]
+pub struct Due {
+    deadline: Arc<Mutex<Option<Instant>>>,
+    /// The request may have come this much later than its deadline counts from.
+    doubt: Duration,
+}
+
+impl Due {
+    pub(crate) fn new(doubt: Duration) -> Self {
+        Self { deadline: Arc::default(), doubt }
+    }
+
+    pub fn set(&self, deadline: Instant) {
+        *self.deadline.lock().unwrap() = Some(deadline);
+    }
+
+    /// For a request that turns out to have come up to `doubt` before it was thought to.
+    pub(crate) fn sooner_by(self, doubt: Duration) -> Self {
+        let deadline = self.deadline.lock().unwrap().map(|deadline| deadline - doubt);
+        Self { deadline: Arc::new(Mutex::new(deadline)), doubt: self.doubt + doubt }
+    }
+
+    /// Gives the refusal that must take an answer's place, if it is too late for one.
+    pub fn check(&self) -> Result<(), Error> {
+        let is_late = self.deadline.lock().unwrap().is_some_and(|it| it <= Instant::now());
+        if is_late { Err(self.explain(Error::too_late("answered"))) } else { Ok(()) }
+    }
+
+    /// Whether the request may have had time left, for all that we know.
+    pub fn is_in_doubt(&self) -> bool {
+        let may_be_ahead = |deadline| Instant::now() < deadline + self.doubt;
+        self.doubt > SLIGHT_DOUBT && self.deadline.lock().unwrap().is_none_or(may_be_ahead)
+    }
+
+    /// A refusal says `deadline` only if that is known to be true.
+    pub fn explain(&self, error: Error) -> Error {
+        if error.reason != Reason::Refused(Refusal::Deadline) || !self.is_in_doubt() {
+            return error;
+        }
+        let advice = "the request waited unread while this process was paused or busy, and may \
+                      have run out of time; send it again";
+        Error::overloaded(advice).because(error.cause)
+    }
+}

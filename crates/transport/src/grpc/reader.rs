@@ -1,0 +1,188 @@
+//! The messages of a stream, and when each of them came.
+
+use std::future::{pending, poll_fn};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::task::AtomicWaker;
+use hyper::HeaderMap;
+use tailcut_core::frontend::Refusal;
+use tokio::time::timeout_at;
+
+use super::{PREFIX_BYTES, RequestBody, peek};
+use crate::arrival::Arrival;
+use crate::body::{Encoding, too_large};
+use crate::error::{Error, Reason};
+use crate::line::Line;
+use crate::memory::{Lease, Memory, SMALL_BYTES};
+use crate::{Limits, Origin};
+
+pub struct Received {
+    /// The message, with its prefix.
+    pub framed: Bytes,
+    pub id: String,
+    pub origin: Origin,
+}
+
+/// Cuts a body into messages, each within the bounds of size, time and memory that a body has.
+pub struct Reader<B> {
+    body: Pin<Box<B>>,
+    /// Of those messages that are compressed.
+    encoding: Encoding,
+    doorbell: Arc<Doorbell>,
+    limits: Limits,
+    memory: Arc<Memory>,
+    /// Taken from the body, and not yet part of a message.
+    buffer: BytesMut,
+    lease: Lease,
+    /// Of the bytes that were last taken.
+    arrival: Arrival,
+    has_ended: bool,
+}
+
+/// Hyper wakes us as it puts bytes in the body, while the connection's last read is still theirs.
+/// By the time that we take them, there may have been many more.
+struct Doorbell {
+    /// `None` if the stream came by a relay.
+    line: Option<Arc<Line>>,
+    /// The earliest arrival of what has come since the body was last empty.
+    first_rung: Mutex<Option<Instant>>,
+    task: AtomicWaker,
+}
+
+impl Wake for Doorbell {
+    fn wake(self: Arc<Self>) {
+        if let Some(line) = &self.line {
+            self.first_rung.lock().unwrap().get_or_insert_with(|| line.intake.last().earliest);
+        }
+        self.task.wake();
+    }
+}
+
+impl<B: RequestBody> Reader<B> {
+    pub fn new(
+        headers: &HeaderMap,
+        body: B,
+        origin: Origin,
+        limits: Limits,
+        memory: Arc<Memory>,
+    ) -> Self {
+        let (line, first_rung) = (origin.line, Mutex::new(Some(origin.arrived)));
+        Self {
+            body: Box::pin(body),
+            encoding: Encoding::from_header(headers.get("grpc-encoding"))
+                .unwrap_or(Encoding::Identity),
+            doorbell: Arc::new(Doorbell { line, first_rung, task: AtomicWaker::new() }),
+            limits,
+            buffer: BytesMut::new(),
+            lease: memory.lease(),
+            memory,
+            arrival: Arrival::at(origin.arrived),
+            has_ended: false,
+        }
+    }
+
+    pub(super) fn patience(&self) -> Duration {
+        self.limits.read_timeout()
+    }
+
+    /// A message, once it has its turn. The wait for its first byte has no limit. When the connection
+    /// is to close, those that had come by then are still read.
+    pub(super) async fn next(mut self) -> Result<Option<(Received, Self)>, Error> {
+        let line = self.doorbell.line.clone();
+        let closing = async {
+            let Some(line) = &line else { return pending().await };
+            line.closing().await;
+        };
+        if self.buffer.is_empty() {
+            tokio::select! {
+                biased;
+                has_more = self.fill() => if !has_more? { return Ok(None) },
+                () = closing => return Err(closed()),
+            }
+        }
+        let closing_since = line.as_ref().and_then(|line| line.closing_since());
+        if closing_since.is_some_and(|since| since < self.arrival.earliest) {
+            return Err(closed());
+        }
+        let mut origin = Origin::new(line.as_ref(), self.arrival);
+        let until = Instant::now() + self.patience();
+        let framed = timeout_at(until.into(), self.message()).await.map_err(|_| {
+            Error::new(Reason::Stalled, "a message stopped arriving; send each without pausing")
+        })??;
+        origin.take_turn().await;
+        Ok(Some((Received { id: self.id_of(&framed), framed, origin }, self)))
+    }
+
+    /// Encoders put the `id` before the tensors, so the start of a compressed message will do.
+    fn id_of(&self, framed: &Bytes) -> String {
+        let encoding = if framed[0] == 0 { Encoding::Identity } else { self.encoding };
+        peek(&encoding.start_of(&framed.slice(PREFIX_BYTES..))).id
+    }
+
+    fn next_length(&self) -> usize {
+        PREFIX_BYTES + self.buffer.get(1..PREFIX_BYTES).map_or(0, |mut it| it.get_u32()) as usize
+    }
+
+    async fn message(&mut self) -> Result<Bytes, Error> {
+        let limit = self.limits.max_body_bytes();
+        loop {
+            let length = self.next_length();
+            if length > limit {
+                return Err(too_large("a message is", limit));
+            } else if length <= self.buffer.len() {
+                // A slice keeps all of its buffer alive, and only the slice would be counted.
+                let (message, is_large) = (self.buffer.split_to(length), length > SMALL_BYTES);
+                let message = if is_large { message.freeze() } else { message.to_vec().into() };
+                if is_large || self.buffer.len() < self.next_length() {
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
+                self.lease = self.memory.lease();
+                self.lease.grow_to(self.buffer.len())?;
+                return self.memory.hold(message);
+            } else if !self.fill().await? {
+                return Err(Error::bad_input("the stream ends within a message; send all of it"));
+            } else if self.buffer.len() > SMALL_BYTES {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Takes all that has come, and returns whether there was anything.
+    async fn fill(&mut self) -> Result<bool, Error> {
+        let (before, doorbell) = (self.buffer.len(), Waker::from(self.doorbell.clone()));
+        poll_fn(|cx| {
+            self.doorbell.task.register(cx.waker());
+            while !self.has_ended {
+                match self.body.as_mut().poll_frame(&mut Context::from_waker(&doorbell)) {
+                    Poll::Ready(Some(Ok(it))) => self.buffer.extend(it.into_data()),
+                    Poll::Ready(Some(Err(_))) => return Poll::Ready(Err(Error::gone())),
+                    Poll::Ready(None) => self.has_ended = true,
+                    Poll::Pending if self.buffer.len() > before => break,
+                    Poll::Pending => {
+                        *self.doorbell.first_rung.lock().unwrap() = None;
+                        return Poll::Pending;
+                    }
+                }
+            }
+            Poll::Ready(Ok(()))
+        })
+        .await?;
+        if let Some(line) = &self.doorbell.line {
+            let first_rung = self.doorbell.first_rung.lock().unwrap().take();
+            let earliest = first_rung.unwrap_or(self.arrival.earliest);
+            self.arrival = Arrival { earliest, ..line.intake.last() };
+        }
+        self.lease.grow_to(self.buffer.len())?;
+        Ok(self.buffer.len() > before)
+    }
+}
+
+fn closed() -> Error {
+    let advice = "this process is stopping, or short of connections; open another stream, and send \
+                  again whatever has had no response";
+    Error::new(Reason::Refused(Refusal::Unavailable), advice)
+}

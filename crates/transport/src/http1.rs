@@ -1,0 +1,140 @@
+//! An HTTP/1 connection. Hyper is given it for one request at a time, so that we know where each
+//! begins and ends. That also saves hyper's buffers, which are most of what a connection costs.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+
+use futures::FutureExt;
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
+
+use crate::arrival::Arrival;
+use crate::gate::Turn;
+use crate::hangup::{SharedSocket, Wanted};
+use crate::line::Line;
+use crate::{Io, Origin, Service, http};
+
+/// Bounds a request's head, and how much of a body is read in one turn.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+pub(crate) struct Conversation<'a, S, T> {
+    service: &'a S,
+    socket: &'a SharedSocket<T>,
+    line: &'a Arc<Line>,
+    has_responded: AtomicBool,
+    is_last: AtomicBool,
+    is_upgraded: AtomicBool,
+}
+
+impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
+    pub fn new(service: &'a S, socket: &'a SharedSocket<T>, line: &'a Arc<Line>) -> Self {
+        let (has_responded, is_last, is_upgraded) = Default::default();
+        Self { service, socket, line, has_responded, is_last, is_upgraded }
+    }
+
+    pub fn is_upgraded(&self) -> bool {
+        self.is_upgraded.load(Relaxed)
+    }
+
+    pub async fn run(&self) {
+        loop {
+            let first_byte = tokio::select! {
+                biased;
+                start = self.socket.peek() => start,
+                () = self.line.closing() => return,
+            };
+            let arrival = self.line.intake.last();
+            let turn = match first_byte {
+                None => return,
+                // Health checks never wait.
+                Some(b'G') => Turn::default(),
+                Some(_) => {
+                    let _busy = self.line.busy();
+                    self.line.gate.turn(arrival.of_last().earliest).await
+                }
+            };
+            if !Box::pin(self.exchange(arrival, turn)).await {
+                return;
+            }
+        }
+    }
+
+    /// Serves one request, and returns whether the connection is open for another.
+    async fn exchange(&self, arrival: Arrival, turn: Turn) -> bool {
+        self.socket.want(Wanted::Lines);
+        self.has_responded.store(false, Relaxed);
+        let service = service_fn(|request: Request<Incoming>| {
+            let length = request.body().size_hint().exact();
+            self.socket.want(length.map_or(Wanted::Lines, Wanted::Bytes));
+            self.line.body_was_read.store(length == Some(0), Relaxed);
+            self.line.introduce(|| self.service.is_welcome(request.headers()));
+            let is_followed = length.is_some_and(|length| self.socket.has_more_than(length));
+            let assumed = if is_followed { arrival } else { arrival.of_last() };
+            let mut origin = Origin::new(Some(self.line), assumed);
+            origin.turn = turn;
+            self.respond(request, origin, arrival).map(Ok::<_, Infallible>).boxed()
+        });
+        let mut connection = http1::Builder::new()
+            .half_close(true)
+            .auto_date_header(false)
+            .max_buf_size(READ_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(self.socket), service);
+        poll_fn(|cx| {
+            let is_written = || self.has_responded.load(Relaxed) && !self.socket.is_backed_up();
+            match connection.poll_unpin(cx) {
+                Poll::Ready(_) => Poll::Ready(false),
+                Poll::Pending if is_written() => Poll::Ready(!self.is_last.load(Relaxed)),
+                Poll::Pending => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    /// Hyper writes what this returns at once, since the response before it has been written.
+    async fn respond(
+        &self,
+        request: Request<Incoming>,
+        origin: Origin,
+        arrival: Arrival,
+    ) -> http::Response {
+        let (_busy, mut due, assumed) = (self.line.busy(), origin.due.clone(), origin.arrived);
+        let mut response = self.service.http(request, origin, self.socket.gone()).await;
+        self.socket.want(Wanted::Bytes(0));
+        let is_upgraded = response.status() == StatusCode::SWITCHING_PROTOCOLS;
+        // What is left of a body must not be taken for a request.
+        let is_fit = self.line.body_was_read.load(Relaxed);
+        let next = if is_fit && !is_upgraded { self.next_arrival().await } else { None };
+        if next.is_some_and(|next| next.earliest < arrival.latest) {
+            // They waited together, so the stamp that we went by may have been the next one's.
+            due = due.sooner_by(assumed - arrival.earliest);
+        }
+        // A drain still serves the requests that wait behind this one, unless they came too late.
+        let is_leaving = match self.line.closing_since() {
+            Some(since) => next.is_none_or(|next| next.earliest > since),
+            None => next.is_none() && self.service.is_draining(),
+        };
+        let is_last = is_upgraded || is_leaving || !is_fit;
+        self.is_upgraded.store(is_upgraded, Relaxed);
+        self.is_last.store(is_last, Relaxed);
+        self.has_responded.store(true, Relaxed);
+        if let (true, Err(late)) = (response.status().is_success(), due.check()) {
+            response = http::describe(&late);
+        }
+        if is_last && !is_upgraded { http::closing(response) } else { response }
+    }
+
+    /// That of the next request, if it has begun to come.
+    async fn next_arrival(&self) -> Option<Arrival> {
+        let mut peek = pin!(tokio::task::unconstrained(self.socket.peek()));
+        let first_byte = poll_fn(|cx| Poll::Ready(peek.as_mut().poll(cx))).await;
+        matches!(first_byte, Poll::Ready(Some(_))).then(|| self.line.intake.last())
+    }
+}

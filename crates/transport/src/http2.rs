@@ -1,0 +1,160 @@
+//! A gRPC connection. Each call is worked on by a task of its own, but its response is handed to
+//! hyper by the connection's task, so that nothing comes between the last look at the clock and the write.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hyper::body::{Body, Frame, Incoming};
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use tailcut_core::frontend::Refusal;
+
+use crate::error::{Error, Reason};
+use crate::line::{Line, OpenCall, Unsent};
+use crate::runtime::Owned;
+use crate::{Io, Origin, Service, grpc};
+
+/// One gRPC connection may carry all of a frontend's traffic.
+const STREAMS: u32 = 4096;
+/// A client that has been told to go has this long to hear of it. Later calls are refused.
+const LAST_CALLS: Duration = Duration::from_secs(1);
+
+pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
+    let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
+    let connection = http2::Builder::new(begun.clone())
+        .auto_date_header(false)
+        .max_concurrent_streams(STREAMS)
+        // After a pause of ours, many calls may have been cancelled before we saw them. By
+        // default twenty would close the connection, and take its live calls along.
+        .max_pending_accept_reset_streams(STREAMS as usize)
+        .serve_connection(
+            TokioIo::new(socket),
+            service_fn(|request| call(service.clone(), request, line.clone())),
+        );
+    let (mut connection, mut closing) = (pin!(connection), pin!(line.closing().fuse()));
+    let turns = poll_fn(|cx| {
+        if closing.as_mut().poll(cx).is_ready() {
+            connection.as_mut().graceful_shutdown();
+        }
+        writers.extend(begun.0.lock().unwrap().drain(..));
+        while let Poll::Ready(Some(())) = writers.poll_next_unpin(cx) {}
+        line.intake.allow_one_read();
+        let ended = connection.as_mut().poll(cx);
+        if !begun.0.lock().unwrap().is_empty() {
+            cx.waker().wake_by_ref();
+        }
+        ended.map(drop)
+    });
+    // Tokio's budget could put off the write. One read a turn leaves other tasks their share.
+    tokio::task::unconstrained(turns).await;
+}
+
+/// Starts the work at once, while the last read is still the one that brought the call.
+fn call<S: Service>(
+    service: Arc<S>,
+    request: Request<Incoming>,
+    line: Arc<Line>,
+) -> impl Future<Output = Result<Response<Outgoing>, Infallible>> + use<S> {
+    let unavailable = |advice| Error::new(Reason::Refused(Refusal::Unavailable), advice);
+    line.introduce(|| service.is_welcome(request.headers()));
+    let open = match line.closing_since() {
+        Some(since) if line.intake.last().earliest > since + LAST_CALLS => {
+            Err(unavailable("this connection is closing; open another"))
+        }
+        _ => line.open_call(),
+    };
+    if let (true, Err(error)) = (line.is_known(), &open) {
+        service.turned_away(error);
+    }
+    let started = open.map(|open| {
+        let origin = Origin::new(Some(&line), line.intake.last());
+        let (due, busy) = (origin.due.clone(), line.busy());
+        let work = async move { service.grpc(request, origin).await };
+        (Owned(tokio::spawn(work)), due, open, busy)
+    });
+    async move {
+        let (response, open) = match started {
+            Err(error) => (Err(error), None),
+            Ok((work, due, open, _busy)) => {
+                let response = work.await.map_err(|_| unavailable("the call has failed; retry"));
+                // A failure is a head and nothing else.
+                let in_time = |it: grpc::Response| match it.body().is_end_stream() {
+                    true => Ok(it),
+                    false => due.check().map(|()| it),
+                };
+                (response.and_then(in_time), Some(Arc::new(open)))
+            }
+        };
+        let response = response.unwrap_or_else(|error| grpc::describe(&error));
+        Ok(response.map(|body| Outgoing { body, line, open }))
+    }
+}
+
+/// Hyper's futures for new calls, each of which waits for a response and passes it on.
+#[derive(Clone, Default)]
+struct Begun(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Begun {
+    fn execute(&self, writer: F) {
+        self.0.lock().unwrap().push(writer.boxed());
+    }
+}
+
+/// A response's body. Its call counts as open until the last of it has been written.
+struct Outgoing {
+    body: tonic::body::Body,
+    line: Arc<Line>,
+    open: Option<Arc<OpenCall>>,
+}
+
+/// A piece of that, which tells its connection whether the client is reading.
+struct Piece {
+    bytes: Bytes,
+    unsent: Unsent,
+    _open: Option<Arc<OpenCall>>,
+}
+
+impl Body for Outgoing {
+    type Data = Piece;
+    type Error = tonic::Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Piece>, Self::Error>>> {
+        let Self { body, line, open } = &mut *self;
+        let piece = |bytes| Piece { bytes, unsent: line.unsent(), _open: open.clone() };
+        Pin::new(body).poll_frame(cx).map_ok(|frame| frame.map_data(piece))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+}
+
+impl Buf for Piece {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        if count > 0 {
+            self.unsent.some_were_taken();
+        }
+        self.bytes.advance(count);
+    }
+}

@@ -1,0 +1,171 @@
+"""No answer leaves after its deadline, and each request gets one response, whatever brought it."""
+
+import json
+import os
+import re
+import select
+import signal
+import socket
+import time
+
+import pytest
+
+from bare_grpc import INFERENCE, BareGrpc, infer_message
+from clients import connect, is_out_of_time, json_request, read_response
+from fleets import PATIENCE_S, frozen, wait_until
+from proxies import running_proxy
+from test_gone_clients import door_to, post, start  # noqa: F401
+from test_triton_api import stream
+
+LIVE = b"GET /v2/health/live HTTP/1.1\r\nHost: tailcut\r\n"
+
+
+def statuses(connection: socket.socket) -> list[int]:
+    """Of all the responses until the connection ends."""
+    with connection.makefile("rb") as received:
+        return [int(status) for status in re.findall(rb"HTTP/1.1 (\d+) ", received.read())]
+
+
+def test_a_partial_batch_is_not_answered_after_a_freeze(nodes, images):
+    work = nodes.folder / "work"
+    server, _ = start(nodes, "--inject-median-ms=500", "--inject-sigma=0.01", f"--work-log={work}")
+    fleet = nodes.frontend()
+    with connect(fleet.http) as connection:
+        query = json_request(images[:4], {"timeout": 3_000_000, "allow_partial": True})
+        connection.sendall(post(query))
+        wait_until(lambda: work.stat().st_size, "the first job to start")
+        time.sleep(1)
+        with frozen(server.process.pid, *fleet.pids("frontends")):
+            time.sleep(2.2)
+            came_before_the_freeze = select.select([connection], [], [], 0)[0]
+        status, body = read_response(connection)
+    assert came_before_the_freeze or (status, body.get("reason")) == (504, "deadline")
+
+
+def test_a_pipelined_request_counts_from_when_it_came(start_fleet, images, door_to):  # noqa: F811
+    fleet = start_fleet(policy="plain")
+    patient, hasty = (post(json_request(images[:1], {"timeout": it})) for it in (0, 300_000))
+    with connect(door_to(fleet).http) as connection:
+        with frozen(*fleet.pids("servers")):
+            connection.sendall(patient + hasty + patient)
+            time.sleep(0.6)
+        connection.shutdown(socket.SHUT_WR)
+        assert statuses(connection) in ([200, 504, 200], [200, 429, 200])
+
+
+@pytest.mark.parametrize("rows", [1, 4], ids=["read together", "read apart"])
+def test_a_pipelined_request_does_not_take_the_stamp_of_the_next(fleet, images, rows):
+    patient = post(json_request(images[:1]))
+    with connect(fleet.http) as connection:
+        connection.sendall(patient)
+        assert read_response(connection)[0] == 200
+        with frozen(*fleet.pids("frontends")):
+            time.sleep(0.1)
+            connection.sendall(post(json_request(0 * images[:rows], {"timeout": 500_000})))
+            time.sleep(0.7)
+            connection.sendall(patient)
+        connection.shutdown(socket.SHUT_WR)
+        assert statuses(connection) in ([429, 200], [504, 200])
+
+
+@pytest.mark.parametrize("drain_ms", [0, 60_000])
+def test_a_drain_answers_every_request_of_a_pipeline(start_fleet, images, drain_ms):
+    fleet = start_fleet(policy="plain", median_ms=500, drain_ms=drain_ms)
+    [pid] = fleet.pids("frontends")
+    with connect(fleet.http) as connection:
+        connection.sendall(post(json_request(images[:1])) * 4)
+        os.kill(pid, signal.SIGTERM)
+        answered = statuses(connection)
+    if drain_ms:
+        os.kill(pid, signal.SIGKILL)
+    assert answered == [200] * 4
+
+
+def test_a_line_end_after_a_body_draws_no_second_response(start_fleet, images):
+    fleet = start_fleet(policy="plain", read_timeout_ms=1000)
+    with connect(fleet.http) as connection:
+        connection.sendall(post(json_request(images[:1])) + b"\r\n")
+        time.sleep(2)
+        connection.shutdown(socket.SHUT_WR)
+        assert statuses(connection) == [200]
+
+
+def test_a_body_in_a_pipeline_is_never_taken_for_a_request(start_fleet, tmp_path, door_to):  # noqa: F811
+    (tokens := tmp_path / "tokens").write_text(f"ann {'a' * 16}\n")
+    door, hidden = door_to(start_fleet(tokens=tokens)), LIVE + b"\r\n"
+    for before in range(40):
+        with connect(door.http) as connection:
+            connection.sendall(hidden * before + LIVE + b"Content-Length: %d\r\n\r\n" % len(hidden))
+            received = b""
+            while received.count(b"HTTP/1.1 ") <= before:
+                received += connection.recv(1 << 16) or pytest.fail("a request got no response")
+            connection.sendall(hidden)
+            connection.shutdown(socket.SHUT_WR)
+            assert statuses(connection) == []
+
+
+def test_requests_in_chunks_can_be_pipelined(fleet, images):
+    body = json.dumps(json_request(images[:1])).replace(", ", ",\n\n", 9).encode()
+    head = b"POST /v2/models/fashion/infer HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+    with connect(fleet.http) as connection:
+        connection.sendall((head + b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)) * 3)
+        connection.shutdown(socket.SHUT_WR)
+        assert statuses(connection) == [200] * 3
+
+
+def test_an_answer_that_waited_behind_another_in_a_stream_is_refused(nodes, images, door_to):  # noqa: F811
+    start(nodes, "--inject-median-ms=100")
+    nodes.server("--inject-median-ms=100").ready()
+    with stream(door_to(nodes.frontend())) as (send, receive):
+        # The slow server's one lane keeps some rows waiting, and the next request finds another.
+        send(images[:200], timeout=40_000_000)
+        time.sleep(0.05)
+        sent = time.monotonic()
+        send(images[:1], timeout=400_000)
+        receive()
+        error = receive()[1]
+    assert error or time.monotonic() - sent < 0.4
+
+
+def test_a_compressed_message_with_an_id_waits_for_no_other(start_fleet, images, door_to):  # noqa: F811
+    fleet = start_fleet(policy="plain", deadline_ms=60_000)
+    with stream(door_to(fleet), compression_algorithm="gzip") as (send, receive):
+        with frozen(*fleet.pids("servers")):
+            send(0 * images[:1], request_id="patient")
+            send(0 * images[:1], request_id="hasty", timeout=50_000)
+            assert is_out_of_time(receive()[1].message())
+        assert receive()[0].get_response().id == "patient"
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["new connection", "open connection"])
+def test_a_proxy_on_a_unix_socket_counts_a_pause(fleet, images, is_new):
+    name = f"tailcut-test-{os.getpid()}"
+
+    def open_one():
+        connection = socket.socket(socket.AF_UNIX)
+        connection.settimeout(PATIENCE_S)
+        connection.connect(f"\0{name}")
+        return connection
+
+    with running_proxy([fleet.http], http=f"unix:@{name}") as proxy, open_one() as old:
+        old.sendall(post(json_request(images[:1])))
+        assert read_response(old)[0] == 200
+        with frozen(proxy.process.pid):
+            time.sleep(0.1)
+            connection = open_one() if is_new else old
+            connection.sendall(post(json_request(images[:1], {"timeout": 500_000})))
+            time.sleep(0.7)
+        with connection:
+            status, body = read_response(connection)
+    assert status != 200 and is_out_of_time(body["error"])
+
+
+def test_a_call_whose_age_is_unknown_is_not_told_that_its_deadline_has_passed(fleet, images):
+    with BareGrpc(fleet.grpc) as client:
+        client.ending(client.call(f"{INFERENCE}/ServerLive"))
+        with frozen(*fleet.pids("frontends")):
+            time.sleep(3.2)
+            call = client.call(f"{INFERENCE}/ModelInfer", infer_message(images[:1], timeout=3e6))
+            sent = time.monotonic()
+        reason = client.ending(call).get("reason")
+    assert reason != "deadline" or time.monotonic() - sent > 3

@@ -1,0 +1,98 @@
+"""Whoever has shown no token gets a small share of a frontend, and is the first to be dropped."""
+
+import contextlib
+import os
+import struct
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from bare_grpc import INFERENCE, WATCH, BareGrpc
+from clients import INFER, json_request, request
+from fleets import wait_until
+from proxies import Relay, counted, varint
+
+ANN, BO = "a" * 16, "b" * 16
+
+
+@pytest.fixture
+def tokens(tmp_path):
+    (file := tmp_path / "tokens").write_text(f"ann {ANN}\nbo {BO}\n")
+    return file
+
+
+def reasons_for_watches(client: BareGrpc, count: int) -> list:
+    client.ending(client.call(f"{INFERENCE}/ServerLive"))
+    calls = [client.call(WATCH) for _ in range(count)]
+    return [client.head(call).get("reason") for call in calls]
+
+
+def test_a_stranger_can_keep_only_a_few_calls_open(start_fleet, tokens):
+    with BareGrpc(start_fleet(tokens=tokens).grpc) as client:
+        reasons = reasons_for_watches(client, 200)
+    assert reasons[0] is None and set(reasons[32:]) == {"unauthenticated"}
+
+
+def test_open_calls_are_bounded_over_all_connections_and_a_probe_still_gets_in(start_fleet):
+    fleet = start_fleet(policy="plain")
+    with contextlib.ExitStack() as stack:
+        *watchers, prober = (stack.enter_context(BareGrpc(fleet.grpc)) for _ in range(42))
+        reasons = [reason for it in watchers for reason in reasons_for_watches(it, 210)]
+        assert (reasons[0], reasons[-1]) == (None, "overloaded")
+        assert prober.ending(prober.call(f"{INFERENCE}/ServerLive"))["grpc-status"] == "0"
+
+
+def test_a_relay_takes_no_call_that_would_never_end(fleet):
+    with Relay(fleet.http) as relay:
+        head = b"\0\1" + 2 * varint(time.monotonic_ns()) + b"\0\1"
+        relay.send(head + counted(b"POST", WATCH.encode(), b""), bytes(5))
+        assert b"reason:unknown_path" in relay.receive()[0]
+
+
+def test_a_relay_that_stalls_within_a_frame_is_closed(start_fleet):
+    with Relay(start_fleet(read_timeout_ms=1000).http) as relay:
+        relay.socket.sendall(struct.pack("<II", 200_000, 0) + bytes(100_000))
+        relay.stream.read()
+
+
+def test_strangers_give_their_places_to_a_tenant(start_fleet, tokens, images):
+    fleet = start_fleet(tokens=tokens, max_connections=8)
+    query, shown = json_request(images[:1]), {"authorization": f"Bearer {ANN}"}
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(AssertionError, OSError):
+            for _ in range(8):
+                stack.enter_context(Relay(fleet.http))
+        wait_until(lambda: request(fleet, INFER, query, shown)[0] == 200, "a place")
+
+
+@pytest.mark.parametrize("port", ["http", "grpc"])
+def test_frames_that_are_no_requests_get_little_of_the_thread(start_fleet, tokens, port):
+    fleet = start_fleet(tokens=tokens)
+    [pid] = fleet.pids("frontends")
+    stranger = Relay(fleet.http) if port == "http" else BareGrpc(fleet.grpc)
+    cancel, unknown = struct.pack("<II", 2, 0) + b"\1\0", b"\0\0\0\x77\0\0\0\0\0"
+
+    def pour():
+        with contextlib.suppress(OSError):
+            while True:
+                stranger.socket.sendall((cancel if port == "http" else unknown) * 10_000)
+
+    def cpu_s() -> float:
+        fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+    with stranger:
+        began, before = time.monotonic(), cpu_s()
+        threading.Thread(target=pour, daemon=True).start()
+        time.sleep(2)
+        assert cpu_s() - before < (time.monotonic() - began) / 2
+
+
+def test_a_revoked_token_ends_its_streams(start_fleet, tokens):
+    with BareGrpc(start_fleet(tokens=tokens).grpc) as client:
+        stream = client.call(f"{INFERENCE}/ModelStreamInfer", token=BO, is_last=False)
+        assert "reason" not in client.head(stream)
+        tokens.write_text(f"ann {ANN}\n")
+        assert client.ending(stream)["reason"] == "unauthenticated"
