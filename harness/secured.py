@@ -13,7 +13,7 @@ import numpy as np
 import tritonclient.grpc
 import tritonclient.http
 
-from etcd import ETCD_PROGRAMS, own_host
+from etcd import ALLOW_ETCD, ETCD_PROGRAMS, own_host
 from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, TAILCUT, wait_until
 
 GUIDE = (ROOT / "docs/security.md").read_text()
@@ -26,14 +26,18 @@ class Secured:
     def __init__(self, folder: Path, stack: ExitStack):
         self.folder, self.stack = folder, stack
         self.etcd_host = own_host()
-        self.environment = os.environ | {
-            "PATH": f"{ETCD_PROGRAMS}:{os.environ['PATH']}",
-            "ETCDCTL_ENDPOINTS": f"https://{self.etcd_host}:23790",
-            "TAILCUT_STORE": f"etcd://{self.etcd_host}:23790",
-            "TAILCUT_CACHE": str(folder / "cache"),
-            "TAILCUT_BUNDLE_STORE": str(folder / "bundles"),
-            "TAILCUT_DEADLINE_MS": "20000",
-        }
+        self.environment = (
+            os.environ
+            | ALLOW_ETCD
+            | {
+                "PATH": f"{ETCD_PROGRAMS}:{os.environ['PATH']}",
+                "ETCDCTL_ENDPOINTS": f"https://{self.etcd_host}:23790",
+                "TAILCUT_STORE": f"etcd://{self.etcd_host}:23790",
+                "TAILCUT_CACHE": str(folder / "cache"),
+                "TAILCUT_BUNDLE_STORE": str(folder / "bundles"),
+                "TAILCUT_DEADLINE_MS": "20000",
+            }
+        )
         names = f"ETCD_NAMES=IP:{self.etcd_host} FRONTEND_NAMES=DNS:localhost,IP:127.0.0.1\n"
         self.shell(names + CERTIFICATES + TOKENS)
         # A stranger can follow the guide too, with an authority of their own. They know ours.

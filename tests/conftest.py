@@ -1,11 +1,15 @@
 """Fixtures for the end-to-end tests, which run real fleets."""
 
+import os
 from contextlib import ExitStack
 
 import pytest
 
+from etcd import ALLOW_ETCD
 from fleets import DEMO_BUNDLE, Oracle, running_fleet, sample_images
 from nodes import Nodes
+
+os.environ |= ALLOW_ETCD
 
 
 @pytest.fixture(scope="session")

@@ -70,13 +70,16 @@ def test_a_report_that_came_back_from_a_backup_is_written_again(nodes, etcd):
         return etcd.control("get", key, "--print-value-only").stdout
 
     true = report()
-    # A node writes both its keys once more at its first renewal.
-    wait_until(
-        lambda: (
-            '"version":2' in etcd.control("get", key.replace("reports", "members"), "-wjson").stdout
-        ),
-        "a renewal",
-    )
+    # Whatever a node does at its first renewal must not be what mends it.
+    lease = f"{json.loads(etcd.control('get', key, '-wjson').stdout)['kvs'][0]['lease']:x}"
+    times_left = []
+
+    def was_renewed():
+        reply = etcd.control("lease", "timetolive", lease, "-wjson").stdout
+        times_left.append(json.loads(reply)["ttl"])
+        return times_left[-1] > min(times_left)
+
+    wait_until(was_renewed, "a renewal")
     etcd.control("put", key, json.dumps(json.loads(true) | {"loaded": []}), "--ignore-lease")
     etcd.back_up()
     with frozen(server.process.pid):

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from fleets import DEMO_BUNDLE, TAILCUT
+from fleets import DEMO_BUNDLE, SECOND, TAILCUT
 
 
 def test_a_flag_beats_the_environment_which_beats_the_file(nodes):
@@ -62,6 +62,27 @@ def test_a_mistake_in_the_file_is_named(nodes, text, complaint):
     result = nodes.run("server", "--config", config, check=False)
     assert result.returncode in (1, 2)
     assert complaint in result.stderr
+
+
+def test_the_file_is_held_to_the_same_rules_as_flags(nodes):
+    config = nodes.folder / "tailcut.toml"
+    config.write_text('admin-token = "secret"')
+    result = nodes.run("deploy", DEMO_BUNDLE, "--config", config, check=False)
+    assert result.returncode == 2 and "--cluster-tls" in result.stderr
+
+    config.write_text('cluster-tls = "certificates"')
+    nodes.run("deploy", DEMO_BUNDLE, "--config", config, "--admin-token=secret")
+
+
+def test_a_flag_beats_what_it_rules_out_in_the_file(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", SECOND)
+    nodes.server().ready()
+    config = nodes.folder / "tailcut.toml"
+    config.write_text("manual = true")
+    assert (
+        "rolled out" in nodes.run("rollout", "start", "2", "--hold-s=0", "--config", config).stdout
+    )
 
 
 def test_bash_completes_a_flag():

@@ -2,8 +2,10 @@
 
 import json
 import random
+import resource
 import signal
 import socket
+import time
 import tomllib
 from types import SimpleNamespace
 from xml.etree import ElementTree
@@ -11,10 +13,14 @@ from xml.etree import ElementTree
 import pytest
 import tritonclient.grpc
 import tritonclient.http
+from h2.config import H2Configuration
+from h2.connection import H2Connection
+from h2.events import RequestReceived
+from h2.settings import Settings
 from tritonclient.utils import InferenceServerException
 
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, frozen, running_fleet, wait_until
+from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Oracle, frozen, running_fleet, wait_until
 
 QUICK = ["--queries=2000", "--set=duration_s=5", "--set=warmup_s=1"]
 
@@ -57,6 +63,55 @@ def test_a_watch_passes_http_and_grpc_through_and_logs_each_inference(nodes, tmp
 
     again = nodes.run("survey", *taps, "--deadline-ms=60", "--lanes=1", f"--out={out}", check=False)
     assert "from an earlier watch" in again.stderr
+
+
+@pytest.fixture
+def tapped(nodes):
+    """A watch that began with few descriptors, its address, and a bare listener as its server."""
+    server = nodes.enter_context(socket.create_server(("127.0.0.1", 0)))
+    server.settimeout(PATIENCE_S)
+    route, out = f"--watch=127.0.0.1:0=127.0.0.1:{server.getsockname()[1]}", nodes.folder / "out"
+    survey = [TAILCUT, "survey", route, "--deadline-ms=60", "--lanes=1", f"--out={out}"]
+    watch = nodes.start("-c", 'ulimit -Sn 256; exec "$@"', "sh", *survey, program="sh")
+    host, port = watch.ready()["listening"][0].split(":")
+    return watch, (host, int(port)), server
+
+
+def test_a_watch_takes_all_the_descriptors_that_it_may(tapped):
+    soft, hard = resource.prlimit(tapped[0].process.pid, resource.RLIMIT_NOFILE)
+    assert soft == hard
+
+
+def test_a_watch_answers_a_client_that_has_stopped_sending(tapped):
+    _, address, server = tapped
+    with socket.create_connection(address, PATIENCE_S) as client:
+        client.sendall(b"GET /v2 HTTP/1.1\r\nhost: models\r\n\r\n")
+        with server.accept()[0] as served:
+            assert b"host: models" in served.recv(1000)
+            client.shutdown(socket.SHUT_WR)
+            time.sleep(0.2)
+            served.sendall(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")
+            assert client.recv(1000).startswith(b"HTTP/1.1 200")
+
+
+def test_a_watch_passes_on_any_number_of_streams_with_their_authority(tapped):
+    _, address, server = tapped
+    caller, callee = H2Connection(), H2Connection(H2Configuration(client_side=False))
+    callee.local_settings = Settings(client=False, initial_values={3: 1000})
+    caller.initiate_connection(), callee.initiate_connection()
+    head = {":method": "POST", ":scheme": "http", ":authority": "models", ":path": "/stream"}
+    for stream in range(1, 600, 2):
+        caller.send_headers(stream, head.items())
+    with socket.create_connection(address, PATIENCE_S) as client:
+        client.sendall(caller.data_to_send())
+        with server.accept()[0] as served:
+            served.settimeout(PATIENCE_S)
+            calls = []
+            while len(calls) < 300:
+                served.sendall(callee.data_to_send())
+                events = callee.receive_data(served.recv(1 << 16))
+                calls += [dict(it.headers) for it in events if isinstance(it, RequestReceived)]
+                assert all(call[b":authority"] == b"models" for call in calls)
 
 
 def nginx_log(path, requests=20_000):

@@ -8,6 +8,7 @@
 x-environment: &environment
   TAILCUT_STORE: etcd://etcd:2379
   TAILCUT_INSECURE: "true"
+  TAILCUT_ALLOW_ETCD: ${TAILCUT_ALLOW_ETCD:-}
   TAILCUT_METRICS: 0.0.0.0:9100
 
 x-node: &node
@@ -34,7 +35,7 @@ x-frontend: &frontend
 
 services:
   etcd:
-    image: ${ETCD_IMAGE:-quay.io/coreos/etcd:v3.6.5}
+    image: ${ETCD_IMAGE:-quay.io/coreos/etcd:v3.6.11}
     restart: unless-stopped
     command: >
       etcd --data-dir /data --auto-compaction-retention 1h --log-level warn

@@ -74,15 +74,16 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 fn parse() -> anyhow::Result<Command> {
-    let parser =
-        settings::with_file(settings::with_environment(lab::set_apart(Command::command())))?;
-    let matches = parser.try_get_matches().map_err(|error| match lab::left_out(&error) {
-        Some(word) => anyhow::anyhow!(
-            "`{word}` is for trying tailcut out, and this build is for production\n\
+    let parser = settings::with_environment(lab::set_apart(Command::command()));
+    let arguments = settings::arguments(&parser)?;
+    let matches =
+        parser.try_get_matches_from(arguments).map_err(|error| match lab::left_out(&error) {
+            Some(word) => anyhow::anyhow!(
+                "`{word}` is for trying tailcut out, and this build is for production\n\
              hint: use the wheel's `tailcut`, or .venv/bin/tailcut after `make build`"
-        ),
-        None => error.exit(),
-    })?;
+            ),
+            None => error.exit(),
+        })?;
     Ok(Command::from_arg_matches(&matches)?)
 }
 

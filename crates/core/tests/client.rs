@@ -454,3 +454,43 @@ fn calls_that_name_no_deadline_are_refused_at_the_usual_one_though_they_moved_ju
         scene.wait_ms(1);
     }
 }
+
+#[test]
+fn two_frontends_that_fall_silent_among_the_deadlines_cost_no_call_its_outcome() {
+    // Calls that have been to both, both pings overdue in one tick, and deadlines in that tick.
+    for wakes_at_ms in 990..1000 {
+        let mut scene = Scene::new(2);
+        let both = Vec::from_iter(scene.links.iter().map(|(link, _)| *link));
+        for call in 0..30 {
+            scene.call(Some(Duration::from_millis(if call < 8 { 1100 } else { 1000 })));
+        }
+        for (link, frozen_ms) in [(both[0], 200), (both[1], 200)] {
+            scene.frozen = vec![link];
+            scene.wait_ms(frozen_ms);
+            scene.alive(link, true);
+            scene.frozen.clear();
+            scene.wait_ms(220);
+        }
+        scene.frozen = both;
+        scene.wait_ms(80);
+        // The client is paused, and then looks again a little late.
+        scene.now = Time::ZERO + Duration::from_millis(wakes_at_ms);
+        scene.handle(Event::Tick);
+        scene.now = scene.now + Duration::from_millis(2);
+        scene.wait_ms(200);
+        assert_eq!(scene.outcomes.len(), 30);
+    }
+}
+
+#[test]
+fn a_dead_connection_is_replaced_however_patient_its_calls_are() {
+    let mut scene = Scene::new(1);
+    let dead = scene.call(Some(Duration::from_secs(60)));
+    scene.frozen.push(dead);
+    scene.wait_ms(3000);
+    assert_ne!(scene.call(Some(Duration::from_secs(60))), dead);
+    // It may only have been frozen.
+    scene.respond(0, "answer", None);
+    scene.wait_ms(200);
+    assert_eq!((&scene.outcomes[..], scene.links.len()), (&[Ok("answer")][..], 1));
+}

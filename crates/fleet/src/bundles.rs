@@ -1,20 +1,35 @@
 //! Where deployed bundles are kept: a folder or an S3 bucket, with a subfolder for each digest.
+//!
+//! Whoever can write there may have put anything in a bundle's place. So files pass through in
+//! pieces, and none is kept or held in memory before its SHA-256 is known to be right.
 
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use bytes::Bytes;
-use object_store::aws::AmazonS3Builder;
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use sha2::{Digest as _, Sha256};
 use tailcut_bundle::{Bundle, BundleError, MANIFEST_FILE, Manifest};
+use tailcut_core::Digest;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
-use crate::files::replace_file;
+use crate::files::draft_in;
+use crate::node::cache;
 use crate::store::Address;
+
+/// No ONNX file can be larger.
+const LARGEST_FILE: u64 = 2 << 30;
+/// A transfer may take any time, so long as it is never still for this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// An upload does not show its progress, so it is given the time that it takes at this rate.
+const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 20_000;
 
 pub struct BundleStore {
     location: String,
@@ -55,7 +70,10 @@ impl BundleStore {
                 // Nodes retry for ever by themselves, and should report trouble soon.
                 let retry_timeout = Duration::from_secs(10);
                 let retry = RetryConfig { max_retries: 3, retry_timeout, ..Default::default() };
-                let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+                let s3 = AmazonS3Builder::from_env()
+                    .with_bucket_name(bucket)
+                    .with_retry(retry)
+                    .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7days");
                 Box::new(PrefixStore::new(s3.build()?, prefix))
             }
             Some((scheme, _)) => bail!(
@@ -71,54 +89,112 @@ impl BundleStore {
         let digest = bundle.digest().to_string();
         for file in bundle.manifest().files.keys().map(String::as_str).chain([MANIFEST_FILE]) {
             let content = fs::read(bundle.dir().join(file))?;
-            let stored = self.objects.put(&format!("{digest}/{file}").into(), content.into()).await;
+            let patience_s = content.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S;
+            let path = format!("{digest}/{file}").into();
+            let stored = self.objects.put(&path, content.into());
+            let stored = timeout(LONGEST_SILENCE + Duration::from_secs(patience_s), stored).await;
+            let stored = stored.map_err(anyhow::Error::from).and_then(|stored| Ok(stored?));
             stored.map_err(|error| anyhow!("cannot write to `{}`: {error}", self.location))?;
+        }
+        if !self.location.contains("://") {
+            let dir = Path::new(&self.location).join(&digest);
+            cache::unmark(&dir).with_context(|| {
+                format!("cannot take `{}` from the node whose cache it is in", dir.display())
+            })?;
         }
         self.fetch(&digest, tempfile::tempdir()?.path()).await.map(drop)
     }
 
     /// Copies a bundle into `dir`, over whatever is there, and verifies it.
     pub async fn fetch(&self, digest: &str, dir: &Path) -> Result<Bundle> {
-        let damaged = |problem: &dyn std::fmt::Display| {
-            BadBundle(format!(
-                "the copy in `{}/{digest}` is damaged: {}\n\
-                 hint: run `tailcut deploy` on the original again",
-                self.location,
-                problem.to_string().lines().next().unwrap_or_default()
-            ))
-        };
-        let json = self.get(digest, MANIFEST_FILE).await?;
-        let manifest: Manifest = serde_json::from_slice(&json).map_err(|error| damaged(&error))?;
         fs::create_dir_all(dir).with_context(|| format!("cannot make `{}`", dir.display()))?;
-        for file in manifest.files.keys() {
-            crate::check_name(file).map_err(|error| damaged(&error))?;
-            let content = self.get(digest, file).await?;
-            replace_file(&dir.join(file), |file| file.write_all(&content))?;
+        self.copy(digest, MANIFEST_FILE, digest, dir).await?;
+        let manifest = serde_json::from_slice::<Manifest>(&fs::read(dir.join(MANIFEST_FILE))?);
+        for (file, sha256) in &manifest.map_err(|error| self.damaged(digest, error))?.files {
+            crate::check_name(file).map_err(|error| self.damaged(digest, error))?;
+            self.copy(digest, file, sha256, dir).await?;
         }
-        replace_file(&dir.join(MANIFEST_FILE), |file| file.write_all(&json))?;
-        match open(dir).await {
-            Ok(bundle) if bundle.digest().to_string() == digest => Ok(bundle),
-            Ok(bundle) => Err(damaged(&format!("its digest is {}", bundle.digest())).into()),
+        let dir = dir.to_owned();
+        match spawn_blocking(|| Bundle::open(dir)).await? {
+            Ok(bundle) if bundle.digest_hex() == digest => Ok(bundle),
+            Ok(bundle) => Err(self.damaged(digest, format!("its digest is {}", bundle.digest()))),
             Err(error @ BundleError::Unreadable { .. }) => Err(error.into()),
-            Err(error) => Err(damaged(&error).into()),
+            Err(error) => Err(self.damaged(digest, error)),
         }
     }
 
-    async fn get(&self, digest: &str, file: &str) -> Result<Bytes> {
+    /// Puts one file in `dir`, if it is the one that `sha256` names.
+    async fn copy(&self, digest: &str, file: &str, sha256: &str, dir: &Path) -> Result<()> {
         let path = format!("{digest}/{file}").into();
-        let content = async { self.objects.get(&path).await?.bytes().await };
-        content.await.map_err(|error| match error {
-            object_store::Error::NotFound { .. } => anyhow!(BadBundle(format!(
+        let stored = self.read(&path, self.objects.get(&path)).await?;
+        let too_large = || self.damaged(digest, format!("`{file}` is larger than any can be"));
+        if stored.meta.size > LARGEST_FILE {
+            return Err(too_large());
+        }
+        let cannot_write = || format!("cannot write `{}`", dir.join(file).display());
+        let mut draft = draft_in(dir).with_context(cannot_write)?;
+        let (mut hash, mut left, mut pieces) = (Sha256::new(), LARGEST_FILE, stored.into_stream());
+        while let Some(piece) = self.read(&path, pieces.try_next()).await? {
+            left = left.checked_sub(piece.len() as u64).ok_or_else(too_large)?;
+            hash.update(&piece);
+            draft.write_all(&piece).with_context(cannot_write)?;
+        }
+        let found = Digest(hash.finalize().into());
+        if found.to_string() != sha256 {
+            let problem = format!("the SHA-256 of `{file}` is {found}, and should be {sha256}");
+            return Err(self.damaged(digest, problem));
+        }
+        // The folder may be the bundle store's own, whose files must last.
+        let synced = draft.as_file().try_clone()?;
+        spawn_blocking(move || synced.sync_all()).await?.with_context(cannot_write)?;
+        draft.persist(dir.join(file)).map(drop).with_context(cannot_write)
+    }
+
+    async fn read<T>(
+        &self,
+        path: &object_store::path::Path,
+        reading: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        match timeout(LONGEST_SILENCE, reading).await {
+            Ok(Ok(read)) => Ok(read),
+            Ok(Err(object_store::Error::NotFound { .. })) => bail!(BadBundle(format!(
                 "`{}/{path}` is missing\nhint: run `tailcut deploy` on the original again",
                 self.location
             ))),
-            error => anyhow!("cannot read from `{}`: {error}", self.location),
-        })
+            Ok(Err(error)) => bail!("cannot read from `{}`: {error}", self.location),
+            Err(_) => bail!("cannot read from `{}`: it has stopped sending", self.location),
+        }
+    }
+
+    fn damaged(&self, digest: &str, problem: impl std::fmt::Display) -> anyhow::Error {
+        anyhow!(BadBundle(format!(
+            "the copy in `{}/{digest}` is damaged: {}\n\
+             hint: run `tailcut deploy` on the original again",
+            self.location,
+            problem.to_string().lines().next().unwrap_or_default()
+        )))
     }
 }
 
-/// Hashing a large model takes long enough to make a lease's renewal late, so it runs elsewhere.
-pub async fn open(dir: &Path) -> Result<Bundle, BundleError> {
-    let dir = dir.to_owned();
-    tokio::task::spawn_blocking(|| Bundle::open(dir)).await.expect("opening a bundle panicked")
+/// The bundle in `dir`, if it is whole and is the one that `digest` names.
+pub async fn open_cached(digest: &str, dir: &Path) -> Option<Bundle> {
+    let (digest, dir) = (digest.to_owned(), dir.to_owned());
+    let open = move || {
+        check_file(&dir.join(MANIFEST_FILE), &digest)?;
+        let manifest = fs::read(dir.join(MANIFEST_FILE)).ok()?;
+        let files = serde_json::from_slice::<Manifest>(&manifest).ok()?.files;
+        files.iter().try_for_each(|(file, sha256)| check_file(&dir.join(file), sha256))?;
+        Bundle::open(dir).ok().filter(|bundle| bundle.digest_hex() == digest)
+    };
+    // Hashing a large model takes long enough to make a lease's renewal late.
+    spawn_blocking(open).await.ok()?
+}
+
+fn check_file(path: &Path, sha256: &str) -> Option<()> {
+    fs::metadata(path).ok().filter(|it| it.is_file() && it.len() <= LARGEST_FILE)?;
+    let (mut file, mut hash, mut piece) = (File::open(path).ok()?, Sha256::new(), vec![0; 1 << 16]);
+    while let length @ 1.. = file.read(&mut piece).ok()? {
+        hash.update(&piece[..length]);
+    }
+    (Digest(hash.finalize().into()).to_string() == sha256).then_some(())
 }

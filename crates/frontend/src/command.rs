@@ -13,6 +13,7 @@ use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
 use tailcut_transport::{Listener, runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::catalog::Catalog;
@@ -135,6 +136,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         dispatcher.trace_to(exporter);
     }
     let signalled = runtime::shutdown_signal()?;
+    if args.audit_log.is_some() {
+        // Whatever rotates logs may send this. The log needs no telling, and we must not die of it.
+        drop(signal(SignalKind::hangup())?);
+    }
     let view = View { catalog: Catalog::default(), dispatcher, findings: watch::Sender::default() };
     let mut member =
         Member::frontend(&name, &args.advertise.unwrap_or_else(|| address.to_string()));

@@ -274,6 +274,52 @@ async fn a_reconstruction_is_in_the_audit_log_before_it_is_answered() {
     .await;
 }
 
+/// A frontend that must rebuild some of its answers, and a way to wait for one's group.
+async fn auditing(log: &Path) -> impl AsyncFn() -> String + use<> {
+    let mut servers = Vec::from([Conduct::Honest; 5].map(Fake::start));
+    servers.push(Fake::start(Conduct::Mute));
+    let frontend = Frontend::start(Policy::Parm, &servers, Some(log)).await;
+    async move || {
+        let (_running, mut group) = (&servers, None);
+        until(async || {
+            let asked = (0..4).map(|row| frontend.ask(row, Duration::from_secs(1)));
+            group = join_all(asked).await.into_iter().find_map(|it| it.ok()?.reconstructed);
+            group.is_some()
+        })
+        .await;
+        group.unwrap().group.to_string()
+    }
+}
+
+fn has_line(log: &Path, group: &str) -> bool {
+    let text = std::fs::read_to_string(log).unwrap_or_default();
+    text.lines().flat_map(serde_json::from_str::<serde_json::Value>).any(|it| it["group"] == group)
+}
+
+#[tokio::test]
+async fn the_audit_log_is_followed_through_rotation() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = dir.path().join("audit.jsonl");
+    let rebuild = auditing(&log).await;
+    for is_made_anew in [false, true] {
+        std::fs::rename(&log, dir.path().join("audit.1")).unwrap();
+        if is_made_anew {
+            std::fs::write(&log, "").unwrap();
+        }
+        assert!(has_line(&log, &rebuild().await));
+    }
+}
+
+#[tokio::test]
+async fn no_line_of_the_audit_log_is_glued_to_one_that_an_earlier_process_tore() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&log, r#"{"group":"fro"#).unwrap();
+    let rebuild = auditing(log.path()).await;
+    rebuild().await;
+    let text = std::fs::read_to_string(&log).unwrap();
+    assert_eq!(text.lines().next(), Some(r#"{"group":"fro"#));
+}
+
 #[tokio::test]
 async fn traffic_follows_a_new_fleet() {
     let (old, new) = ([Fake::start(Conduct::Honest)], [Fake::start(Conduct::Honest)]);

@@ -13,6 +13,7 @@ use tailcut_transport::{Door, Limits, Listener, Port, Protocol, runtime};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Driver;
+use crate::link::Dialing;
 use crate::names::{Name, Names, resolve};
 use crate::requests::Proxy;
 
@@ -66,7 +67,7 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(args: Args) -> Result<()> {
     let Args { patience, limits, .. } = args;
     ensure!((0.0..1.0).contains(&patience), "`--patience` is {patience}; pass 0 or more, below 1");
-    let mut ports = Vec::new();
+    let (mut ports, mut needs_tokens) = (Vec::new(), false);
     let mut listen = |address: &str, flag, protocol| {
         let listening = if let Some(path) = address.strip_prefix("unix:") {
             ensure!(args.tls.is_none(), "`--tls` is not for a Unix socket");
@@ -75,6 +76,7 @@ async fn serve(args: Args) -> Result<()> {
             let advice = || format!("`{flag}` is `{address}`; write `IP:PORT` or `unix:PATH`");
             let address = address.parse().with_context(advice)?;
             args.exposure.check(address, &[("--tls", args.tls.is_some())])?;
+            needs_tokens |= args.exposure.needs_guards(address);
             Listener::tcp(address).map(|(listener, address)| (listener, address.to_string()))
         };
         let (listener, address) = listening.with_context(|| {
@@ -96,10 +98,10 @@ async fn serve(args: Args) -> Result<()> {
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
     let gate = Arc::new(Gate::new(GUESSED_DEADLINE));
-    let client = Driver::start(config, tls, gate.clone())?;
+    let client = Driver::start(config, Dialing { tls, needs_tokens }, gate.clone())?;
     let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
     client.set_frontends(names.found());
-    tokio::spawn(names.follow(move |found| follower.set_frontends(found)));
+    tokio::spawn(tailcut_wire::vital(names.follow(move |found| follower.set_frontends(found))));
     let connected = async {
         while client.status().is_connecting {
             sleep(Duration::from_millis(1)).await;

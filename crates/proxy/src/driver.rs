@@ -13,15 +13,15 @@ use tailcut_core::client::{
     Action, CallId, Client, Config, Event, FromClient, Payload, Reply, Status,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
-use tailcut_secure::CallerTls;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::relay::{Deadlines, RequestHead, ToProxy};
-use tailcut_wire::{Timer, now};
+use tailcut_transport::relay::{RequestHead, ToProxy};
+use tailcut_wire::{Timer, Vital, now, vital};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use crate::link;
+use crate::deadlines::KnownDeadlines;
+use crate::link::{self, Dialing};
 use crate::names::Found;
 
 /// What the core's client carries for us, and never looks into.
@@ -41,7 +41,7 @@ pub struct Driver {
     last_call: AtomicU64,
     /// The core may want its next tick at another time.
     has_changed: Notify,
-    tls: Option<CallerTls>,
+    dialing: Dialing,
     /// It must be told the usual deadline, which only frontends know.
     gate: Arc<Gate>,
 }
@@ -52,7 +52,7 @@ struct State {
     links: HashMap<LinkId, Link>,
     /// Why each frontend that is out of reach is so. Only a change is logged.
     troubles: HashMap<Arc<str>, String>,
-    deadlines: Deadlines,
+    deadlines: KnownDeadlines,
 }
 
 struct Link {
@@ -71,12 +71,13 @@ impl Drop for Waiting<'_> {
 
 impl Driver {
     /// It has no frontends until [`set_frontends`](Self::set_frontends).
-    pub fn start(config: Config, tls: Option<CallerTls>, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
+    pub fn start(config: Config, dialing: Dialing, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
         let (frontends, links, troubles, deadlines) = Default::default();
         let state = State { core: Client::new(config), frontends, links, troubles, deadlines };
         let (last_call, has_changed) = Default::default();
-        let driver = Arc::new(Self { state: Mutex::new(state), last_call, has_changed, tls, gate });
-        tokio::spawn(driver.clone().keep_time()?);
+        let driver =
+            Arc::new(Self { state: Mutex::new(state), last_call, has_changed, dialing, gate });
+        tokio::spawn(vital(driver.clone().keep_time()?));
         Ok(driver)
     }
 
@@ -121,7 +122,7 @@ impl Driver {
 
     /// What a request to this model is allowed if it does not say, as a frontend last told us.
     pub fn deadline_of(&self, model: &str) -> Option<Duration> {
-        self.state.lock().unwrap().deadlines.get(model).copied()
+        self.state.lock().unwrap().deadlines.of(model)
     }
 
     pub fn set_frontends(self: &Arc<Self>, found: Found) {
@@ -138,6 +139,7 @@ impl Driver {
     }
 
     fn tell(self: &Arc<Self>, event: Event<Relayed>) {
+        let _vital = Vital::default();
         let state = &mut *self.state.lock().unwrap();
         state.core.handle(event, now());
         while let Some(action) = state.core.poll_action() {
@@ -147,7 +149,10 @@ impl Driver {
                     let host = name.map(|name| name.host.clone());
                     state.links.insert(link, self.clone().connect(link, address, host));
                 }
-                Action::Disconnect(link) => _ = state.links.remove(&link).map(|it| it.task.abort()),
+                Action::Disconnect(link) => {
+                    state.links.remove(&link).inspect(|it| it.task.abort());
+                    state.deadlines.forget(link);
+                }
                 Action::Send { link, message } => {
                     _ = state.links.get(&link).map(|link| link.outbox.send(message));
                 }
@@ -162,18 +167,19 @@ impl Driver {
     /// With the name that its certificate must have, it speaks TLS.
     fn connect(self: Arc<Self>, link: LinkId, address: Arc<str>, host: Option<String>) -> Link {
         let (outbox, outgoing) = mpsc::unbounded_channel();
-        let task = tokio::spawn(async move {
+        let task = tokio::spawn(vital(async move {
             let hear = |head, body| self.hear(link, &address, head, body);
-            let ended = link::run(&address, self.tls.clone().zip(host), outgoing, hear).await;
+            let ended = link::run(&self.dialing, &address, host.as_deref(), outgoing, hear).await;
             let Err(why) = ended.map_err(|error| error.to_string()) else { return };
             let mut state = self.state.lock().unwrap();
             state.links.remove(&link);
+            state.deadlines.forget(link);
             if state.troubles.insert(address.clone(), why.clone()).as_ref() != Some(&why) {
                 tracing::warn!("frontend {address} is out of reach: {why}");
             }
             drop(state);
             self.tell(Event::LinkDown(link));
-        });
+        }));
         Link { outbox, task: task.abort_handle() }
     }
 
@@ -189,7 +195,7 @@ impl Driver {
             let mut state = self.state.lock().unwrap();
             // One that is not ready may have yet to hear of any model.
             if ready && let Ok(deadlines) = postcard::from_bytes(&body) {
-                state.deadlines = deadlines;
+                state.deadlines.hear(link, deadlines);
             }
             if state.troubles.remove(address).is_some() {
                 tracing::info!("frontend {address} is in reach");

@@ -7,6 +7,7 @@
 //! All of it shares one thread.
 
 mod command;
+mod deadlines;
 mod driver;
 mod link;
 mod names;

@@ -27,19 +27,37 @@ pub struct Response {
     pub trailers: Option<HeaderMap>,
 }
 
-/// Runs until the connection fails. `tls` comes with the name that the certificate must have.
+/// How a proxy reaches its frontends.
+pub struct Dialing {
+    pub tls: Option<CallerTls>,
+    /// Other machines can call us, and only the frontends can check their tokens.
+    pub needs_tokens: bool,
+}
+
+impl Dialing {
+    /// With the `host` that its certificate must name, it speaks TLS.
+    async fn connect(&self, address: &str, host: Option<&str>) -> io::Result<Box<dyn Io>> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        Ok(match self.tls.as_ref().zip(host) {
+            None => Box::new(socket),
+            Some((tls, host)) => Box::new(tls.connect(host, socket).await?),
+        })
+    }
+}
+
+/// Runs until the connection fails.
 pub async fn run(
+    dialing: &Dialing,
     address: &str,
-    tls: Option<(CallerTls, String)>,
+    host: Option<&str>,
     outgoing: UnboundedReceiver<FromClient<Relayed>>,
     hear: impl Fn(ToProxy, Bytes) -> io::Result<()>,
 ) -> io::Result<()> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
-    let mut socket: Box<dyn Io> = match tls {
-        None => Box::new(socket),
-        Some((tls, host)) => Box::new(tls.connect(&host, socket).await?),
-    };
+    let mut socket = dialing.connect(address, host).await?;
+    if dialing.needs_tokens {
+        check_for_tokens(dialing.connect(address, host).await?, address).await?;
+    }
     upgrade(&mut socket, address).await?;
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
@@ -53,6 +71,20 @@ pub async fn run(
         read = reading => read,
         written = relay::write_all(writer, outgoing, encode) => written,
     }
+}
+
+async fn check_for_tokens(mut socket: impl Io, host: &str) -> io::Result<()> {
+    socket.write_all(format!("GET /v2 HTTP/1.1\r\nhost: {host}\r\n\r\n").as_bytes()).await?;
+    socket.flush().await?;
+    let mut status = *b"HTTP/1.1 ...";
+    socket.read_exact(&mut status).await?;
+    if &status == b"HTTP/1.1 401" {
+        return Ok(());
+    }
+    Err(malformed(
+        "it asks for no token, and other machines can reach this proxy; give the frontends \
+         `--tokens`, or the proxy `--insecure` on a network that you trust",
+    ))
 }
 
 /// Once the frontend has agreed it says nothing until we speak, so we read no further.
@@ -111,8 +143,14 @@ pub fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
             let refusal = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline]
                 .into_iter()
                 .find(|refusal| headers.get("reason").is_some_and(|it| it == refusal.reason()));
-            let response = Response { status, headers, body, trailers };
-            FromFrontend::Response { id: CallId(id), refusal, response }
+            let is_unknown = (headers.get("reason"))
+                .is_some_and(|reason| reason == "unknown_model" || reason == "unknown_version");
+            let (id, response) = (CallId(id), Response { status, headers, body, trailers });
+            if is_unknown {
+                FromFrontend::Unknown { id, response }
+            } else {
+                FromFrontend::Response { id, refusal, response }
+            }
         }
     })
 }

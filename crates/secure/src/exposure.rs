@@ -13,6 +13,10 @@ pub struct Exposure {
 }
 
 impl Exposure {
+    pub fn needs_guards(&self, address: SocketAddr) -> bool {
+        !self.insecure && !address.ip().to_canonical().is_loopback()
+    }
+
     /// `guards` are the flags that would protect `address`, each with whether it was given.
     pub fn check(&self, address: SocketAddr, guards: &[(&str, bool)]) -> Result<()> {
         let missing = guards.iter().filter(|(_, given)| !given);

@@ -10,6 +10,7 @@ mod greeting;
 mod link;
 mod links;
 mod os;
+mod vital;
 
 pub use clock::{Timer, now, time_of};
 pub use codec::{Decode, Encode};
@@ -17,3 +18,4 @@ pub use error::LinkError;
 pub use link::{Link, MAX_BACKLOG_BYTES};
 pub use links::{Heard, Links, Waker};
 pub use os::{prepare_socket, raise_open_file_limit};
+pub use vital::{Vital, vital};

@@ -82,6 +82,9 @@ impl Args {
         );
         let certificates = certificates.map(std::path::absolute).transpose()?;
         credentials.cluster_tls = certificates.as_ref().map(|dir| dir.join("operator"));
+        // Our nodes inherit it.
+        let allowed = std::env::var("TAILCUT_ALLOW_ETCD").unwrap_or_default();
+        credentials.allow_etcd = allowed.split(',').map(str::to_owned).collect();
         let store =
             Address::Etcd { endpoints, cluster: format!("{cluster}-{start_at}"), credentials };
         ensure!(

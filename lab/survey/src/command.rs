@@ -68,13 +68,21 @@ pub fn run(args: Args) -> Result<()> {
     let cannot_write =
         || format!("cannot write to `{}`; pass another folder to `--out`", args.out.display());
     fs::create_dir_all(&args.out).with_context(cannot_write)?;
+    let (file, page) = (args.out.join("workload.toml"), args.out.join("report.html"));
+    let is_ours = |path| fs::read_to_string(path).is_ok_and(|text| text.contains("tailcut survey"));
+    // `--set` leaves a workload without its first comment.
+    ensure!(
+        is_ours(&page) || !page.exists() && (is_ours(&file) || !file.exists()),
+        "`{}` has a workload.toml or a report.html that `survey` did not write\n\
+         hint: pass a new folder to `--out`",
+        args.out.display()
+    );
 
     let log = if args.watch.is_empty() { args.log.clone() } else { vec![watch(&args)?] };
     let log = Log::read(&log)?;
     let fit = Fit::new(&log, args.lanes)?;
     let (workload, text) =
         Workload::parse_with(fit.workload(args.deadline_ms, args.queries), &args.set)?;
-    let (file, page) = (args.out.join("workload.toml"), args.out.join("report.html"));
     fs::write(&file, text).with_context(cannot_write)?;
 
     eprintln!("wrote {}; simulating it takes a few minutes of CPU", file.display());

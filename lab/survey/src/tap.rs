@@ -17,13 +17,13 @@ use hyper::http::uri::{Authority, Scheme};
 use hyper::service::service_fn;
 use hyper::{HeaderMap, Request, Response, StatusCode, Uri, Version};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
+use tower::util::BoxCloneSyncService;
 
 /// What nginx logs when the client went away first.
 const CLIENT_GONE: u16 = 499;
@@ -72,22 +72,14 @@ pub fn watch(routes: &[Route], log: &Path) -> Result<()> {
 async fn relay(routes: &[Route], lines: Sender<String>) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
-    let client =
-        |http2| Client::builder(TokioExecutor::new()).http2_only(http2).build(connector.clone());
+    tailcut_wire::raise_open_file_limit();
     let mut addresses = Vec::new();
     for Route { listen, server } in routes {
         let listener = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;
         addresses.push(listener.local_addr()?);
-        let tap = Tap {
-            server: server.clone(),
-            http1: client(false),
-            http2: client(true),
-            lines: lines.clone(),
-        };
+        let tap = Tap { server: server.clone(), lines: lines.clone() };
         tokio::spawn(tap.accept(listener));
     }
     println!("{}", json!({ "listening": addresses }));
@@ -100,11 +92,12 @@ async fn relay(routes: &[Route], lines: Sender<String>) -> Result<()> {
     }
 }
 
+/// Dials one server, whichever a request names.
+type Dialer = BoxCloneSyncService<Uri, TokioIo<TcpStream>, std::io::Error>;
+
 #[derive(Clone)]
 struct Tap {
     server: Authority,
-    http1: Client<HttpConnector, Incoming>,
-    http2: Client<HttpConnector, Incoming>,
     lines: Sender<String>,
 }
 
@@ -119,18 +112,41 @@ impl Tap {
             _ = socket.set_nodelay(true);
             let tap = self.clone();
             tokio::spawn(async move {
-                let service = service_fn(|request| tap.clone().pass(request));
-                let http = auto::Builder::new(TokioExecutor::new());
+                // Each connection has its own to the server, whose limits then apply as they would
+                // without us.
+                let clients = [false, true].map(|http2| tap.client(http2));
+                let service = service_fn(|request: Request<Incoming>| {
+                    let client = &clients[usize::from(request.version() == Version::HTTP_2)];
+                    tap.clone().pass(client.clone(), request)
+                });
+                let mut http = auto::Builder::new(TokioExecutor::new());
+                http.http1().half_close(true).http2().max_concurrent_streams(None);
                 _ = http.serve_connection(TokioIo::new(socket), service).await;
             });
         }
     }
 
-    async fn pass(self, request: Request<Incoming>) -> hyper::http::Result<Response<Body>> {
+    fn client(&self, http2: bool) -> Client<Dialer, Incoming> {
+        let server = self.server.to_string();
+        let dial = tower::service_fn(move |_: Uri| {
+            let socket = TcpStream::connect(server.clone());
+            async {
+                let socket = socket.await?;
+                socket.set_nodelay(true).map(|()| TokioIo::new(socket))
+            }
+        });
+        Client::builder(TokioExecutor::new()).http2_only(http2).build(Dialer::new(dial))
+    }
+
+    async fn pass(
+        self,
+        client: Client<Dialer, Incoming>,
+        request: Request<Incoming>,
+    ) -> hyper::http::Result<Response<Body>> {
         let path = request.uri().path();
         let is_inference = path.ends_with("/infer") || path.ends_with("/ModelInfer");
         let mut entry = is_inference.then(|| Entry::begin(&self));
-        let (response, status) = match self.forward(request, is_inference).await {
+        let (response, status) = match self.forward(client, request, is_inference).await {
             Ok(passed) => passed,
             Err(error) => {
                 let error = json!({ "error": format!("cannot reach {}: {error:#}", self.server) });
@@ -147,13 +163,14 @@ impl Tap {
     /// be a stream.
     async fn forward(
         &self,
+        client: Client<Dialer, Incoming>,
         mut request: Request<Incoming>,
         whole: bool,
     ) -> Result<(Response<Body>, StatusCode)> {
         let mut uri = request.uri().clone().into_parts();
-        (uri.scheme, uri.authority) = (Some(Scheme::HTTP), Some(self.server.clone()));
+        uri.scheme.get_or_insert(Scheme::HTTP);
+        uri.authority.get_or_insert_with(|| self.server.clone());
         *request.uri_mut() = Uri::from_parts(uri)?;
-        let client = if request.version() == Version::HTTP_2 { &self.http2 } else { &self.http1 };
         let (head, body) = client.request(request).await?.into_parts();
         let grpc_in_head = grpc_status(&head.headers);
         let status = grpc_in_head.unwrap_or(head.status);

@@ -109,6 +109,11 @@ pub enum FromFrontend<C: Payload> {
         response: C::Response,
         refusal: Option<Refusal>,
     },
+    /// A response which says that there is no such model or version.
+    Unknown {
+        id: CallId,
+        response: C::Response,
+    },
 }
 
 pub struct Status {

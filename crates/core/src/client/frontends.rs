@@ -19,6 +19,8 @@ use crate::{Point, Time};
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 /// A new connection is quicker than TCP's backed-off retransmission, once a partition has healed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+/// That doubles for each older connection to the frontend that is kept for its calls, this often.
+const MOST_DOUBLINGS: usize = 4;
 /// A frontend that was silent is avoided for as long again, up to this. It has a backlog to work
 /// off, or a path that will drop the next packet too.
 const LONGEST_REST: Duration = Duration::from_millis(500);
@@ -68,6 +70,8 @@ pub struct Frontend {
     /// On this connection.
     has_spoken: bool,
     wanted: bool,
+    /// A newer connection has its place, and this one is kept only for the calls that it has.
+    is_replaced: bool,
     failures: u32,
     rests_until: Time,
     penalty: Duration,
@@ -76,6 +80,27 @@ pub struct Frontend {
 }
 
 impl Frontend {
+    fn new(link: LinkId, address: Arc<str>, now: Time) -> Self {
+        Self {
+            link,
+            address,
+            open_calls: 0,
+            last_heard: now,
+            pinged_at: None,
+            round_trip: RoundTrip::default(),
+            point: Point::default(),
+            lags: false,
+            state: State::Down { retry_at: now },
+            has_spoken: false,
+            wanted: true,
+            is_replaced: false,
+            failures: 0,
+            rests_until: now,
+            penalty: Duration::ZERO,
+            on_probation: false,
+        }
+    }
+
     pub fn health(&self, now: Time) -> Health {
         match self.state {
             State::Up { ready } if !(ready && self.wanted) => Health::NotReady,
@@ -171,7 +196,8 @@ impl Frontends {
         server: Option<Point>,
         now: Time,
     ) -> Option<&mut Frontend> {
-        let untried = self.connected.iter().enumerate().filter(|(_, it)| !tried.contains(&it.link));
+        let untried = (self.connected.iter().enumerate())
+            .filter(|(_, it)| !it.is_replaced && !tried.contains(&it.link));
         let best = untried.clone().map(|(_, it)| it.health(now)).min().filter(|&it| it <= worst)?;
         let choices = untried.filter(|(_, frontend)| frontend.health(now) == best);
         let (index, _) = match server {
@@ -218,6 +244,19 @@ impl Frontends {
         }
     }
 
+    /// Dials a frontend again, beside a connection that is stuck and cannot be spared yet. It may
+    /// be the path that is dead, or the frontend that is frozen.
+    pub fn replace<C: Payload>(&mut self, link: LinkId, now: Time, out: &mut VecDeque<Action<C>>) {
+        self.last_link += 1;
+        let fresh = LinkId(self.last_link);
+        let Some(old) = self.get_mut(link).filter(|old| old.wanted) else { return };
+        (old.wanted, old.is_replaced) = (false, true);
+        let failures = old.failures.saturating_add(1);
+        let mut new = Frontend { failures, ..Frontend::new(fresh, old.address.clone(), now) };
+        out.extend(new.connect(now));
+        self.connected.push(new);
+    }
+
     /// A client whose frontends are all well never wakes for them.
     pub fn next_upkeep(&self) -> Option<Time> {
         (!self.connected.iter().all(Frontend::is_settled)).then_some(self.next_upkeep)
@@ -255,6 +294,12 @@ impl Frontends {
         for frontend in self.connected.extract_if(.., |it| !it.wanted && it.open_calls == 0) {
             out.push_back(Action::Disconnect(frontend.link));
         }
+        let replaced = self.connected.iter().filter(|it| it.is_replaced);
+        let replaced = Vec::from_iter(replaced.map(|it| it.address.clone()));
+        let give_up_after = |address: &Arc<str>| {
+            let kept = replaced.iter().filter(|&old| old == address).count();
+            GIVE_UP_AFTER * (1 << kept.min(MOST_DOUBLINGS))
+        };
         let mut stuck = Vec::new();
         for frontend in &mut self.connected {
             match (frontend.state, frontend.pinged_at) {
@@ -262,7 +307,9 @@ impl Frontends {
                     out.extend(frontend.connect(now))
                 }
                 (State::Up { ready: false }, None) => out.push_back(frontend.ping(now)),
-                (_, Some(at)) if now - at >= GIVE_UP_AFTER => stuck.push(frontend.link),
+                (_, Some(at)) if now - at >= give_up_after(&frontend.address) => {
+                    stuck.push(frontend.link);
+                }
                 _ => {}
             }
         }
@@ -274,26 +321,11 @@ impl Frontends {
         self.connected.iter_mut().for_each(|frontend| frontend.wanted = false);
         let mut needed = MOST_CONNECTIONS;
         for address in self.listed.iter().take(2 * MOST_CONNECTIONS) {
-            let known = self.connected.iter().position(|frontend| frontend.address == *address);
+            let known =
+                self.connected.iter().position(|it| it.address == *address && !it.is_replaced);
             let index = known.unwrap_or_else(|| {
                 self.last_link += 1;
-                self.connected.push(Frontend {
-                    link: LinkId(self.last_link),
-                    address: address.clone(),
-                    open_calls: 0,
-                    last_heard: now,
-                    pinged_at: None,
-                    round_trip: RoundTrip::default(),
-                    point: Point::default(),
-                    lags: false,
-                    state: State::Down { retry_at: now },
-                    has_spoken: false,
-                    wanted: true,
-                    failures: 0,
-                    rests_until: now,
-                    penalty: Duration::ZERO,
-                    on_probation: false,
-                });
+                self.connected.push(Frontend::new(LinkId(self.last_link), address.clone(), now));
                 self.connected.len() - 1
             });
             self.connected[index].wanted = true;

@@ -189,18 +189,41 @@ impl<C: Payload> Client<C> {
                 self.check(id, now, now);
             }
             FromFrontend::Response { id, response, refusal } => {
-                let reply = Reply { frontend: frontend.address.clone(), response };
-                let Some(call) = self.calls.get_mut(id) else { return };
-                let Some(index) = call.open.iter().position(|&open| open == link) else { return };
-                call.open.remove(index);
-                frontend.open_calls -= 1;
-                frontend.on_probation &= refusal.is_some();
+                let is_awaited = self.calls.get_mut(id).is_some_and(|it| it.open.contains(&link));
+                frontend.on_probation &= refusal.is_some() || !is_awaited;
+                let Some((call, reply)) = self.take_reply(link, id, response) else { return };
                 let Some(refusal) = refusal else { return self.finish(id, Ok(reply), now) };
                 call.refusal = Some(reply);
                 self.frontends.refused(link, now);
                 self.refused(id, refusal, now);
             }
+            // It may be cut off from the store. Asking the others costs no inference.
+            FromFrontend::Unknown { id, response } => {
+                let Some((call, reply)) = self.take_reply(link, id, response) else { return };
+                if !call.open.is_empty() {
+                    return;
+                }
+                // One that refused the call knew its model.
+                if let Some(refusal) = call.refusal.take() {
+                    self.finish(id, Ok(refusal), now);
+                } else if !self.send(id, Health::Resting, now) {
+                    self.finish(id, Ok(reply), now);
+                }
+            }
         }
+    }
+
+    /// `None` unless the call was waiting for it.
+    fn take_reply(
+        &mut self,
+        link: LinkId,
+        id: CallId,
+        response: C::Response,
+    ) -> Option<(&mut Call<C>, Reply<C>)> {
+        let (frontend, call) = (self.frontends.get_mut(link)?, self.calls.get_mut(id)?);
+        call.open.remove(call.open.iter().position(|&open| open == link)?);
+        frontend.open_calls -= 1;
+        Some((call, Reply { frontend: frontend.address.clone(), response }))
     }
 
     /// One other frontend may have room, or the model. It cannot have more time.
@@ -249,6 +272,8 @@ impl<C: Payload> Client<C> {
             if calls.all(|id| self.schedule(id).expires <= now + WORTH_WAITING) {
                 self.actions.push_back(Action::Disconnect(link));
                 self.link_down(link, now);
+            } else {
+                self.frontends.replace(link, now, &mut self.actions);
             }
         }
     }
@@ -285,8 +310,13 @@ impl<C: Payload> Client<C> {
             Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
             Some(_) => {
                 self.stats.silences += u64::from(frontend.fall_silent());
-                let calls = self.calls.open_on(link);
-                return calls.into_iter().for_each(|id| self.check(id, now, now));
+                // One of them may find another frontend silent, and so end some of the rest.
+                for id in self.calls.open_on(link) {
+                    if self.calls.get_mut(id).is_some() {
+                        self.check(id, now, now);
+                    }
+                }
+                return;
             }
         };
         self.calls.check_at(id, next.min(expires));

@@ -127,10 +127,11 @@ impl Follower {
 
     fn sweep_cache(&self) {
         let retired = self.records.settings.values().flat_map(|it| it.retired.values());
-        let (cache, retired) = (self.loader.cache.clone(), retired.cloned().collect());
+        let (loader, retired) = (self.loader.clone(), retired.cloned().collect());
+        let stored = Vec::from_iter(self.models().flat_map(|it| it.versions.values()).cloned());
         tokio::spawn(async move {
             sleep(SWEEP_AFTER).await;
-            spawn_blocking(move || cache.sweep(&retired)).await
+            spawn_blocking(move || loader.sweep(&stored, &retired)).await
         });
     }
 

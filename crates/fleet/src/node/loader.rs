@@ -1,6 +1,8 @@
 //! Getting one version from the bundle store into a node.
 
+use std::collections::BTreeSet;
 use std::future::pending;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,12 +74,20 @@ impl Loader {
     }
 
     /// `None` if the cache cannot be written, which is no matter if it has the bundle already.
-    async fn pin(&self, Version { digest, stored_in, .. }: &Version) -> Option<Pin> {
+    async fn pin(&self, Version { digest, .. }: &Version) -> Option<Pin> {
         crate::check_name(digest).ok()?;
-        let location = bundles::location(stored_in.as_deref(), &self.store).ok()?;
         let (cache, digest) = (self.cache.clone(), digest.clone());
-        let pin = move || if cache.is_at(&location) { None } else { cache.pin(&digest).ok() };
-        spawn_blocking(pin).await.ok()?
+        spawn_blocking(move || cache.pin(&digest).ok()?).await.ok()?
+    }
+
+    /// Clears the cache of what is `retired` or long unused, but never of what is `stored` there.
+    pub fn sweep(&self, stored: &[Version], retired: &BTreeSet<String>) -> Result<()> {
+        for Version { digest, stored_in, .. } in stored {
+            let location = bundles::location(stored_in.as_deref(), &self.store)?;
+            self.cache.spare_if_stored(digest, Path::new(&location))?;
+        }
+        self.cache.sweep(retired);
+        Ok(())
     }
 
     async fn try_once(&self, version: &Version) -> Result<Arc<Bundle>> {
@@ -85,9 +95,9 @@ impl Loader {
         crate::check_name(digest)?;
         // The store says what to serve. The disk only saves a download, and only if it verifies.
         let dir = self.cache.dir(digest);
-        let bundle = Arc::new(match bundles::open(&dir).await {
-            Ok(cached) if cached.digest().to_string() == *digest => cached,
-            _ => {
+        let bundle = Arc::new(match bundles::open_cached(digest, &dir).await {
+            Some(cached) => cached,
+            None => {
                 let location = bundles::location(stored_in.as_deref(), &self.store)?;
                 BundleStore::open(&location)?.fetch(digest, &dir).await?
             }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tailcut_core::frontend::{Ring, ServerInfo};
+use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until};
 
@@ -30,7 +31,7 @@ pub async fn follow(
     mut states: watch::Receiver<State>,
 ) {
     let (is_driver, on_duty) = watch::channel(false);
-    tokio::spawn(drive_rollouts(store.clone(), on_duty, states.clone()));
+    tokio::spawn(vital(drive_rollouts(store.clone(), on_duty, states.clone())));
 
     let mut changes = store.watch(Section::Members);
     let (mut roster, mut routed) = (Roster::default(), None);

@@ -3,7 +3,7 @@
 //! It runs on a thread of its own and only ever pushes to its [`Host`]. While the store is out of
 //! reach it pushes nothing, and the node serves on from its last view.
 
-mod cache;
+pub(crate) mod cache;
 mod contact;
 mod follower;
 mod loader;
@@ -23,6 +23,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Ring, Suspect};
+use tailcut_wire::vital;
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::rollout::Trial;
@@ -126,7 +127,7 @@ pub struct Node {
 impl Node {
     pub fn start(args: &NodeArgs, me: Member, host: impl Host) -> Result<Self> {
         crate::check_name(&me.name)?;
-        let address = args.store.address();
+        let address = args.store.address().confirming_nothing();
         let store = address.open()?;
         let host: Arc<dyn Host> = Arc::new(host);
         let (cache, tried) = (Cache(args.cache()), Notify::new());
@@ -156,14 +157,14 @@ impl Node {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
             if me.kind == Kind::Frontend {
-                tokio::spawn(suspects::follow(store.clone(), me.key(), host.clone()));
-                tokio::spawn(membership::follow(store.clone(), me, host, has_ring, states));
+                tokio::spawn(vital(suspects::follow(store.clone(), me.key(), host.clone())));
+                tokio::spawn(vital(membership::follow(store.clone(), me, host, has_ring, states)));
             }
             let (tell_records, records) = watch::channel(Default::default());
-            tokio::spawn(records::follow(store.clone(), tell_records));
-            tokio::spawn(follower.run(records, waits_for_ring));
-            tokio::spawn(greeted);
-            tokio::spawn(registration::keep(store, news, tell_standing));
+            tokio::spawn(vital(records::follow(store.clone(), tell_records)));
+            tokio::spawn(vital(follower.run(records, waits_for_ring)));
+            tokio::spawn(vital(greeted));
+            tokio::spawn(vital(registration::keep(store, news, tell_standing)));
             let _ = stopped.await;
         };
         std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;

@@ -13,7 +13,7 @@ use super::contact::{Contact, Standing};
 use super::follower::State;
 use crate::backoff::{Backoff, jittered};
 use crate::store::{Lease, Section, Store};
-use crate::{Findings, Report};
+use crate::{Findings, Member, Report};
 
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
 const LEASE: Duration = Duration::from_secs(12);
@@ -23,7 +23,6 @@ const RENEW_EVERY: Duration = Duration::from_secs(4);
 struct Registration {
     lease: Lease,
     renew_at: Instant,
-    renewed: bool,
     written: BTreeMap<Section, String>,
 }
 
@@ -31,6 +30,33 @@ impl Registration {
     fn forget_writes(&mut self) {
         self.written.values_mut().for_each(String::clear);
     }
+
+    /// A lease outlives its keys if they are deleted, or if the process that had our name before
+    /// says its goodbye after our hello. A key that a living namesake holds is left to it.
+    async fn find_lost_keys(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
+        for (&section, written) in &mut self.written {
+            let stored = read(store, section, me).await?;
+            if stored.is_none_or(|json| member_in(&json).is_some_and(|it| it.leaving)) {
+                written.clear();
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn read(store: &dyn Store, section: Section, me: &Member) -> Result<Option<String>> {
+    Ok(store.list_some(section, &me.key(), 1).await?.remove(&me.key()))
+}
+
+/// A report has all of a member's fields too.
+fn member_in(json: &str) -> Option<Member> {
+    serde_json::from_str(json).ok()
+}
+
+/// Whether another process has taken our name, so that our goodbye would pass for its own.
+async fn is_replaced(store: &dyn Store, me: &Member) -> Result<bool> {
+    let holder = read(store, Section::Members, me).await?.and_then(|json| member_in(&json));
+    Ok(holder.is_some_and(|holder| holder.address != me.address))
 }
 
 /// All that a node's keys are made of.
@@ -95,13 +121,13 @@ async fn write(
     suspects: &[Suspect],
 ) -> Result<Instant> {
     let next_renewal = || Instant::now() + jittered(RENEW_EVERY);
+    if report.member.leaving && is_replaced(store, &report.member).await? {
+        return Ok(next_renewal());
+    }
     if let Some(held) = registration.as_mut().filter(|held| held.renew_at <= Instant::now()) {
         if store.renew(held.lease).await? {
             held.renew_at = next_renewal();
-            // The process that had our name before may have said its goodbye after our hello.
-            if !std::mem::replace(&mut held.renewed, true) {
-                held.forget_writes();
-            }
+            held.find_lost_keys(store, &report.member).await?;
         } else {
             tracing::warn!("this node's lease expired; registering again");
             *registration = None;
@@ -111,12 +137,7 @@ async fn write(
         Some(held) => held,
         None => {
             let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
-            registration.insert(Registration {
-                lease,
-                renew_at: next_renewal(),
-                renewed: false,
-                written,
-            })
+            registration.insert(Registration { lease, renew_at: next_renewal(), written })
         }
     };
 

@@ -58,6 +58,14 @@ impl Address {
         Self::Etcd { endpoints, cluster: name.to_owned(), credentials: Credentials::default() }
     }
 
+    /// For a node, and for a store that is thrown away afterwards.
+    pub fn confirming_nothing(mut self) -> Self {
+        if let Self::Etcd { credentials, .. } = &mut self {
+            credentials.confirms_nothing = true;
+        }
+        self
+    }
+
     /// Opens the store, making its folder if need be. etcd is not contacted until the first call.
     pub fn open(&self) -> Result<Arc<dyn Store>> {
         Ok(match self {
@@ -68,17 +76,13 @@ impl Address {
         })
     }
 
-    /// Like [`Address::open`], but a mistyped folder is an error instead of an empty fleet.
+    /// Like [`Address::open`], but it makes nothing, and a mistyped folder is an error instead of
+    /// an empty fleet.
     pub fn open_existing(&self) -> Result<Arc<dyn Store>> {
-        if let Self::Folder(dir) = self {
-            ensure!(
-                Folder::exists(dir),
-                "there is no fleet in `{}`\n\
-                 hint: pass the `--store` that the nodes use; after `tailcut up` it is `store` in fleet.json",
-                dir.display()
-            );
+        match self {
+            Self::Folder(dir) => Ok(Arc::new(Folder::open_existing(dir)?)),
+            Self::Etcd { .. } => self.open(),
         }
-        self.open()
     }
 }
 

@@ -13,6 +13,13 @@ pub struct Credentials {
     #[arg(long, env = "TAILCUT_ADMIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
     #[arg(requires = "cluster_tls")]
     pub admin_token: Option<String>,
+    /// Use this release of etcd, such as 3.5.1, though it is known to lose writes or to let roles
+    /// be bypassed
+    #[arg(long, env = "TAILCUT_ALLOW_ETCD", value_name = "RELEASE", value_delimiter = ',')]
+    pub allow_etcd: Vec<String>,
+    /// Nothing that is written is confirmed to a user, so etcd may lose it.
+    #[arg(skip)]
+    pub confirms_nothing: bool,
 }
 
 impl fmt::Debug for Credentials {

@@ -12,18 +12,24 @@ use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions,
     Identity, KeyValue, PutOptions, TlsOptions, Txn, TxnOp, WatchOptions,
 };
+use futures::future::join_all;
 use tailcut_secure::{Pems, Reloading};
-use tokio::sync::{Mutex, watch};
-use tokio::time::{sleep, timeout};
+use tailcut_wire::vital;
+use tokio::sync::{Mutex, OnceCell, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Code;
 
+use super::etcd_release::{self, Needs};
 use super::{Credentials, Entries, Entry, Lease, Section, Store, View};
-use crate::backoff::Backoff;
+use crate::backoff::{Backoff, jittered};
 
 /// The etcd user whose password is the admin token. Without the token, the user is the common name
 /// of the certificate.
 const ADMIN_USER: &str = "tailcut-admin";
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A member whose disk hangs answers pings and renews leases, and its watches say nothing. Only a
+/// read shows that, since no member serves one before it has caught up.
+const PROVE_EVERY: Duration = Duration::from_secs(5);
 /// A section of ten thousand nodes is over gRPC's default of 4 MB.
 const LARGEST_REPLY: usize = 64 << 20;
 
@@ -35,7 +41,9 @@ struct Shared {
     cluster: String,
     /// A bad file is an error at the start. Later, the last good ones stay in use.
     pems: Option<Reloading<Pems>>,
-    admin_token: Option<String>,
+    credentials: Credentials,
+    /// Set once no member in reach has been found to lose writes.
+    keeps_writes: OnceCell<()>,
     /// Counts moves from member to member. Watches follow it, which is how they leave a member
     /// that went silent without closing the connection.
     turn: watch::Sender<usize>,
@@ -48,7 +56,8 @@ impl Etcd {
             endpoints: endpoints.to_vec(),
             cluster: cluster.to_owned(),
             pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
-            admin_token: credentials.admin_token.clone(),
+            credentials: credentials.clone(),
+            keeps_writes: OnceCell::new(),
             turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
             client: Mutex::default(),
         })))
@@ -58,11 +67,24 @@ impl Etcd {
         format!("/{}/{}/", self.0.cluster, section.name())
     }
 
-    async fn client(&self, turn: usize) -> Result<Client, Error> {
+    /// The outer error is etcd's. The inner one is our refusal to use it.
+    async fn client(&self, turn: usize) -> Result<Result<Client>, Error> {
         let mut cached = self.0.client.lock().await;
         if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
-            return Ok(client.clone());
+            return Ok(Ok(client.clone()));
         }
+        let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
+        let client = self.connect(endpoint).await?;
+        if self.0.pems.is_some() {
+            let release = self.release_of(endpoint, client.clone()).await?;
+            if let Err(refusal) = self.check(endpoint, &release, false) {
+                return Ok(Err(refusal));
+            }
+        }
+        Ok(Ok(cached.insert((turn, client)).1.clone()))
+    }
+
+    async fn connect(&self, endpoint: &str) -> Result<Client, Error> {
         let mut options = ConnectOptions::new()
             .with_connect_timeout(CALL_TIMEOUT)
             .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT)
@@ -73,12 +95,49 @@ impl Etcd {
             options =
                 options.with_tls(tls.identity(Identity::from_pem(&pems.certificate, &pems.key)));
         }
-        if let Some(token) = &self.0.admin_token {
+        if let Some(token) = &self.0.credentials.admin_token {
             options = options.with_user(ADMIN_USER, token).with_auto_token_refresh(true);
         }
-        let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
-        let client = Client::connect([endpoint], Some(options)).await?;
-        Ok(cached.insert((turn, client)).1.clone())
+        Client::connect([endpoint], Some(options)).await
+    }
+
+    async fn release_of(&self, endpoint: &str, mut client: Client) -> Result<String, Error> {
+        if let Some(pems) = self.0.pems.as_ref().map(Reloading::get)
+            && let Ok(release) = etcd_release::ask(endpoint, &pems).await
+        {
+            return Ok(release);
+        }
+        match client.status().await {
+            Err(Error::GRpcStatus(status)) if is_forbidden(&status) => {
+                Ok(etcd_release::UNKNOWN.to_owned())
+            }
+            status => Ok(status?.version().to_owned()),
+        }
+    }
+
+    fn check(&self, endpoint: &str, release: &str, lasting_writes: bool) -> Result<()> {
+        let needs = Needs { lasting_writes, roles: self.0.pems.is_some() };
+        etcd_release::check(endpoint, release, needs, &self.0.credentials.allow_etcd)
+    }
+
+    /// Asks every member, since nodes follow them all. One that is down is passed over.
+    async fn check_that_writes_last(&self) -> Result<()> {
+        let ask = async |endpoint: &String| {
+            let release = async { self.release_of(endpoint, self.connect(endpoint).await?).await };
+            let release = timeout(CALL_TIMEOUT, release).await.ok()?.ok()?;
+            Some(self.check(endpoint, &release, true))
+        };
+        let verdicts = join_all(self.0.endpoints.iter().map(ask)).await;
+        if verdicts.iter().all(Option::is_none) {
+            // The usual way says best what is wrong.
+            let ask = |client| self.release_of(self.endpoint_in_use(), client);
+            return self.check(self.endpoint_in_use(), &self.call(ask).await?, true);
+        }
+        verdicts.into_iter().flatten().collect()
+    }
+
+    fn endpoint_in_use(&self) -> &str {
+        &self.0.endpoints[*self.0.turn.borrow() % self.0.endpoints.len()]
     }
 
     /// Moves on to the next member, unless another failed call already has.
@@ -95,13 +154,20 @@ impl Etcd {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let mut problem = String::new();
+        let (mut problem, mut refusal) = (String::new(), None);
         for _ in &self.0.endpoints {
             let turn = *self.0.turn.borrow();
             // Connecting is a call too, when it logs in.
-            let attempt = async { request(self.client(turn).await?).await };
+            let attempt = async {
+                match self.client(turn).await? {
+                    Ok(client) => request(client).await.map(Ok),
+                    Err(refusal) => Ok(Err(refusal)),
+                }
+            };
             problem = match timeout(CALL_TIMEOUT, attempt).await {
-                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Ok(Ok(reply))) => return Ok(reply),
+                // While etcd is being upgraded, another member may do.
+                Ok(Ok(Err(error))) => refusal.insert(error).to_string(),
                 // Every member would say the same.
                 Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => bail!(
                     "etcd refused: {}\n\
@@ -115,6 +181,7 @@ impl Etcd {
             };
             self.give_up_on(turn);
         }
+        refusal.map_or(Ok(()), Err)?;
         Err(anyhow!(
             "cannot use etcd at {}: {problem}\n\
              hint: check `--store` and `--cluster-tls`, and that most of etcd's members are up",
@@ -141,7 +208,8 @@ impl Etcd {
     ///
     /// A watch is never resumed from its last revision. After a wipe or a restore etcd gives the
     /// same revisions to another history, and nothing in its replies says so.
-    async fn follow(&self, prefix: &str, view: &watch::Sender<View>) -> Result<()> {
+    async fn follow(&self, section: Section, view: &watch::Sender<View>) -> Result<()> {
+        let prefix = &*self.prefix(section);
         let mut turns = self.0.turn.subscribe();
         // The watch comes first: if the snapshot is then of another etcd, the watch has broken.
         let mut stream = self
@@ -158,12 +226,22 @@ impl Etcd {
             .await?
             .context("etcd refused the watch")?;
         turns.mark_unchanged();
-        let (entries, revision) = self.read(prefix, "", usize::MAX).await?;
+        let (entries, mut revision) = self.read(prefix, "", usize::MAX).await?;
         view.send(View::read(entries))?;
+        let mut prove_at = Instant::now() + jittered(PROVE_EVERY);
         loop {
             let reply = tokio::select! {
                 reply = stream.message() => reply?.filter(|reply| !reply.canceled()),
                 _ = turns.changed() => return Ok(()),
+                // The leased sections are large, and their watches move with the others.
+                () = sleep_until(prove_at), if !section.is_leased() => {
+                    let (entries, read_at) = self.read(prefix, "", usize::MAX).await?;
+                    if view.borrow().entries != entries {
+                        view.send(View::read(entries))?;
+                    }
+                    (revision, prove_at) = (read_at, Instant::now() + jittered(PROVE_EVERY));
+                    continue;
+                }
             };
             for event in reply.context("etcd ended the watch")?.events() {
                 let pair = event.kv().context("an event without a key")?;
@@ -195,6 +273,9 @@ impl Store for Etcd {
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        if !self.0.credentials.confirms_nothing {
+            self.0.keeps_writes.get_or_try_init(|| self.check_that_writes_last()).await?;
+        }
         let unchanged = read.iter().map(|&(section, key, old)| match old {
             Some(old) => Compare::value(self.prefix(section) + key, CompareOp::Equal, old),
             None => Compare::version(self.prefix(section) + key, CompareOp::Equal, 0),
@@ -237,11 +318,11 @@ impl Store for Etcd {
     fn watch(&self, section: Section) -> watch::Receiver<View> {
         let (view, receiver) = watch::channel(View::default());
         let (etcd, prefix) = (self.clone(), self.prefix(section));
-        tokio::spawn(async move {
+        tokio::spawn(vital(async move {
             let mut backoff = Backoff::default();
             loop {
                 let ended = tokio::select! {
-                    ended = etcd.follow(&prefix, &view) => ended,
+                    ended = etcd.follow(section, &view) => ended,
                     () = view.closed() => return,
                 };
                 if let Err(error) = ended {
@@ -249,7 +330,7 @@ impl Store for Etcd {
                 }
                 sleep(backoff.next()).await;
             }
-        });
+        }));
         receiver
     }
 }

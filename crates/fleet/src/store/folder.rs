@@ -3,6 +3,8 @@
 //! Files are only ever replaced whole, by renaming. A file's first line is its lease and that
 //! lease's length, or empty; renewing sets the file's modification time. So nodes take no lock to
 //! register or to read, and a frozen one holds nobody up.
+//!
+//! Reading changes nothing. What the dead leave behind is swept by nodes, as they register.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
@@ -11,8 +13,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
+use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -28,6 +31,10 @@ const RESCAN: Duration = Duration::from_secs(2);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const SWEEP_AFTER: Duration = Duration::from_secs(600);
 
+const LOCK_FILE: &str = "lock";
+/// Every release has made all of these.
+const FIRST_SECTIONS: [&str; 5] = ["models", "settings", "members", "reports", "suspects"];
+
 #[derive(Clone)]
 pub struct Folder {
     dir: PathBuf,
@@ -41,9 +48,24 @@ struct Held {
 
 /// One key's file.
 struct Record {
-    file: File,
     value: String,
-    lease: Option<(Lease, SystemTime)>,
+    term: Option<Term>,
+}
+
+/// How long a leased key lasts.
+#[derive(Clone, Copy)]
+struct Term {
+    lease: Lease,
+    ttl: Duration,
+    /// How far its renewal is from now, either way. One that is far ahead was made before the
+    /// clock was set back, and a holder that lives soon makes another.
+    age: Duration,
+}
+
+impl Term {
+    fn left(self) -> Option<Duration> {
+        self.ttl.checked_sub(self.age)
+    }
 }
 
 impl Record {
@@ -57,27 +79,71 @@ impl Record {
         // One rotten file must not make the whole section unreadable.
         let text = String::from_utf8_lossy(&bytes);
         let renewed = file.metadata()?.modified()?;
+        let age = renewed.elapsed().unwrap_or_else(|ahead| ahead.duration());
         let (header, value) = text.split_once('\n').unwrap_or_default();
-        let lease = header.split_once(' ').and_then(|(id, ttl_ms)| {
+        let term = header.split_once(' ').and_then(|(id, ttl_ms)| {
             let ttl = Duration::from_millis(ttl_ms.parse().ok()?);
-            Some((Lease(id.parse().ok()?), renewed + ttl))
+            Some(Term { lease: Lease(id.parse().ok()?), ttl, age })
         });
         let value = value.to_owned();
-        Ok(Some(Self { file, value, lease }))
+        Ok(Some(Self { value, term }))
+    }
+
+    /// Whether it holds what tailcut stores: a JSON object or list, after the first line.
+    fn is_ours(&self) -> bool {
+        let json = serde_json::from_str::<serde_json::Value>(&self.value);
+        json.is_ok_and(|json| json.is_object() || json.is_array())
     }
 }
 
+/// The names in a folder, but for hidden ones.
+fn names_in(dir: &Path) -> io::Result<Vec<String>> {
+    let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+    let mut names = names.collect::<io::Result<Vec<String>>>()?;
+    names.retain(|name| !name.starts_with('.'));
+    Ok(names)
+}
+
+/// Something in `dir` which shows that it is not a store, nor what is left of one.
+fn foreign_file(dir: &Path) -> Option<PathBuf> {
+    if FIRST_SECTIONS.iter().all(|section| dir.join(section).is_dir()) {
+        return None;
+    }
+    names_in(dir).ok()?.into_iter().find_map(|name| {
+        let path = dir.join(&name);
+        if !Section::ALL.iter().any(|section| section.name() == name) {
+            return (![LOCK_FILE, "bundles", "lost+found"].contains(&&*name)).then_some(path);
+        }
+        let mut files = names_in(&path).ok()?.into_iter().map(|key| path.join(key));
+        files.find(|file| !Record::read(file).is_ok_and(|it| it.is_none_or(|it| it.is_ours())))
+    })
+}
+
 impl Folder {
-    pub fn exists(dir: &Path) -> bool {
-        dir.join(Section::Models.name()).is_dir()
+    pub fn open_existing(dir: &Path) -> Result<Self> {
+        ensure!(
+            dir.join(Section::Models.name()).is_dir() && foreign_file(dir).is_none(),
+            "there is no fleet in `{}`\n\
+             hint: pass the `--store` that the nodes use; after `tailcut up` it is `store` in fleet.json",
+            dir.display()
+        );
+        Ok(Self { dir: dir.to_owned(), leases: Arc::default() })
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
+        if let Some(file) = foreign_file(dir) {
+            bail!(
+                "`{}` is not a store, and holds other things, such as `{}`\n\
+                 hint: pass the `--store` that the nodes use, or a new folder to start a fleet",
+                dir.display(),
+                file.display()
+            );
+        }
         for section in Section::ALL {
             create_dir_durably(&dir.join(section.name()))
                 .with_context(|| format!("cannot keep the fleet's state in `{}`", dir.display()))?;
         }
-        Ok(Self { dir: dir.to_owned(), leases: Arc::default() })
+        Self::open_existing(dir)
     }
 
     fn path(&self, section: Section, key: &str) -> Result<PathBuf> {
@@ -85,38 +151,45 @@ impl Folder {
         Ok(self.dir.join(section.name()).join(key))
     }
 
-    /// The section's live keys, and the earliest time at which one of them can expire.
-    fn scan(&self, section: Section) -> Result<(Entries, Option<SystemTime>)> {
+    /// The records whose keys begin with `start`.
+    fn records(&self, section: Section, start: &str) -> Result<Vec<(String, Record)>> {
         let dir = self.dir.join(section.name());
-        let now = SystemTime::now();
-        let (mut entries, mut expiries) = (Entries::new(), Vec::new());
-        if section == Section::Lasting && !dir.try_exists()? && Self::exists(&self.dir) {
-            return Ok((entries, None));
+        let keys = match names_in(&dir) {
+            // A backup may leave out empty folders, and an older release knows fewer sections.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.dir.is_dir() => vec![],
+            keys => keys.with_context(|| format!("reading `{}`", dir.display()))?,
+        };
+        let mut records = Vec::new();
+        for key in keys.into_iter().filter(|key| key.starts_with(start) && !dir.join(key).is_dir())
+        {
+            records.extend(Record::read(&dir.join(&key))?.map(|record| (key, record)));
         }
-        for file in fs::read_dir(&dir).with_context(|| format!("reading `{}`", dir.display()))? {
-            let key = file?.file_name().to_string_lossy().into_owned();
-            let path = dir.join(&key);
-            if key.starts_with('.') || path.is_dir() {
-                continue;
-            }
-            let Some(record) = Record::read(&path)? else {
-                continue;
-            };
-            match record.lease {
-                Some((_, expiry)) if expiry + SWEEP_AFTER <= now => drop(fs::remove_file(path)),
-                Some((_, expiry)) if expiry <= now => {}
-                lease => {
-                    expiries.extend(lease.map(|(_, expiry)| expiry));
-                    entries.insert(key, record.value);
+        Ok(records)
+    }
+
+    /// The live keys that begin with `start`, and how soon one of them can expire.
+    fn scan(&self, section: Section, start: &str) -> Result<(Entries, Option<Duration>)> {
+        let mut live = self.records(section, start)?;
+        live.retain(|(_, record)| record.term.is_none_or(|term| term.left().is_some()));
+        let soonest = live.iter().filter_map(|(_, record)| record.term?.left()).min();
+        Ok((live.into_iter().map(|(key, record)| (key, record.value)).collect(), soonest))
+    }
+
+    /// Removes the keys of nodes that are long dead.
+    fn sweep(&self) {
+        for section in Section::ALL.into_iter().filter(|section| section.is_leased()) {
+            for (key, record) in self.records(section, "").unwrap_or_default() {
+                if record.term.is_some_and(|it| it.age > it.ttl + SWEEP_AFTER) && record.is_ours() {
+                    let _ = fs::remove_file(self.dir.join(section.name()).join(key));
                 }
             }
         }
-        Ok((entries, expiries.into_iter().min()))
     }
 
     async fn lock(&self) -> Result<File> {
-        let path = self.dir.join("lock");
-        let file = File::create(&path).with_context(|| format!("writing `{}`", path.display()))?;
+        let path = self.dir.join(LOCK_FILE);
+        let file = File::options().append(true).create(true).open(&path);
+        let file = file.with_context(|| format!("writing `{}`", path.display()))?;
         let began = Instant::now();
         loop {
             match file.try_lock() {
@@ -133,21 +206,21 @@ impl Folder {
 
     async fn follow(self, section: Section, view: watch::Sender<View>) {
         let dir = self.dir.join(section.name());
-        let (mut scanned, mut due) = (None, SystemTime::now());
+        let (mut scanned, mut due) = (None, Instant::now());
         while !view.is_closed() {
-            let now = SystemTime::now();
+            let now = Instant::now();
             let modified = fs::metadata(&dir).and_then(|dir| dir.modified()).ok();
-            let stale = modified != scanned || due <= now;
-            if stale && let Ok((entries, next_expiry)) = self.scan(section) {
-                scanned = modified.filter(|&modified| modified + CLOCK_GRAIN < now);
-                due = next_expiry.unwrap_or(now + RESCAN);
+            let is_settled = |time: &SystemTime| time.elapsed().is_ok_and(|age| age > CLOCK_GRAIN);
+            let settled = modified.filter(is_settled);
+            let stale = settled.is_none() || settled != scanned || due <= now;
+            if stale && let Ok((entries, soonest_expiry)) = self.scan(section, "") {
+                (scanned, due) = (settled, now + soonest_expiry.unwrap_or(RESCAN));
                 if view.borrow().read_at.is_none() || view.borrow().entries != entries {
                     view.send_replace(View::read(entries));
                 }
             }
             // Scanning a large fleet that keeps changing takes a twentieth of a core at most.
-            let cost = now.elapsed().unwrap_or_default();
-            sleep((20 * cost).clamp(POLL, 10 * POLL)).await;
+            sleep((20 * now.elapsed()).clamp(POLL, 10 * POLL)).await;
         }
     }
 }
@@ -155,8 +228,7 @@ impl Folder {
 #[async_trait]
 impl Store for Folder {
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
-        let all = self.scan(section)?.0.into_iter();
-        Ok(all.filter(|(key, _)| key.starts_with(start)).take(most).collect())
+        Ok(self.scan(section, start)?.0.into_iter().take(most).collect())
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
@@ -168,7 +240,7 @@ impl Store for Folder {
         }
         for &(section, key, new) in writes {
             let (dir, path) = (self.dir.join(section.name()), self.path(section, key)?);
-            if section == Section::Lasting {
+            if !dir.is_dir() {
                 create_dir_durably(&dir)?;
             }
             match new {
@@ -183,6 +255,7 @@ impl Store for Folder {
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {
+        self.sweep();
         let (lease, files) = (Lease(rand::random()), BTreeSet::new());
         self.leases.lock().unwrap().insert(lease, Held { ttl, files });
         Ok(lease)
@@ -203,12 +276,11 @@ impl Store for Folder {
         let Some(held) = leases.get(&lease) else {
             return Ok(false);
         };
-        let now = SystemTime::now();
         for path in &held.files {
-            match Record::read(path)?.map(|record| (record.lease, record.file)) {
+            match Record::read(path)?.and_then(|it| it.term).filter(|it| it.left().is_some()) {
                 // As in etcd, a key that another lease has written since is no longer ours.
-                Some((Some((holder, expiry)), _)) if holder != lease && expiry > now => {}
-                Some((Some((_, expiry)), file)) if expiry > now => file.set_modified(now)?,
+                Some(term) if term.lease != lease => {}
+                Some(_) => File::open(path)?.set_modified(SystemTime::now())?,
                 _ => {
                     leases.remove(&lease);
                     return Ok(false);
@@ -220,7 +292,7 @@ impl Store for Folder {
 
     fn watch(&self, section: Section) -> watch::Receiver<View> {
         let (view, receiver) = watch::channel(View::default());
-        tokio::spawn(self.clone().follow(section, view));
+        tokio::spawn(vital(self.clone().follow(section, view)));
         receiver
     }
 }

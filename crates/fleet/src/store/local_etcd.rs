@@ -38,7 +38,8 @@ impl LocalEtcd {
     }
 
     pub fn address(&self) -> Address {
-        Address::etcd((0..Self::MEMBERS).map(|member| self.endpoint(member)).collect())
+        let endpoints = (0..Self::MEMBERS).map(|member| self.endpoint(member));
+        Address::etcd(endpoints.collect()).confirming_nothing()
     }
 
     pub fn data_dir(&self, member: usize) -> PathBuf {

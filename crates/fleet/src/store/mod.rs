@@ -3,6 +3,7 @@
 mod address;
 mod credentials;
 mod etcd;
+mod etcd_release;
 mod folder;
 mod local_etcd;
 
@@ -39,6 +40,10 @@ pub enum Section {
 impl Section {
     const ALL: [Self; 6] =
         [Self::Models, Self::Settings, Self::Lasting, Self::Members, Self::Reports, Self::Suspects];
+
+    fn is_leased(self) -> bool {
+        matches!(self, Self::Members | Self::Reports | Self::Suspects)
+    }
 
     fn name(self) -> &'static str {
         match self {

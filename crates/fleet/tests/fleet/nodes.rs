@@ -10,6 +10,7 @@ use crate::harness::{Harness, demo, until};
 on_both_stores!(
     frontends_see_servers_join_and_leave,
     a_late_goodbye_does_not_remove_the_successor,
+    a_node_outlasts_a_namesake_that_stops_much_later,
     a_version_name_is_never_reused,
     a_rollout_moves_every_node_and_can_be_undone,
     a_rollout_survives_its_drivers,
@@ -35,6 +36,25 @@ async fn a_late_goodbye_does_not_remove_the_successor(fleet: &Harness) {
     old.node.leave().await;
     let frontend = fleet.frontend("f").await;
     until("the successor is routed to", async || frontend.routes_to("s")).await;
+}
+
+async fn a_node_outlasts_a_namesake_that_stops_much_later(fleet: &Harness) {
+    let (old, _new) = (fleet.server("s").await, fleet.server("s").await);
+    // Until the new one has renewed its lease.
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    old.node.leave().await;
+    let frontend = fleet.frontend("f").await;
+    until("the successor is routed to", async || frontend.routes_to("s")).await;
+    until("it is listed", async || Status::read(&*fleet.store).await.unwrap().servers == 1).await;
+}
+
+#[tokio::test]
+async fn a_goodbye_leaves_a_successor_at_another_address_alone() {
+    let fleet = Harness::folder();
+    let old = fleet.server("s").await;
+    let _new = fleet.launch(Member::server("s", "elsewhere:1", "s")).joined().await;
+    old.node.leave().await;
+    assert_eq!(Status::read(&*fleet.store).await.unwrap().servers, 1);
 }
 
 async fn a_version_name_is_never_reused(fleet: &Harness) {

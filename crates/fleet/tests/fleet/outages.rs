@@ -1,11 +1,16 @@
 //! etcd losing members, history and data.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use tailcut_fleet::Status;
 use tailcut_fleet::store::Section::Models;
 use tailcut_fleet::store::{Address, Entries, LocalEtcd};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 
 use crate::harness::{Harness, demo, until};
@@ -118,4 +123,58 @@ async fn nodes_serve_on_and_register_again_when_etcd_loses_everything() {
     .await;
     let _newcomer = fleet.server("newcomer").await;
     until("the watch works again", async || frontend.routes_to("newcomer")).await;
+}
+
+#[tokio::test]
+async fn nodes_write_their_keys_again_when_those_are_deleted_under_their_leases() {
+    let fleet = Harness::etcd().await;
+    let _server = fleet.server("s").await;
+    // Until it has renewed its lease.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    let member = fleet.etcd.as_ref().unwrap().local.endpoint(0);
+    let mut client = etcd_client::Client::connect([member], None).await.unwrap();
+    let everything = etcd_client::DeleteOptions::new().with_prefix();
+    client.delete("/tailcut/", Some(everything)).await.unwrap();
+    let frontend = fleet.frontend("f").await;
+    until("the server is back", async || frontend.routes_to("s")).await;
+}
+
+/// Stands before a member. Once it `hangs`, only HTTP/2's own frames come back, such as pings.
+async fn relay(listener: TcpListener, member: String, hangs: Arc<AtomicBool>) {
+    while let Ok((near, _)) = listener.accept().await {
+        let (mut requests, mut to_node) = near.into_split();
+        let (mut replies, mut to_member) = TcpStream::connect(&member).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_member).await });
+        let hangs = hangs.clone();
+        tokio::spawn(async move {
+            let mut head = [0; 9];
+            while replies.read_exact(&mut head).await.is_ok() {
+                let mut body = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+                replies.read_exact(&mut body).await?;
+                if head[5..] == [0; 4] || !hangs.load(SeqCst) {
+                    to_node.write_all(&[&head[..], &body].concat()).await?;
+                }
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_watch_leaves_a_member_that_answers_pings_and_has_no_news() {
+    let fleet = Harness::etcd().await;
+    let local = &fleet.etcd.as_ref().unwrap().local;
+    let (listener, hangs) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
+    let address =
+        Address::etcd(vec![listener.local_addr().unwrap().to_string(), local.endpoint(1)]);
+    tokio::spawn(relay(listener, local.endpoint(0), Arc::clone(&hangs)));
+    // Each begins at either member.
+    let mut mirrors = [(); 12].map(|()| Mirror(address.open().unwrap().watch(Models), [].into()));
+    for key in ["before", "after"] {
+        write(&fleet, key).await;
+        for mirror in &mut mirrors {
+            mirror.shows(key, Some("yes")).await;
+        }
+        hangs.store(true, SeqCst);
+    }
 }

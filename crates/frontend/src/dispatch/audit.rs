@@ -2,9 +2,9 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::Write;
-use std::os::unix::fs::FileTypeExt;
-use std::path::Path;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
@@ -15,6 +15,7 @@ use arc_swap::ArcSwapOption;
 use serde_json::json;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::Reconstruction;
+use tailcut_wire::Vital;
 use tokio::sync::oneshot;
 
 const MOST_UNWRITTEN_LINES: usize = 4096;
@@ -50,8 +51,9 @@ impl Audit {
             let (log, lines) = mpsc::sync_channel(MOST_UNWRITTEN_LINES);
             let since = writing_since.clone();
             thread::Builder::new().name("audit".into()).spawn(move || {
+                let _vital = Vital::default();
                 match file.map_or_else(|| open(&path), Ok) {
-                    Ok(file) => write_lines(file, lines, &since),
+                    Ok(file) => write_lines(Log { path, file, is_torn: false }, lines, &since),
                     Err(error) => tracing::error!("{error:#}"),
                 }
             })?;
@@ -93,17 +95,55 @@ fn open(path: &Path) -> anyhow::Result<File> {
     })
 }
 
-fn write_lines(mut file: File, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
-    // Whether the log may end in part of a line, which the next line must not be glued to.
-    let mut torn = false;
+fn write_lines(mut log: Log, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
     for Line { text, written } in lines.into_iter().filter(|line| !line.written.is_closed()) {
         writing_since.store(Some(Instant::now().into()));
-        let result = file.write_all(if torn { format!("\n{text}") } else { text }.as_bytes());
+        let result = log.append(&text);
         writing_since.store(None);
-        torn = result.is_err();
         match result {
             Ok(()) => _ = written.send(()),
-            Err(error) => tracing::error!("cannot write the audit log: {error}"),
+            Err(error) => tracing::error!("cannot write the audit log: {error:#}"),
         }
+    }
+}
+
+/// Whichever file is at `path`, however often it is rotated.
+struct Log {
+    path: PathBuf,
+    file: File,
+    /// Our last write failed, and may have left part of a line.
+    is_torn: bool,
+}
+
+impl Log {
+    fn append(&mut self, line: &str) -> anyhow::Result<()> {
+        loop {
+            if self.was_rotated()? {
+                (self.file, self.is_torn) = (open(&self.path)?, false);
+            }
+            let start = if self.ends_mid_line().unwrap_or(self.is_torn) { "\n" } else { "" };
+            let result = self.file.write_all([start, line].concat().as_bytes());
+            self.is_torn = result.is_err();
+            result?;
+            // A file that has just been moved may be packed and deleted without this line.
+            if !self.was_rotated()? {
+                return Ok(());
+            }
+        }
+    }
+
+    fn was_rotated(&self) -> io::Result<bool> {
+        let ours = self.file.metadata()?;
+        let is_ours =
+            |named: std::fs::Metadata| (named.dev(), named.ino()) == (ours.dev(), ours.ino());
+        Ok(ours.is_file() && !self.path.metadata().is_ok_and(is_ours))
+    }
+
+    /// Another process may have left it so. `None` for a pipe, or a file that we may not read.
+    fn ends_mid_line(&self) -> Option<bool> {
+        let length = self.file.metadata().ok().filter(|it| it.is_file())?.len();
+        let mut last = [b'\n'];
+        File::open(&self.path).ok()?.read_at(&mut last, length.saturating_sub(1)).ok()?;
+        Some(last != [b'\n'])
     }
 }

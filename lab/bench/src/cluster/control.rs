@@ -51,7 +51,9 @@ impl ControlPlane {
         let own_etcd = setup.split.is_none() && faults.iter().any(needs_etcd);
         let etcd = own_etcd.then(|| LocalEtcd::new(&dir)).transpose()?;
         let (address, bundle_store) = match (setup.split, &etcd) {
-            (Some(split), _) => (split.store.clone(), Some(split.bundle_store.clone())),
+            (Some(split), _) => {
+                (split.store.clone().confirming_nothing(), Some(split.bundle_store.clone()))
+            }
             (None, Some(etcd)) => (etcd.address(), Some(dir.join("bundles"))),
             (None, None) => (Address::Folder(dir.join("store")), None),
         };

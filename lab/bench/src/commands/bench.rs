@@ -8,6 +8,7 @@ use tailcut_workload::{Client, WorkloadArgs, share};
 
 use crate::assets::{BundleArgs, Images};
 use crate::cluster::Setup;
+use crate::record::Record;
 use crate::report::Report;
 use crate::{interrupt, split};
 
@@ -69,6 +70,9 @@ pub fn run(args: Args) -> Result<()> {
 
     let scratch = tempfile::tempdir()?;
     let dir = args.out.as_deref().unwrap_or(scratch.path());
+    if !dir.join(".fleet").is_dir() && !Record::is_at(&dir.join("record.bin")) {
+        super::check_unused(dir, &["logs", "record.bin"], "--out")?;
+    }
     let setup = Setup {
         workload: &workload,
         policy: args.policy,

@@ -10,6 +10,7 @@ use tailcut_fleet::Model;
 use tailcut_fleet::store::Address;
 use tailcut_workload::Workload;
 
+use super::check_unused;
 use crate::assets::BundleArgs;
 use crate::cluster::{Cluster, Setup};
 use crate::interrupt;
@@ -57,12 +58,24 @@ pub fn run(args: Args) -> Result<()> {
     let dirs = args.models.iter().map(open).collect::<Result<_>>()?;
     let mut bundles = BundleArgs { dirs }.open(&workload)?;
     let _lock = lock(&args.state)?;
+    if !args.state.join("store").is_dir() {
+        check_unused(&args.state, &["fleet.json", "fleet.json.new", "logs"], "--state")?;
+    }
     let mut model = bundles[0].manifest().model.clone();
-    let stored = stored_models(&args.state)?;
-    // Once deployed beside a user's own model, the demo's would stay for good.
-    if args.models.is_empty() && !stored.is_empty() && stored.iter().all(|it| it.name != model) {
-        bundles.clear();
-        model.clone_from(&stored[0].name);
+    let (stored, was_used) = stored_models(&args.state)?;
+    // The demo's bundle is for a new fleet. Later it would take the name of a user's own version,
+    // or bring back one that was undeployed.
+    if args.models.is_empty() && was_used {
+        let versions = || stored.iter().flat_map(|model| model.versions.values());
+        bundles.retain(|demo| versions().any(|version| version.digest == demo.digest_hex()));
+        ensure!(
+            !stored.is_empty(),
+            "every model in `{}` has been undeployed\nhint: pass a `--bundle`, or a new `--state`",
+            args.state.display()
+        );
+        if stored.iter().all(|it| it.name != model) {
+            model.clone_from(&stored[0].name);
+        }
     }
     // `/classify` stays with the model that came first, which may be the demo's.
     let is_first = stored.first().is_none_or(|first| first.name == model);
@@ -126,13 +139,14 @@ fn photo_to_try() -> PathBuf {
     photo.strip_prefix(here).unwrap_or(&photo).to_owned()
 }
 
-/// The models that were deployed to an earlier fleet in `dir`, oldest first.
-fn stored_models(dir: &Path) -> Result<Vec<Model>> {
+/// The models of an earlier fleet in `dir`, oldest first, and whether it ever had one.
+fn stored_models(dir: &Path) -> Result<(Vec<Model>, bool)> {
     let store = Address::Folder(dir.join("store")).open()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut models = runtime.block_on(Model::list(&*store))?;
     models.sort_by_key(|model| model.rank);
-    Ok(models)
+    let was_used = !models.is_empty() || dir.join("store/bundles").is_dir();
+    Ok((models, was_used))
 }
 
 /// Keeps a second fleet out of the folder for as long as the result lives.

@@ -128,6 +128,10 @@ impl Record {
         write().with_context(|| format!("cannot write `{}`", path.display()))
     }
 
+    pub fn is_at(path: &Path) -> bool {
+        fs::read(path).is_ok_and(|file| file.starts_with(b"tailcut record "))
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
             let file = fs::read(path)?;

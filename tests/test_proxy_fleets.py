@@ -1,0 +1,65 @@
+"""A proxy before frontends that disagree with each other, or that ask for no token."""
+
+import json
+import subprocess
+from contextlib import ExitStack
+from urllib.error import HTTPError
+from urllib.request import urlopen
+
+import pytest
+from tritonclient.utils import InferenceServerException
+
+from clients import TRANSPORTS, Triton
+from fleets import DEMO_BUNDLE, TAILCUT, copy_of, wait_until
+from proxies import counter, running_proxy
+from secured import Secured
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_one_frontend_that_has_not_heard_of_a_model_is_not_believed(
+    fleet, start_fleet, tmp_path, transport, images, oracle
+):
+    behind = start_fleet(bundle=copy_of(DEMO_BUNDLE, tmp_path / "old", model="old"))
+    with running_proxy([fleet.http, behind.http]) as proxy, Triton(proxy, transport) as client:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        for image in images[:30, None]:
+            oracle.check_exact(image, client.infer(image).as_numpy("scores"))
+        with pytest.raises(HTTPError) as raised:
+            urlopen(f"http://{proxy.http}/v2/models/absent")
+        assert json.load(raised.value)["reason"] == "unknown_model"
+
+
+def test_a_frontend_that_is_behind_does_not_set_a_models_deadline(start_fleet, images):
+    current, behind = (start_fleet(policy="plain", median_ms=300) for _ in range(2))
+    with running_proxy([current.http, behind.http]) as proxy, Triton(proxy, "http") as client:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        store = behind.description["store"]
+        configure = [TAILCUT, "configure", "fashion", "--default-deadline-ms=20", "--store", store]
+        subprocess.run(configure, check=True)
+
+        def is_answered():
+            try:
+                return client.infer(images[:1])
+            except InferenceServerException:
+                return None
+
+        # Otherwise the proxy gives up after 20 ms, even on the frontend that allows more.
+        assert sum(bool(is_answered()) for _ in range(10)) > 0
+
+
+@pytest.mark.parametrize("has_tokens", [False, True])
+def test_a_proxy_beyond_loopback_serves_only_frontends_with_tokens(fleet, tmp_path, has_tokens):
+    with ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        frontends = [f"https://{secured.frontend['http']}", "--frontends-ca=ca.crt"]
+        flags = ["--http=0.0.0.0:0", "--tls=edge", "--frontends"]
+        proxy = secured.start_node("proxy", *flags, *(frontends if has_tokens else [fleet.http]))
+        url = f"https://127.0.0.1:{proxy['http'].split(':')[1]}/v2/health/ready"
+
+        def readiness():
+            try:
+                return urlopen(url, context=secured.trust()).status
+            except HTTPError as error:
+                return "asks for no token" in error.read().decode() and error.status
+
+        assert wait_until(readiness, "the proxy to connect") == (200 if has_tokens else 503)
