@@ -23,7 +23,7 @@ def test_one_frontend_that_has_not_heard_of_a_model_is_not_believed(
     with running_proxy([fleet.http, behind.http]) as proxy, Triton(proxy, transport) as client:
         wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
         for image in images[:30, None]:
-            oracle.check_exact(image, client.infer(image).as_numpy("scores"))
+            oracle.check_exact(image, client.infer(image).scores)
         with pytest.raises(HTTPError) as raised:
             urlopen(f"http://{proxy.http}/v2/models/absent")
         assert json.load(raised.value)["reason"] == "unknown_model"
