@@ -12,7 +12,7 @@ import pytest
 import yaml
 
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, ROOT, Fleet
+from fleets import DEMO_BUNDLE, ROOT, Fleet, copy_of
 from monitoring import get
 
 CHART = ROOT / "deploy/helm/tailcut"
@@ -167,22 +167,31 @@ def test_frontends_scale_on_their_own_demand():
     assert [r["metadata"]["name"] for r in unset] == [scaler["scaleTargetRef"]["name"]]
 
 
-def test_the_job_deploys_a_first_version_and_then_rolls_out_another(nodes, tmp_path):
+def run_job(nodes, version: int) -> str:
     """Plays the kubelet, with folders for volumes."""
+    bundle = BUNDLE | {"path": str(version), "version": version, "store": f"{nodes.folder}/s3"}
+    job = only(INSECURE | {"bundle": bundle | {"rolloutFlags": {"hold-s": 0}}}, "Job")
+    spec = job["spec"]["template"]["spec"]
+    for container in spec["initContainers"] + spec["containers"]:
+        nodes.run(*[it.replace("/source", str(DEMO_BUNDLE.parent)) for it in container["args"]])
+    [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
+    assert (model["current"], model["rollout"]) == (str(version), None)
+    return job["metadata"]["name"]
 
-    def run_job(version: int) -> str:
-        bundle = BUNDLE | {"path": str(version), "version": version, "store": f"{tmp_path}/s3"}
-        job = only(INSECURE | {"bundle": bundle | {"rolloutFlags": {"hold-s": 0}}}, "Job")
-        spec = job["spec"]["template"]["spec"]
-        for container in spec["initContainers"] + spec["containers"]:
-            nodes.run(*[it.replace("/source", str(DEMO_BUNDLE.parent)) for it in container["args"]])
-        [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
-        assert model["current"] == str(version)
-        return job["metadata"]["name"]
 
-    first = run_job(1)
+def test_the_job_deploys_a_first_version_and_then_rolls_out_another(nodes):
+    first = run_job(nodes, 1)
     nodes.server().ready()
-    assert run_job(2) != first == run_job(1)
+    assert run_job(nodes, 2) != first == run_job(nodes, 1)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_the_job_has_the_last_word_over_a_canary(nodes, tmp_path, version):
+    run_job(nodes, 1)
+    nodes.server().ready()
+    nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "third", version="3"))
+    nodes.run("rollout", "start", "3", "--manual")
+    run_job(nodes, version)
 
 
 def test_a_frontend_has_time_to_drain():

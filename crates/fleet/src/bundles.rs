@@ -105,6 +105,13 @@ impl BundleStore {
         self.fetch(&digest, tempfile::tempdir()?.path()).await.map(drop)
     }
 
+    /// A stored bundle's manifest, without its other files.
+    pub async fn manifest(&self, digest: &str) -> Result<Manifest> {
+        let dir = tempfile::tempdir()?;
+        self.copy(digest, MANIFEST_FILE, digest, dir.path()).await?;
+        Ok(serde_json::from_slice(&fs::read(dir.path().join(MANIFEST_FILE))?)?)
+    }
+
     /// Copies a bundle into `dir`, over whatever is there, and verifies it.
     pub async fn fetch(&self, digest: &str, dir: &Path) -> Result<Bundle> {
         fs::create_dir_all(dir).with_context(|| format!("cannot make `{}`", dir.display()))?;

@@ -9,9 +9,12 @@ mod backoff;
 mod bundles;
 pub mod commands;
 mod files;
+mod interface;
+mod lasting;
 mod member;
 mod model;
 mod node;
+mod reading;
 pub mod rollout;
 mod settings;
 mod status;
@@ -34,4 +37,9 @@ fn check_name(name: &str) -> anyhow::Result<()> {
          hint: use up to 200 letters, digits, `.`, `_` and `-`, not starting with `.`"
     );
     Ok(())
+}
+
+/// The nearest share to a number from the store. Minus zero is none: dividing by it changes a sign.
+fn as_share(number: f64) -> f64 {
+    if number > 0.0 { number.min(1.0) } else { 0.0 }
 }

@@ -69,6 +69,9 @@ impl Member {
 pub struct Report {
     #[serde(flatten)]
     pub member: Member,
+    /// A random number that tells this process from others of its name. Older releases have none.
+    #[serde(default)]
+    pub life: Option<u32>,
     /// For each model, the [`Model::epoch`](crate::Model::epoch) that this node is acting on.
     pub epochs: BTreeMap<String, u64>,
     /// Likewise for each [`Settings::epoch`](crate::Settings::epoch).
@@ -99,7 +102,8 @@ pub struct Findings {
     pub withdrawn: Withdrawn,
     /// How a model last went wrong, if one has since the server started.
     pub was_wrong: Option<String>,
-    /// The digests that a server still gets jobs for, though the store has long ceased to want them.
+    /// The digests that a server of an older release still gets jobs for, though the store has long
+    /// ceased to want them.
     pub strays: BTreeSet<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
     pub withheld: BTreeSet<String>,
@@ -140,6 +144,7 @@ impl Report {
         let (epochs, settings, elsewhere, loaded, problems, findings, trials) = Default::default();
         Self {
             member,
+            life: None,
             epochs,
             settings,
             elsewhere,
@@ -168,9 +173,9 @@ impl Report {
         self.is_server() && !self.elsewhere.contains(model)
     }
 
-    /// Whether it acts on this epoch of the settings.
-    pub(crate) fn follows(&self, model: &str, epoch: u64) -> bool {
-        self.settings.get(model).copied().unwrap_or(0) == epoch
+    /// The epoch of the model's settings that it acts on.
+    pub(crate) fn settings_epoch(&self, model: &str) -> u64 {
+        self.settings.get(model).copied().unwrap_or(0)
     }
 
     pub(crate) fn has_seen(&self, model: &str, epoch: u64) -> bool {

@@ -1,10 +1,11 @@
 //! A model's record in the store: its versions, and which of them serve.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
+use crate::reading::Reading;
 use crate::store::{Section, Store};
 
 /// One key holds all of it, so every change is a single compare-and-swap.
@@ -13,7 +14,8 @@ pub struct Model {
     pub name: String,
     /// Grows with every change, so that nodes can say how far they have followed.
     pub epoch: u64,
-    /// Above that of every model that was there when this one came.
+    /// Above that of every model that was there when this one came. Release 0.2 drops it, so the
+    /// copy that counts is in [`Lasting`](crate::lasting::Lasting).
     #[serde(default)]
     pub rank: u64,
     /// Those that were undeployed move to [`Settings::retired`](crate::Settings::retired).
@@ -34,6 +36,9 @@ pub struct Version {
     pub group_size: usize,
     /// What clients send and get, in words, such as `image UINT8 [1, 28, 28] -> scores [10]`.
     pub tensors: String,
+    /// The rest that clients may rely on, in words. An older release leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offers: Option<BTreeSet<String>>,
     /// Why its bundle is good for exact answers only, at the default agreement floor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exact_only: Option<String>,
@@ -58,6 +63,10 @@ pub struct Rollout {
     pub servers: usize,
     /// This undoes the rollout before it.
     pub reverts: bool,
+    /// The [`Report::life`](crate::Report::life) of each frontend that was there when the canary or
+    /// the mirror began. One that has gone since took its counts with it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub witnesses: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,13 +172,18 @@ impl Model {
                 && has(&model.current)
                 && model.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
         };
-        serde_json::from_str(json).ok().filter(whole).with_context(|| {
+        let mut model = serde_json::from_str(json).ok().filter(whole).with_context(|| {
             format!(
                 "the store's record of model `{key}` is not one that this tailcut can read\n\
                  hint: use the same release as the rest of the fleet, or restore the store; if it \
                  is a stray copy, remove it"
             )
-        })
+        })?;
+        if let Some(Rollout { plan, .. }) = &mut model.rollout {
+            plan.canary_share = crate::as_share(plan.canary_share);
+            plan.mirror_share = crate::as_share(plan.mirror_share);
+        }
+        Ok(model)
     }
 
     /// Leaves out a record that cannot be read, so that it costs only its own model.
@@ -206,14 +220,10 @@ impl Model {
         change: impl Fn(Option<Self>) -> Result<Self>,
     ) -> Result<Self> {
         loop {
-            let stored = store.list(Section::Models).await?.remove(name);
-            let old = stored.as_deref().map(|json| Self::parse(name, json)).transpose()?;
-            let mut new = change(old.clone())?;
-            // Even an unchanged record is written: whoever wrote it may have died before syncing.
-            new.epoch += u64::from(old.as_ref() != Some(&new));
-            let json = serde_json::to_string(&new)?;
-            if store.swap(Section::Models, name, stored.as_deref(), &json).await? {
-                return Ok(new);
+            let reading = Reading::of(store, name).await?;
+            let changed = change(reading.model()?)?;
+            if let Some(stored) = reading.write_model(changed).await? {
+                return Ok(stored);
             }
         }
     }

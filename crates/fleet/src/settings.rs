@@ -2,6 +2,7 @@
 //!
 //! It has a key of its own, beside the [`Model`](crate::Model)'s. Frontends write a model's
 //! record back as they advance a rollout, and an older one would drop whatever it did not know.
+//! So would an older command here: a new field needs a copy in [`Lasting`](crate::lasting::Lasting).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -12,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use tailcut_core::frontend::Config;
 
 use crate::Member;
-use crate::store::{Section, Store};
+use crate::reading::Reading;
+use crate::store::Store;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -46,6 +48,18 @@ pub struct Defaults {
 pub struct Placement(pub BTreeSet<String>);
 
 impl Defaults {
+    /// As for a request's own `timeout`.
+    pub(crate) const LONGEST_DEADLINE_US: u64 = 60_000_000;
+
+    /// Brings each value into its range, whoever wrote it to the store.
+    pub(crate) fn tame(&mut self) {
+        let as_share = |number: f32| crate::as_share(number.into()) as f32;
+        let deadline_us = self.deadline_us.filter(|micros| *micros > 0);
+        self.deadline_us = deadline_us.map(|micros| micros.min(Self::LONGEST_DEADLINE_US));
+        self.min_confidence = as_share(self.min_confidence);
+        self.most_rebuilt = self.most_rebuilt.map(as_share);
+    }
+
     pub fn most_rebuilt(&self) -> f32 {
         self.most_rebuilt.unwrap_or(Config::DEFAULT_MOST_REBUILT)
     }
@@ -81,8 +95,7 @@ impl Settings {
     }
 
     pub async fn of(store: &dyn Store, model: &str) -> Result<Self> {
-        let stored = store.list(Section::Settings).await?.remove(model);
-        stored.map_or(Ok(Self::default()), |json| Self::parse(model, &json))
+        Reading::of(store, model).await?.settings()
     }
 
     /// Stores what `change` makes of them, as [`Model::update`](crate::Model::update) does.
@@ -91,16 +104,25 @@ impl Settings {
         model: &str,
         change: impl Fn(&mut Self),
     ) -> Result<Self> {
+        Self::update_if(store, model, |_, settings| {
+            change(settings);
+            Ok(())
+        })
+        .await
+    }
+
+    /// The same, for a change that depends on the model's record too, and may be refused.
+    pub(crate) async fn update_if(
+        store: &dyn Store,
+        model: &str,
+        change: impl Fn(&Reading, &mut Self) -> Result<()>,
+    ) -> Result<Self> {
         loop {
-            let stored = store.list(Section::Settings).await?.remove(model);
-            let old =
-                stored.as_ref().map_or(Ok(Self::default()), |json| Self::parse(model, json))?;
-            let mut new = old.clone();
-            change(&mut new);
-            new.epoch += u64::from(new != old);
-            let json = serde_json::to_string(&new)?;
-            if store.swap(Section::Settings, model, stored.as_deref(), &json).await? {
-                return Ok(new);
+            let reading = Reading::of(store, model).await?;
+            let mut settings = reading.settings()?;
+            change(&reading, &mut settings)?;
+            if let Some(stored) = reading.write_settings(settings).await? {
+                return Ok(stored);
             }
         }
     }

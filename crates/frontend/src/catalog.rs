@@ -148,10 +148,11 @@ impl Catalog {
         self.contents.load().models.get(model).map(|it| it.served.defaults).unwrap_or_default()
     }
 
-    /// The model's versions, if a canary or a mirror is comparing them.
+    /// The model's versions, if a canary or a mirror is comparing them, and the choice is ours.
     pub fn on_trial(&self, model: &str) -> Option<Served> {
         let contents = self.contents.load();
-        Some(&contents.models.get(model)?.served).filter(|served| served.trial.is_some()).cloned()
+        let served = &contents.models.get(model)?.served;
+        (served.trial.is_some() && self.preferred.is_none()).then(|| served.clone())
     }
 
     /// The default version of every model.

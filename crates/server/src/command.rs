@@ -90,7 +90,7 @@ async fn serve<Stopped: Future<Output = anyhow::Result<()>>>(
             node.joined().await;
             tailcut_observe::log::announce(ready);
         };
-        tokio::join!(server.accept(listener, acceptor), manager.unload_unused(), announce)
+        tokio::join!(server.accept(listener, acceptor), manager.unload_unwanted(), announce)
     };
     let snapshot =
         async || Some(ServerSnapshot { joined: node.is_ready(), ..server.snapshot().await? });

@@ -1,30 +1,29 @@
-//! Which bundles a server holds: those that the fleet wants, and any that still get jobs.
+//! Which bundles a server holds: those that the fleet wants, and no others.
 //!
-//! A frontend that is cut off from the store never hears that a rollout has ended. Keeping its
-//! version for as long as it asks for it turns that from an outage into a late switch.
+//! A frontend that is cut off from the store never hears that a version has been withdrawn. Its
+//! servers do, and stop offering that version, so it refuses the queries and a proxy moves on.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
 use tailcut_fleet::{Findings, Host};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout_at;
 
 use crate::model::Model;
 use crate::{Handle, Priority};
 
-const ROUND: Duration = Duration::from_secs(5);
-/// An unwanted bundle goes once it has had no job for this many rounds.
-const LINGER: u32 = 9;
-/// Frontends that hear from the store stop asking for it in far fewer rounds than this.
-const STRAY_AFTER: u32 = 2;
+/// Time for the queries that were given a version just before its end to reach their servers. Jobs
+/// that are here by then keep their model for as long as they need it.
+const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct ModelManager {
     server: Handle,
     held: Arc<Mutex<Held>>,
+    changed: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -33,52 +32,41 @@ struct Held {
     wanted: BTreeSet<String>,
     /// Placed on other servers, and so never offered here.
     elsewhere: BTreeSet<String>,
-    /// Those that are held and not wanted.
-    lingering: BTreeMap<String, Lingering>,
-}
-
-/// In rounds: since the bundle was last wanted, and since its last job.
-#[derive(Default)]
-struct Lingering {
-    rounds: u32,
-    idle: u32,
+    /// When each of those goes that are held and not wanted.
+    leaving: BTreeMap<String, Instant>,
 }
 
 impl ModelManager {
     pub fn new(server: Handle) -> Self {
-        Self { server, held: Arc::default() }
+        Self { server, held: Arc::default(), changed: Arc::default() }
     }
 
     /// Runs until it is dropped.
-    pub async fn unload_unused(&self) {
+    pub async fn unload_unwanted(&self) {
         loop {
-            tokio::time::sleep(ROUND).await;
-            self.remove_unused();
+            match self.remove_unwanted(Instant::now()) {
+                Some(next) => _ = timeout_at(next.into(), self.changed.notified()).await,
+                None => self.changed.notified().await,
+            }
         }
     }
 
-    /// Ends a round, and stops serving the unwanted bundles that have been idle for long enough.
-    fn remove_unused(&self) -> Vec<Arc<Model>> {
-        let Held { models, wanted, lingering, .. } = &mut *self.held.lock().unwrap();
-        let mut before = std::mem::take(lingering);
-        let unused = |model: &mut Arc<Model>| {
-            let (digest, used) =
-                (model.bundle.digest().to_string(), model.used.swap(false, Relaxed));
-            let Lingering { rounds, idle } = before.remove(&digest).unwrap_or_default();
-            let idle = if used { 0 } else { idle + 1 };
-            if !wanted.contains(&digest) && idle < LINGER {
-                lingering.insert(digest.clone(), Lingering { rounds: rounds + 1, idle });
+    /// Stops serving the bundles whose grace is over, and says when the next one's will be.
+    fn remove_unwanted(&self, now: Instant) -> Option<Instant> {
+        let Held { models, wanted, leaving, .. } = &mut *self.held.lock().unwrap();
+        let (before, count) = (std::mem::take(leaving), models.len());
+        models.retain(|model| {
+            let digest = model.bundle.digest_hex();
+            let goes = before.get(digest).copied().unwrap_or(now + GRACE);
+            if !wanted.contains(digest) && now < goes {
+                leaving.insert(digest.to_owned(), goes);
             }
-            !wanted.contains(&digest) && idle >= LINGER
-        };
-        let removed = Vec::from_iter(models.extract_if(.., unused));
-        if !removed.is_empty() {
+            wanted.contains(digest) || now < goes
+        });
+        if models.len() < count {
             self.server.offer(models.clone());
         }
-        let is_stray = |it: &Lingering| it.rounds - it.idle > STRAY_AFTER && it.idle < STRAY_AFTER;
-        let strays = lingering.iter().filter(|(_, it)| is_stray(it)).map(|(it, _)| it.clone());
-        self.server.findings.send_modify(|findings| findings.strays = strays.collect());
-        removed
+        leaving.values().min().copied()
     }
 }
 
@@ -94,6 +82,7 @@ impl Host for ModelManager {
             self.server.offer(held.models.clone());
         }
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
+        self.changed.notify_one();
     }
 
     fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
@@ -107,6 +96,8 @@ impl Host for ModelManager {
             if lacks(&held) && !held.elsewhere.contains(bundle.digest_hex()) {
                 held.models.push(model);
                 self.server.offer(held.models.clone());
+                // It may have been withdrawn while it loaded.
+                self.changed.notify_one();
             }
         }
         Ok(())
@@ -115,14 +106,11 @@ impl Host for ModelManager {
 
 #[cfg(test)]
 mod tests {
-    use tailcut_core::Role;
-
     use super::*;
-    use crate::model::Inference;
     use crate::{Open, Settings};
 
     #[test]
-    fn an_old_version_stays_for_as_long_as_it_gets_jobs() {
+    fn a_version_that_is_no_longer_wanted_goes_after_a_short_grace() {
         let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
         let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
         let manager =
@@ -133,25 +121,16 @@ mod tests {
         manager.load(&new).unwrap();
         manager.keep([new.digest().to_string()].into(), [].into());
 
-        let model = manager.held.lock().unwrap().models[0].clone();
-        for round in 1..2 * LINGER {
-            let (model, input) = (model.clone(), vec![0; old.input_bytes(Role::Model)].into());
-            Inference { lane: 0, model, role: Role::Model, input }.run(0);
-            assert!(manager.remove_unused().is_empty());
-            assert_eq!(
-                manager.findings().borrow().strays.contains(old.digest_hex()),
-                round > STRAY_AFTER
-            );
+        let held = || {
+            let models = &manager.held.lock().unwrap().models;
+            Vec::from_iter(models.iter().map(|model| model.bundle.digest()))
+        };
+        let now = Instant::now();
+        for moment in [now, now + GRACE / 2] {
+            assert_eq!(manager.remove_unwanted(moment), Some(now + GRACE));
+            assert_eq!(held(), [old.digest(), new.digest()]);
         }
-        assert!(
-            (1..LINGER).all(|_| manager.remove_unused().is_empty())
-                && manager.findings().borrow().strays.is_empty()
-        );
-        let removed = manager.remove_unused();
-        assert_eq!(
-            Vec::from_iter(removed.iter().map(|model| model.bundle.digest())),
-            [old.digest()]
-        );
-        assert!(manager.remove_unused().is_empty());
+        assert_eq!(manager.remove_unwanted(now + GRACE), None);
+        assert_eq!(held(), [new.digest()]);
     }
 }

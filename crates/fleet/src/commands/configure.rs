@@ -1,16 +1,16 @@
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::wait_for_nodes;
+use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::{Store, StoreArgs};
-use crate::{Kind, Model, Placement, Report, Settings};
+use crate::{Defaults, Kind, Model, Placement, Report, Settings};
 
 /// What `--place-on` takes for no placement at all.
 const EVERYWHERE: &str = "all";
-/// As for a request's own `timeout`.
-const LONGEST_DEADLINE_MS: f64 = 60_000.0;
+const LONGEST_DEADLINE_MS: f64 = Defaults::LONGEST_DEADLINE_US as f64 / 1e3;
 /// Frontends report a new placement as they begin to connect to its servers. A server that has
 /// only just started takes this long to say that none has.
 const CONNECTING: Duration = Duration::from_secs(6);
@@ -59,7 +59,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    async fn apply(&self, store: &dyn Store) -> Result<Settings> {
+    /// Does the command's work on a store that is open.
+    pub async fn apply(&self, store: &dyn Store) -> Result<Settings> {
         let name = &self.model;
         crate::check_name(name)?;
         let model = match Model::find(store, Some(name)).await {
@@ -67,19 +68,22 @@ impl Args {
             Err(_) if self.before_deploy && !Model::exists(store, name).await? => None,
             Err(error) => bail!("{error:#}\nhint: for a model to come, pass `--before-deploy`"),
         };
-        if let Some(placement) = self.placement() {
-            match &model {
-                Some(model) => self.relocate(store, model, placement).await?,
-                None => drop(
-                    Settings::update(store, name, |it| it.placement = placement.clone()).await?,
-                ),
-            }
-        } else if self.default_deadline_ms.is_none()
-            && self.default_min_confidence.or(self.most_rebuilt).is_none()
-        {
-            return Settings::of(store, name).await;
+        let placement = self.placement();
+        let has_defaults = self.default_deadline_ms.is_some()
+            || self.default_min_confidence.or(self.most_rebuilt).is_some();
+        match (&placement, &model) {
+            (Some(placement), Some(_)) => self.relocate(store, placement).await?,
+            (None, _) if !has_defaults => return Settings::of(store, name).await,
+            _ => {}
         }
-        let settings = Settings::update(store, name, |Settings { defaults, .. }| {
+        let settings = Settings::update_if(store, name, |reading, settings| {
+            ensure!(reading.exists() || self.before_deploy, "`{name}` was undeployed meanwhile");
+            if let Some(placement) = placement.as_ref().filter(|it| **it != settings.placement) {
+                // A model that is there may only be moved, or its queries would be refused.
+                ensure!(!reading.exists(), self.overtaken());
+                (settings.placement, settings.moving_from) = (placement.clone(), None);
+            }
+            let defaults = &mut settings.defaults;
             if let Some(micros) = self.default_deadline_ms {
                 defaults.deadline_us = (micros > 0).then_some(micros);
             }
@@ -89,9 +93,10 @@ impl Args {
             if let Some(share) = self.most_rebuilt {
                 defaults.most_rebuilt = Some(share as f32);
             }
+            Ok(())
         })
         .await?;
-        let follows = |node: &Report| node.follows(name, settings.epoch);
+        let follows = |node: &Report| node.settings_epoch(name) >= settings.epoch;
         let nodes = wait_for_nodes(store, super::PATIENCE, follows).await?;
         if let Some(names) = warnings::names(nodes.iter().filter(|node| !follows(node))) {
             eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
@@ -107,34 +112,49 @@ impl Args {
 
     /// The old servers let go only once the new ones have loaded it. If this is killed between
     /// the two steps, both hold the model until it is run again.
-    async fn relocate(&self, store: &dyn Store, model: &Model, to: Placement) -> Result<()> {
-        let name = &model.name;
-        ensure!(
-            model.rollout.is_none(),
-            "`{name}` cannot move during a rollout\n\
-             hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`"
-        );
-        check_places(&to, &Report::list(store).await?)?;
-        let moving = Settings::update(store, name, |settings| {
+    async fn relocate(&self, store: &dyn Store, to: &Placement) -> Result<()> {
+        let name = &self.model;
+        let deployed = |reading: &Reading| {
+            reading.model()?.with_context(|| format!("`{name}` was undeployed meanwhile"))
+        };
+        let nodes = Report::list(store).await?;
+        let moving = Settings::update_if(store, name, |reading, settings| {
+            ensure!(
+                deployed(reading)?.rollout.is_none(),
+                "`{name}` cannot move during a rollout\n\
+                 hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`"
+            );
+            check_places(to, &nodes)?;
             let from = std::mem::replace(&mut settings.placement, to.clone());
-            settings.moving_from =
-                settings.moving_from.take().or(Some(from)).filter(|it| *it != to);
+            settings.moving_from = settings.moving_from.take().or(Some(from)).filter(|it| it != to);
+            Ok(())
         })
         .await?;
         let Some(from) = &moving.moving_from else { return Ok(()) };
 
         eprintln!("{name}: moving from {from} to {to}");
-        let arrived = self.wait_for_arrival(store, model, &moving).await?;
-        let settled = Settings::update(store, name, |settings| {
-            if settings.placement == to
+        let model = deployed(&Reading::of(store, name).await?)?;
+        let arrived = self.wait_for_arrival(store, &model, &moving).await?;
+        let settled = Settings::update_if(store, name, |reading, settings| {
+            deployed(reading)?;
+            if settings.placement == *to
                 && let Some(from) = settings.moving_from.take()
                 && arrived.is_err()
             {
                 settings.placement = from;
             }
+            Ok(())
         })
         .await?;
         arrived.or_else(|why| bail!("{why}\n`{name}` stays on {}", settled.placement))
+    }
+
+    fn overtaken(&self) -> String {
+        format!(
+            "another command has deployed or moved `{}` meanwhile\n\
+             hint: see `tailcut status`, and run this again",
+            self.model
+        )
     }
 
     /// The inner error says why the new servers cannot take the model over.
@@ -151,12 +171,12 @@ impl Args {
             |node: &Report| node.is_server() && moving.placement.includes(&node.member);
         let has_tried = |node: &Report| {
             let ended = has_loaded(node) || digests().any(|it| node.problems.contains_key(it));
-            node.follows(&model.name, moving.epoch) && (ended || !is_new_home(node))
+            node.settings_epoch(&model.name) >= moving.epoch && (ended || !is_new_home(node))
         };
         let patience = Duration::from_secs(self.load_timeout_s);
         let mut nodes = tokio::select! {
             nodes = wait_for_nodes(store, patience, has_tried) => nodes?,
-            () = undeployed(store, &model.name) => bail!("`{}` was undeployed meanwhile", model.name),
+            why = self.interruption(store, &moving.placement) => bail!(why),
         };
         nodes.retain(is_new_home);
         let loaded = nodes.iter().filter(|node| has_loaded(node)).count();
@@ -170,11 +190,20 @@ impl Args {
         let unreached = warnings::unreached(&nodes);
         Ok(unreached.map_or(Ok(()), |why| Err(format!("some of the new servers are {why}"))))
     }
-}
 
-async fn undeployed(store: &dyn Store, name: &str) {
-    while Model::exists(store, name).await.unwrap_or(true) {
-        tokio::time::sleep(super::LOOK_EVERY).await;
+    /// Ends, with the reason, once the model is no longer on its way to that placement.
+    async fn interruption(&self, store: &dyn Store, to: &Placement) -> String {
+        loop {
+            match Reading::of(store, &self.model).await {
+                Ok(now) if !now.exists() => {
+                    return format!("`{}` was undeployed meanwhile", self.model);
+                }
+                Ok(now) if now.settings().is_ok_and(|it| it.placement != *to) => {
+                    return self.overtaken();
+                }
+                _ => tokio::time::sleep(super::LOOK_EVERY).await,
+            }
+        }
     }
 }
 

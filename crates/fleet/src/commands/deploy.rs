@@ -7,9 +7,10 @@ use tailcut_core::frontend::Config;
 
 use crate::bundles::{self, BundleStore};
 use crate::files::create_dir_durably;
+use crate::reading::Reading;
 use crate::status::warnings;
-use crate::store::{Address, StoreArgs};
-use crate::{Model, Report, Settings, Version};
+use crate::store::{Address, Store, StoreArgs};
+use crate::{Model, Report, Version, interface};
 
 /// How long `deploy` waits for the nodes to load a version that serves at once.
 const FIRST_LOAD: Duration = Duration::from_secs(8);
@@ -80,18 +81,22 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
 
 /// Stores the bundle and then records it, so a version that has a name can always be fetched.
 pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>) -> Result<Model> {
-    let (address, store) = (store, store.open()?);
+    deploy_to(&*store.open()?, store, bundle, bundle_store).await
+}
+
+/// The same, on a store that is open.
+pub async fn deploy_to(
+    store: &dyn Store,
+    address: &Address,
+    bundle: &Bundle,
+    bundle_store: Option<&str>,
+) -> Result<Model> {
     let Manifest { model: name, version: version_name, code, input, .. } = bundle.manifest();
 
-    let models = Model::list(&*store).await?;
+    let models = Model::list(store).await?;
     let own = models.iter().find(|model| model.name == *name);
-    let retired = Settings::of(&*store, name).await?.retired.remove(version_name);
-    let check_unused = |model: Option<&Model>| {
-        let deployed = model.and_then(|model| model.versions.get(version_name));
-        let taken = deployed.map(|version| &version.digest).or(retired.as_ref());
-        taken.map_or(Ok(()), |taken| check_same(bundle, taken))
-    };
-    check_unused(own)?;
+    // Here to spare an upload, and again at the write, since an upload can take minutes.
+    check_unused(&Reading::of(store, name).await?, bundle)?;
     let stored_in = match bundle_store {
         Some(url) if url.contains("://") => Some(url.to_owned()),
         Some(dir) => Some(std::path::absolute(dir)?.display().to_string()),
@@ -100,6 +105,7 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
 
     let location = bundles::location(stored_in.as_deref(), address)?;
     if !location.contains("://") {
+        check_shared(&location, &models, bundle)?;
         create_dir_durably(Path::new(&location))
             .with_context(|| format!("cannot make the bundle store `{location}`"))?;
     }
@@ -111,20 +117,48 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
         format!("{} {} {:?} -> {} {row:?}", input.name, input.datatype, input.shape, output.name);
     let exact_only = bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR);
     let digest = bundle.digest_hex().into();
-    let version = Version { digest, stored_in, group_size: code.k, tensors, exact_only };
-    let rank = models.iter().map(|model| model.rank + 1).max().unwrap_or(0);
-    Model::update(&*store, name, |model| {
-        check_unused(model.as_ref())?;
-        let mut model = model
-            .unwrap_or_else(|| Model { rank, ..Model::new(name, version_name, version.clone()) });
-        model.versions.insert(version_name.clone(), version.clone());
-        Ok(model)
-    })
-    .await
+    let offers = Some(interface::offers(bundle.manifest()));
+    let version = Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only };
+    let as_read = own.and_then(|model| model.versions.get(version_name));
+    loop {
+        let reading = Reading::of(store, name).await?;
+        check_unused(&reading, bundle)?;
+        let first = || Model::new(name, version_name, version.clone());
+        let mut model = reading.model()?.unwrap_or_else(first);
+        let entry = model.versions.entry(version_name.clone()).or_insert_with(|| version.clone());
+        // A place that another `deploy` has named meanwhile beats one that we only remembered.
+        if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
+            *entry = version.clone();
+        }
+        if let Some(model) = reading.write_model(model).await? {
+            return Ok(model);
+        }
+    }
 }
 
-fn check_same(bundle: &Bundle, taken: &str) -> Result<()> {
+/// A folder that lacks every bundle which the store says is there only has the name of the one that
+/// the nodes see. Whoever restores one of those bundles shows that they mean it by making the folder.
+fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Result<()> {
+    let folder = Path::new(location);
+    let versions = models.iter().flat_map(|model| model.versions.values());
+    let is_there = |it: &&Version| it.stored_in.as_ref().is_some_and(|it| Path::new(it) == folder);
+    let digests = Vec::from_iter(versions.filter(is_there).map(|version| &*version.digest));
+    let restores = folder.is_dir() && digests.contains(&bundle.digest_hex());
+    ensure!(
+        digests.is_empty() || restores || digests.iter().any(|it| folder.join(it).is_dir()),
+        "`{location}` here holds none of the bundles that were deployed to it, so it is not the \
+         folder that the nodes see\n\
+         hint: mount that here, or pass another `--bundle-store`; if it was lost, make it again and \
+         first deploy a version that it held"
+    );
+    Ok(())
+}
+
+fn check_unused(reading: &Reading, bundle: &Bundle) -> Result<()> {
     let (Manifest { model, version, .. }, digest) = (bundle.manifest(), bundle.digest_hex());
+    let deployed = reading.model()?.and_then(|mut it| it.versions.remove(version));
+    let retired = reading.settings()?.retired.remove(version);
+    let Some(taken) = deployed.map(|it| it.digest).or(retired) else { return Ok(()) };
     ensure!(
         taken == digest,
         "version `{version}` of `{model}` is already another bundle ({taken:.12}, not {digest:.12}), \

@@ -34,7 +34,7 @@ async fn wait_for_nodes(
 
 fn share(text: &str) -> Result<f64, &'static str> {
     let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
-    share.ok_or("give a share from 0 to 1, such as 0.05 for 5%")
+    share.map(crate::as_share).ok_or("give a share from 0 to 1, such as 0.05 for 5%")
 }
 
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {

@@ -1,13 +1,17 @@
 use anyhow::{Context, Result, ensure};
 
 use super::share;
-use crate::rollout::{Counts, Driver, Plan};
+use crate::interface::Interfaces;
+use crate::rollout::{Counts, Driver, Plan, Rollout, lacks_counts};
 use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
 use crate::{Model, Report};
 
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
+const OTHER_TENSORS: &str =
+    "deploy it under another model name, or pass `--new-tensors` if no client minds";
+const GONE: &str = "the model has gone from the store";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -24,7 +28,7 @@ enum Order {
         /// From 0 to 1. At 0, only clients that pin the new version get it
         #[arg(value_parser = share)]
         share: f64,
-        /// Go ahead though the versions agree on less than 80% of the mirrored queries
+        /// Go ahead though a mirror has not shown that the versions agree on 80% of the queries
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -32,7 +36,8 @@ enum Order {
     },
     /// Give the new version all the traffic
     Promote {
-        /// Go ahead though the versions agree on less than 80% of the mirrored queries
+        /// Go ahead though a mirror has not shown that the versions agree on 80% of the queries, or
+        /// frontends have gone with their counts
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -65,9 +70,12 @@ struct Start {
     /// Roll back if the fleet has not loaded the version by then
     #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
     load_timeout_s: u64,
-    /// Go ahead though the version takes or gives other tensors, as when clients send photos
+    /// Go ahead though the version does not take or give all that the serving one does
     #[arg(long)]
     new_tensors: bool,
+    /// First abandon the rollout under way, if it is of another version
+    #[arg(long)]
+    replace: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -97,43 +105,93 @@ struct Target {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    super::block_on(give(args.order))
+    let store = args.order.target().store.address().open_existing()?;
+    super::block_on(args.apply(&*store))
 }
 
-async fn give(order: Order) -> Result<()> {
-    let (Order::Start(Start { target, .. })
-    | Order::Canary { target, .. }
-    | Order::Promote { target, .. }
-    | Order::Rollback(target)) = &order;
-    let store = &*target.store.address().open_existing()?;
-    let before = Model::find(store, target.model.as_deref()).await?;
-    let name = before.name.clone();
-    let fleet = Report::list(store).await?;
-    let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
-
-    let counts = Counts::of(&before, &fleet);
-    if let Order::Canary { force: false, .. } | Order::Promote { force: false, .. } = order {
-        check_agreement(counts)?;
+impl Order {
+    fn target(&self) -> &Target {
+        let (Self::Start(Start { target, .. })
+        | Self::Canary { target, .. }
+        | Self::Promote { target, .. }
+        | Self::Rollback(target)) = self;
+        target
     }
 
-    let model = Model::update(store, &name, |model| {
-        let model = model.context("the model has gone from the store")?;
-        match order {
-            Order::Start(ref start) => {
+    /// What it makes of the model. `judged` is when the mirror began that was found to agree.
+    fn carry_out(
+        &self,
+        model: Model,
+        servers: usize,
+        known: &Interfaces,
+        judged: Option<u64>,
+    ) -> Result<Model> {
+        if self.needs_agreement() {
+            ensure!(
+                mirror_of(&model).is_none_or(|began| Some(began) == judged),
+                "a mirror has begun meanwhile\nhint: see `tailcut status`, and run this again"
+            );
+        }
+        match *self {
+            Self::Start(ref start) => {
                 if !start.new_tensors {
-                    check_same_tensors(&model, &start.version)?;
+                    known.check(&model, &start.version, OTHER_TENSORS)?;
                 }
                 model.start(&start.version, start.plan(), servers)
             }
-            Order::Canary { share, .. } => model.canary(share),
-            Order::Promote { .. } => model.promote(),
-            Order::Rollback(_) => model.roll_back(servers),
+            Self::Canary { share, .. } => model.canary(share),
+            Self::Promote { force: true, .. } => model.forgo_lost_counts().promote(),
+            Self::Promote { .. } => model.promote(),
+            Self::Rollback(_) => model.roll_back(servers),
         }
-    })
-    .await?;
+    }
+
+    fn needs_agreement(&self) -> bool {
+        matches!(self, Self::Canary { force: false, .. } | Self::Promote { force: false, .. })
+    }
+}
+
+impl Args {
+    /// Does the command's work on a store that is open.
+    pub async fn apply(&self, store: &dyn Store) -> Result<()> {
+        give(&self.order, store).await
+    }
+}
+
+async fn give(order: &Order, store: &dyn Store) -> Result<()> {
+    let target = order.target();
+    let mut before = Model::find(store, target.model.as_deref()).await?;
+    let name = before.name.clone();
+    let mut fleet = Report::list(store).await?;
+    let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
+
+    let mut known = Interfaces::default();
+    if let Order::Start(Start { version, new_tensors, replace, .. }) = order {
+        if !new_tensors {
+            known = Interfaces::fetch(&target.store.address(), &before, version).await;
+        }
+        if *replace {
+            make_way(store, &name, version, &fleet).await?;
+        }
+    }
+    if order.needs_agreement() && mirror_of(&before).is_some() {
+        (before, fleet) = ask_for_counts(store, &name).await?;
+        check_agreement(&before, &fleet)?;
+    }
+    let (counts, judged) = (Counts::of(&before, &fleet), mirror_of(&before));
+
+    let change = |model: Option<_>| order.carry_out(model.context(GONE)?, servers, &known, judged);
+    let model = Model::update(store, &name, change).await?;
+    if matches!(order, Order::Rollback(_)) && model.rollout.is_none() {
+        eprintln!(
+            "note: that was rolled back already, and version {} goes on serving; `tailcut rollout \
+             start VERSION` moves to any other",
+            model.current
+        );
+    }
 
     let goal = match &model.rollout {
-        Some(rollout) if rollout.reverts || !matches!(order, Order::Rollback(_)) => &rollout.to,
+        Some(rollout) if !model.is_rolling_back() => &rollout.to,
         _ => &model.current,
     };
     // The order may end a mirror or a canary, and its counts go with it.
@@ -154,30 +212,65 @@ async fn give(order: Order) -> Result<()> {
     // A way back that stops leaves no outcome of its own, and the line tells of the rollout before.
     let is_going_back = model.rollout.as_ref().is_some_and(|rollout| rollout.reverts);
     let why = if is_going_back { "going back was stopped; it can be ordered again" } else { &line };
-    ensure!(rollout.is_some() || current == goal, "{why}\nversion {current} is still serving");
+    // Another command's rollout may be under way by now, which says nothing of ours.
+    let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
+    ensure!(is_under_way || current == goal, "{why}\nversion {current} is still serving");
     println!("{name}: {line}");
     Ok(())
 }
 
+/// Tells one rollout from the next.
+fn began(model: &Model) -> Option<u64> {
+    model.rollout.as_ref().map(|rollout| rollout.began)
+}
+
+/// When the mirror began, if there is one that no order has ended yet.
+fn mirror_of(model: &Model) -> Option<u64> {
+    let is_mirror = |it: &&Rollout| it.plan.mirror_share > 0.0 && it.plan.hold_s.is_none();
+    model.rollout.as_ref().filter(is_mirror).filter(|_| !model.is_rolling_back()).map(|it| it.began)
+}
+
+/// Ends whatever rollout would stand in the way of one to `version`.
+async fn make_way(store: &dyn Store, name: &str, version: &str, fleet: &[Report]) -> Result<()> {
+    let abandon = |model: Option<Model>| {
+        let model = model.context(GONE)?;
+        model.version(version)?;
+        let is_in_the_way = model.rollout.as_ref().is_some_and(|it| it.to != version);
+        Ok(if is_in_the_way { model.abandon() } else { model })
+    };
+    let model = Model::update(store, name, abandon).await?;
+    if model.is_rolling_back() {
+        follow(store, ModelStatus::new(model, fleet)).await?;
+    }
+    Ok(())
+}
+
+/// Frontends report their counts now and then, and at once when the model has a new epoch.
+async fn ask_for_counts(store: &dyn Store, name: &str) -> Result<(Model, Vec<Report>)> {
+    let touch = |model: Option<Model>| {
+        model.map(|model| Model { epoch: model.epoch + 1, ..model }).context(GONE)
+    };
+    let model = Model::update(store, name, touch).await?;
+    let has_told = |node: &Report| node.is_server() || node.has_seen(name, model.epoch);
+    let fleet = super::wait_for_nodes(store, super::PATIENCE, has_told).await?;
+    Ok((model, fleet))
+}
+
 /// A canary cannot see wrong answers, so once the mirror has ended nothing else would stop them.
-fn check_agreement(Counts { mirrored, agreed, .. }: Counts) -> Result<()> {
+fn check_agreement(model: &Model, fleet: &[Report]) -> Result<()> {
+    let Counts { mirrored, agreed, .. } = Counts::of(model, fleet);
     ensure!(
         agreed as f64 >= LEAST_AGREEMENT * mirrored.all as f64,
         "the new version gave the old one's answer to only {agreed} of {} mirrored queries\n\
          hint: run `tailcut rollout rollback`, or pass `--force` if it is meant to answer otherwise",
         mirrored.all
     );
-    Ok(())
-}
-
-/// Clients that name no version cannot tell which one they will get, so both must fit them.
-fn check_same_tensors(model: &Model, version: &str) -> Result<()> {
-    let old = &model.versions[&model.current].tensors;
-    let new = model.versions.get(version).map_or(old, |version| &version.tensors);
     ensure!(
-        new == old,
-        "version `{version}` has the tensors `{new}`, and clients now use `{old}`\n\
-         hint: deploy it under another model name, or pass `--new-tensors` if no client minds"
+        mirrored.all > 0 && !lacks_counts(model, fleet),
+        "the frontends know of only {} mirrored queries, too few to tell whether the versions agree; \
+         one that restarts or is cut off takes its counts with it\n\
+         hint: let the mirror have more traffic, or pass `--force`",
+        mirrored.all
     );
     Ok(())
 }
@@ -186,8 +279,9 @@ fn check_same_tensors(model: &Model, version: &str) -> Result<()> {
 /// finish in a fleet that has no frontend yet.
 pub(super) async fn follow(store: &dyn Store, mut status: ModelStatus) -> Result<ModelStatus> {
     let (mut driver, mut shown) = (Driver::default(), String::new());
+    let ours = began(&status.model);
     while let Some((rollout, progress)) = status.model.rollout.as_ref().zip(status.progress) {
-        if rollout.is_held() && progress.frontends.all() {
+        if Some(rollout.began) != ours || rollout.is_held() && progress.frontends.all() {
             break;
         }
         let mut line = status.rollout_line().unwrap_or_default();

@@ -1,8 +1,14 @@
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::interface::Interfaces;
+use crate::reading::Reading;
 use crate::status::{ModelStatus, warnings};
-use crate::store::{Section, Store, StoreArgs};
+use crate::store::{Store, StoreArgs};
 use crate::{Model, Report, Settings};
+
+const GONE: &str = "the model has gone from the store";
+const OTHER_TENSORS: &str = "first move its traffic with `tailcut rollout start VERSION`, which \
+                             takes `--new-tensors` if no client minds";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -18,52 +24,144 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let store = args.store.address().open_existing()?;
-    let undeploy = async {
-        match args.target.split_once('/') {
-            Some((name, version)) => remove_version(&*store, name, version, args.force).await,
-            None => remove_model(&*store, &args.target, args.force).await,
-        }
-    };
-    super::block_on(undeploy)?;
+    super::block_on(args.apply(&*store))?;
     println!("undeployed {}", args.target);
     Ok(())
 }
 
-async fn remove_version(store: &dyn Store, name: &str, version: &str, force: bool) -> Result<()> {
-    let model = Model::find(store, Some(name)).await;
-    let is_deployed = model.as_ref().is_ok_and(|model| model.versions.contains_key(version));
-    if !is_deployed && Settings::of(store, name).await?.retired.contains_key(version) {
-        // Unless the store failed us just now, an earlier run did this.
-        ensure!(model.is_ok() || !Model::exists(store, name).await?, model.unwrap_err());
-        return Ok(());
+impl Args {
+    /// Does the command's work on a store that is open.
+    pub async fn apply(&self, store: &dyn Store) -> Result<()> {
+        match self.target.split_once('/') {
+            Some((name, version)) => self.remove_version(store, name, version).await,
+            None => self.remove_model(store, &self.target).await,
+        }
     }
-    let model = model?;
-    let digest = &model.version(version)?.digest;
-    if model.is_live(version) {
-        let Some(successor) = model.successor(version) else {
-            return remove_model(store, name, force).await;
-        };
+
+    /// Each turn takes the next step that the store's state calls for.
+    async fn remove_version(&self, store: &dyn Store, name: &str, version: &str) -> Result<()> {
+        loop {
+            let reading = Reading::of(store, name).await?;
+            let (model, mut settings) = (reading.model()?, reading.settings()?);
+            let is_deployed = model.as_ref().is_some_and(|it| it.versions.contains_key(version));
+            if !is_deployed && settings.retired.contains_key(version) {
+                return Ok(());
+            }
+            let Some(model) = model else { bail!(no_such_model(store, name).await) };
+            let digest = model.version(version)?.digest.clone();
+            match model.successor(version) {
+                None => {
+                    self.check_forced(name)?;
+                    if step_to_removal(reading).await? {
+                        return wait_until_let_go(store, name).await;
+                    }
+                }
+                Some(successor) if model.is_live(version) => {
+                    ensure!(
+                        self.force,
+                        "version `{version}` of `{name}` is serving\n\
+                         hint: end or start a `tailcut rollout` first, or pass `--force` to give \
+                         its traffic to version `{successor}`"
+                    );
+                    let known = Interfaces::fetch(&self.store.address(), &model, successor).await;
+                    vacate(store, name, version, &known).await?;
+                }
+                // The name is set aside first, so that it cannot be reused if this is killed.
+                Some(_) if settings.retired.get(version) != Some(&digest) => {
+                    settings.retired.insert(version.into(), digest);
+                    reading.write_settings(settings).await?;
+                }
+                Some(_) => {
+                    if reading.write_model(model.without(version)?).await?.is_some() {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    }
+
+    async fn remove_model(&self, store: &dyn Store, name: &str) -> Result<()> {
+        let is_running = Report::list(store).await?.iter().any(|it| it.epochs.contains_key(name));
+        let mut at_first = None;
+        loop {
+            let reading = Reading::of(store, name).await?;
+            if reading.exists() || is_running {
+                self.check_forced(name)?;
+            } else if !reading.settings()?.undeployed {
+                bail!(no_such_model(store, name).await);
+            }
+            let versions = readable(&reading).map(|model| model.versions).unwrap_or_default();
+            let at_first = at_first.get_or_insert_with(|| versions.clone());
+            if let Some(new) = versions.keys().find(|it| !at_first.contains_key(*it)) {
+                bail!(
+                    "version `{new}` of `{name}` was deployed meanwhile, so nothing was removed\n\
+                     hint: run this again if that version should go too"
+                );
+            }
+            if step_to_removal(reading).await? {
+                return wait_until_let_go(store, name).await;
+            }
+        }
+    }
+
+    fn check_forced(&self, name: &str) -> Result<()> {
         ensure!(
-            force,
-            "version `{version}` of `{name}` is serving\n\
-             hint: end or start a `tailcut rollout` first, or pass `--force` to give its traffic to \
-             version `{successor}`"
+            self.force,
+            "`{name}` is serving, and its clients would get errors\n\
+             hint: pass `--force`, or name a version that is only stored, as in `{name}/VERSION`"
         );
-        vacate(store, name, version).await?;
+        Ok(())
     }
-    // The name is set aside first, so that it cannot be reused if this is killed in between.
-    Settings::update(store, name, |it| drop(it.retired.insert(version.into(), digest.clone())))
-        .await?;
-    Model::update(store, name, |model| model.context(GONE)?.without(version)).await.map(drop)
 }
 
-const GONE: &str = "the model has gone from the store";
+/// A record that cannot be read can still be removed.
+fn readable(reading: &Reading) -> Option<Model> {
+    reading.model().ok().flatten()
+}
+
+async fn no_such_model(store: &dyn Store, name: &str) -> anyhow::Error {
+    let error = Model::find(store, Some(name)).await.err();
+    error.unwrap_or_else(|| anyhow::anyhow!("`{name}` was deployed just now"))
+}
+
+/// Sets the versions' names aside, or if they are, removes the model with its settings. It says
+/// whether the model has gone.
+async fn step_to_removal(reading: Reading<'_>) -> Result<bool> {
+    let before = reading.settings()?;
+    let versions = readable(&reading).into_iter().flat_map(|model| model.versions);
+    let mut retired = before.retired.clone();
+    retired.extend(versions.map(|(name, version)| (name, version.digest)));
+    if !before.undeployed || retired != before.retired {
+        reading.write_settings(Settings { undeployed: true, retired, ..before }).await?;
+        return Ok(false);
+    }
+    let left = Settings { epoch: before.epoch, undeployed: true, retired, ..Settings::default() };
+    reading.remove_model(left).await
+}
+
+async fn wait_until_let_go(store: &dyn Store, name: &str) -> Result<()> {
+    let runs_it = |node: &Report| node.epochs.contains_key(name);
+    let nodes = super::wait_for_nodes(store, super::PATIENCE, |node| !runs_it(node)).await?;
+    if let Some(names) = warnings::names(nodes.iter().filter(|node| runs_it(node))) {
+        eprintln!("warning: it still runs on {names}; a node lets go once it reaches the store");
+    }
+    Ok(())
+}
 
 /// Moves the traffic by a rollout, so that no query misses.
-async fn vacate(store: &dyn Store, name: &str, version: &str) -> Result<()> {
+async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces) -> Result<()> {
     let fleet = Report::list(store).await?;
     let servers = fleet.iter().filter(|node| node.is_server_of(name)).count();
-    let order = |model: Option<Model>| Ok(model.context(GONE)?.vacate(version, servers));
+    let order = |model: Option<Model>| {
+        let model = model.context(GONE)?;
+        // The other end of a rollout was checked when that began.
+        if let (None, Some(successor)) = (&model.rollout, model.successor(version))
+            && model.current == version
+        {
+            known.check(&model, successor, OTHER_TENSORS)?;
+        }
+        Ok(model.vacate(version, servers))
+    };
     let mut model = Model::update(store, name, order).await?;
     if model.is_rolling_back() && model.current == version {
         // That rollback had to end before another rollout could begin.
@@ -75,45 +173,4 @@ async fn vacate(store: &dyn Store, name: &str, version: &str) -> Result<()> {
     ensure!(!ended.model.is_live(version), "{line}\nversion {version} is still serving");
     eprintln!("version {} is serving", ended.model.current);
     Ok(())
-}
-
-async fn remove_model(store: &dyn Store, name: &str, force: bool) -> Result<()> {
-    let runs_it = |node: &Report| node.epochs.contains_key(name);
-    if Model::exists(store, name).await? || Report::list(store).await?.iter().any(runs_it) {
-        ensure!(
-            force,
-            "`{name}` is serving, and its clients would get errors\n\
-             hint: pass `--force`, or name a version that is only stored, as in `{name}/VERSION`"
-        );
-    } else if !Settings::of(store, name).await?.undeployed {
-        bail!(Model::find(store, Some(name)).await.err().context("it was deployed just now")?);
-    }
-
-    loop {
-        let stored = store.list(Section::Models).await?.remove(name);
-        // A record that cannot be read can still be removed.
-        let model = stored.as_ref().and_then(|json| Model::parse(name, json).ok());
-        Settings::update(store, name, |settings| {
-            settings.undeployed = true;
-            let versions = model.iter().flat_map(|model| &model.versions);
-            settings.retired.extend(versions.map(|(name, it)| (name.clone(), it.digest.clone())));
-        })
-        .await?;
-        let Some(stored) = stored else { break };
-        if store
-            .write_if(&[(Section::Models, name, Some(&stored))], &[(Section::Models, name, None)])
-            .await?
-        {
-            break;
-        }
-    }
-
-    let nodes = super::wait_for_nodes(store, super::PATIENCE, |node| !runs_it(node)).await?;
-    if let Some(names) = warnings::names(nodes.iter().filter(|node| runs_it(node))) {
-        eprintln!("warning: it still runs on {names}; a node lets go once it reaches the store");
-    }
-    // Last, or it would have been loaded everywhere and served without its defaults meanwhile.
-    let reset =
-        |it: &mut Settings| (it.defaults, it.placement, it.moving_from) = Default::default();
-    Settings::update(store, name, reset).await.map(drop)
 }

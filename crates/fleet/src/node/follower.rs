@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
 
 use super::Served;
 use super::loader::Loader;
@@ -35,6 +35,8 @@ pub struct State {
 
 pub struct Follower {
     me: Member,
+    /// As in [`Report`].
+    life: u32,
     loader: Arc<Loader>,
     records: Records,
     slots: Slots,
@@ -60,7 +62,8 @@ impl Follower {
             watch::channel(State { report, read_at: None, rolling_out: false, placements });
         let (records, slots, served, trials) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
-        (Self { me, loader, records, slots, served, trials, joining, state }, states)
+        let life = rand::random();
+        (Self { me, life, loader, records, slots, served, trials, joining, state }, states)
     }
 
     pub async fn run(
@@ -71,12 +74,15 @@ impl Follower {
         let _ = has_ring.wait_for(|has| *has).await;
         let Ok(()) = records.changed().await else { return };
         records.mark_changed();
+        // One timer for all turns, or a busy store would put the review off for ever.
+        let mut reviews = tokio::time::interval(COUNT_TRIALS_EVERY);
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Ok(()) = records.changed() => self.adopt(records.borrow_and_update().clone()),
                 () = self.loader.tried.notified() => {}
                 Some(()) = self.joining.is_overdue() => {}
-                () = sleep(COUNT_TRIALS_EVERY), if !self.trials.is_empty() => {
+                _ = reviews.tick(), if !self.trials.is_empty() => {
                     if !self.trials.review() {
                         self.report();
                         continue;
@@ -143,13 +149,10 @@ impl Follower {
             Model::oldest(self.records.models.values()).is_some_and(|it| it.name == model.name);
         let other = model.live().find(|it| *it != wanted).and_then(|it| self.slots.bundle(it));
         let Some(default) = self.slots.bundle(wanted) else {
-            // Until the right version has loaded, stay on the one that was in use, unless the store
-            // has since given its name to other weights.
+            // Until the right version has loaded, stay on the one that was in use, but only for as
+            // long as the store lets that serve. After that a refusal is the only true answer.
             let default = self.served.get(&model.name)?.default.clone();
-            let namesake = model.versions.get(&default.manifest().version);
-            if namesake.is_some_and(|version| version.digest != default.digest_hex()) {
-                return None;
-            }
+            model.live().find(|version| version.digest == default.digest_hex())?;
             let other = other.filter(|other| other.digest() != default.digest());
             return Some(Served { other, defaults, is_oldest, ..Served::only(default) });
         };
@@ -195,6 +198,7 @@ impl Follower {
         let Records { models, settings, read_at } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
         let mut report = Report {
+            life: Some(self.life),
             epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),

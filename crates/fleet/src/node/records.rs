@@ -7,8 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
+use anyhow::Result;
 use tokio::sync::watch;
 
+use crate::lasting::Lasting;
+use crate::reading::parse_all;
 use crate::store::{Entries, Section, Store, View};
 use crate::{Model, Settings};
 
@@ -21,24 +24,38 @@ pub struct Records {
     pub read_at: Option<Instant>,
 }
 
-/// Sends nothing until it has read both, so no model is loaded or served without its settings.
+/// Sends nothing until it has read them all, so no model is loaded or served without its settings.
 pub async fn follow(store: Arc<dyn Store>, sender: watch::Sender<Records>) -> Option<()> {
     let mut models = Watch::open(&*store, Section::Models).await?;
     let mut settings = Watch::open(&*store, Section::Settings).await?;
+    let mut lasting = Watch::open(&*store, Section::Lasting).await?;
     loop {
         sender.send_modify(|records| {
             records.read_at = models.view.read_at;
-            records.adopt(&models.view.entries, &settings.view.entries);
+            records.adopt(&models.view.entries, &settings.view.entries, &lasting.view.entries);
         });
-        // What a key's absence means depends on the other section, whose watch may lag: it may not
-        // have heard of the `undeploy`, or not yet of the wipe.
-        tokio::select! {
-            lost_keys = models.next() => if lost_keys? {
+        // What a key's absence means depends on the other sections, whose watches may lag: they may
+        // not have heard of the `undeploy`, or not yet of the wipe.
+        let before = settings.view.entries.clone();
+        let lost_keys = tokio::select! {
+            lost_keys = models.next() => lost_keys?,
+            lost_keys = settings.next() => lost_keys?,
+            lost_keys = lasting.next() => lost_keys?,
+        };
+        // `undeploy` clears a model's settings as it removes it, and it must not serve without them.
+        let may_have_gone = |(name, json): (&String, &String)| {
+            before.get(name) != Some(json)
+                && models.view.entries.contains_key(name)
+                && Settings::parse(name, json).is_ok_and(|it| it.undeployed)
+        };
+        if lost_keys || settings.view.entries.iter().any(may_have_gone) {
+            lasting = Watch::open(&*store, Section::Lasting).await?;
+            settings = Watch::open(&*store, Section::Settings).await?;
+            let had = std::mem::replace(&mut models, Watch::open(&*store, Section::Models).await?);
+            // Between those two readings it may have been undeployed, or the store wiped.
+            if had.view.entries.keys().any(|name| !models.view.entries.contains_key(name)) {
                 settings = Watch::open(&*store, Section::Settings).await?;
-            },
-            lost_keys = settings.next() => if lost_keys? {
-                models = Watch::open(&*store, Section::Models).await?;
-            },
+            }
         }
     }
 }
@@ -49,24 +66,23 @@ impl Records {
         self.settings.get(&model.name).unwrap_or(&NONE)
     }
 
-    fn adopt(&mut self, models: &Entries, settings: &Entries) {
-        let warn = |error: &anyhow::Error| tracing::warn!("{error}");
+    fn adopt(&mut self, models: &Entries, settings: &Entries, lasting: &Entries) {
+        let mut fresh_models = parse_all(models, warning(Model::parse));
+        let mut fresh_settings = parse_all(settings, warning(Settings::parse));
+        Lasting::parse(lasting).reconcile(&mut fresh_models, &mut fresh_settings);
+
         let is_orphan =
             |name: &String| self.models.contains_key(name) && !models.contains_key(name);
         self.settings.retain(|name, _| settings.contains_key(name) || is_orphan(name));
-        for (name, json) in settings {
-            let Ok(settings) = Settings::parse(name, json).inspect_err(warn) else { continue };
-            if settings.undeployed && !models.contains_key(name) {
-                self.models.remove(name);
-            }
-            self.settings.insert(name.clone(), settings);
-        }
-        for (name, json) in models {
-            if let Ok(model) = Model::parse(name, json).inspect_err(warn) {
-                self.models.insert(name.clone(), model);
-            }
-        }
+        let undeployed = |name: &String| fresh_settings.get(name).is_some_and(|it| it.undeployed);
+        self.models.retain(|name, _| models.contains_key(name) || !undeployed(name));
+        self.settings.extend(fresh_settings);
+        self.models.extend(fresh_models);
     }
+}
+
+fn warning<T>(parse: fn(&str, &str) -> Result<T>) -> impl Fn(&str, &str) -> Result<T> {
+    move |name, json| parse(name, json).inspect_err(|error| tracing::warn!("{error}"))
 }
 
 /// One section, as its watch has told it so far.

@@ -16,6 +16,8 @@ pub struct Trials(BTreeMap<String, Running>);
 
 struct Running {
     rollout: Rollout,
+    /// The model's.
+    epoch: u64,
     trial: Arc<Trial>,
     reviews: u32,
     /// As last reported.
@@ -32,16 +34,24 @@ impl Trials {
             (to.clone(), *began, plan.canary_share, plan.mirror_share)
         };
         let mut before = std::mem::take(&mut self.0);
-        for Model { name, rollout, .. } in models {
+        for Model { name, epoch, rollout, .. } in models {
             let Some(rollout @ Rollout { phase: Phase::Canary, plan, .. }) = rollout else {
                 continue;
             };
             let same = before.remove(name).filter(|old| terms(&old.rollout) == terms(rollout));
-            let kept = same.map(|old| (old.trial, old.reviews, old.counts, old.stopped));
+            // A report that names a new epoch holds the counts of that moment. That is how whoever
+            // is about to promote the version asks for fresh ones.
+            let kept = same.map(|old| {
+                let counts = if old.epoch == *epoch { old.counts } else { old.trial.counts() };
+                (old.trial, old.reviews, counts, old.stopped)
+            });
             let (trial, reviews, counts, stopped) = kept.unwrap_or_default();
             if plan.canary_share > 0.0 || plan.mirror_share > 0.0 {
-                let rollout = rollout.clone();
-                self.0.insert(name.clone(), Running { rollout, trial, reviews, counts, stopped });
+                let (rollout, epoch) = (rollout.clone(), *epoch);
+                self.0.insert(
+                    name.clone(),
+                    Running { rollout, epoch, trial, reviews, counts, stopped },
+                );
             }
         }
     }
@@ -50,7 +60,9 @@ impl Trials {
     /// one. A rollback needs the store, and a right to write there that frontends may not have.
     pub fn review(&mut self) -> bool {
         let mut any = false;
-        for (model, Running { rollout, trial, reviews, counts: reported, stopped }) in &mut self.0 {
+        for (model, Running { rollout, trial, reviews, counts: reported, stopped, .. }) in
+            &mut self.0
+        {
             let counts = trial.counts();
             if !*stopped && !rollout.plan.keep_if_worse && counts.is_worse() {
                 let why = counts.summary().unwrap_or_default();
@@ -78,5 +90,30 @@ impl Trials {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Version;
+
+    #[test]
+    fn a_new_epoch_is_answered_with_the_latest_counts() {
+        let (digest, stored_in, group_size, tensors, offers, exact_only) = Default::default();
+        let version = Version { digest, stored_in, group_size, tensors, offers, exact_only };
+        let mut model = Model::new("m", "1", version.clone());
+        model.versions.insert("2".into(), version);
+        model = model.start("2", Plan::DEFAULT, 1).unwrap();
+        model.rollout.as_mut().unwrap().phase = Phase::Canary;
+
+        let mut trials = Trials::default();
+        trials.follow([&model].into_iter());
+        trials.running("m").unwrap().1.count_request(true, None);
+        trials.follow([&model].into_iter());
+        assert!(trials.counts().is_empty());
+        model.epoch += 1;
+        trials.follow([&model].into_iter());
+        assert_eq!(trials.counts()["m"].new.all, 1);
     }
 }

@@ -5,13 +5,18 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::orders::ON_REQUEST;
-use super::{Counts, Phase, Rollout};
+use super::{Counts, Phase, Plan, Rollout};
 use crate::{Kind, Model, Outcome, Report};
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
 /// by then, and only nodes that are alive but stuck are left behind. That is safe: frontends send
-/// a version only to servers that say they hold it, and servers keep one while it gets queries.
+/// a version only to servers that say they hold it, and no node serves one that it knows has ended.
 pub(super) const PATIENCE: Duration = Duration::from_secs(20);
+/// If some frontends' counts are lost, the others must have tried the new version this often. One
+/// that always fails is known by then.
+const ENOUGH_TRIES: u64 = 20;
+const COUNTS_LOST: &str = "frontends that ran the canary were lost with their counts, and the rest \
+                           had too few requests to judge it by";
 
 /// How many nodes have done what the rollout's phase asks of them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -69,15 +74,18 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let ready = |nodes: Count| nodes.all() || impatient && nodes.nearly_all();
     let is_whole = ready(servers) && ready(frontends) && 2 * servers.done > rollout.servers;
     // The version that serves is the trouble, so the way back waits for no dead or broken minority.
-    let loaded = is_whole || rollout.reverts && impatient && 2 * servers.done > servers.of;
+    let is_most = 2 * servers.done > servers.of && 2 * frontends.done >= frontends.of;
+    let loaded = is_whole || rollout.reverts && impatient && is_most;
+    // Frontends that came in the place of others need some time to count for them.
+    let is_replaced = frontends.done >= rollout.witnesses.len() && impatient;
+    let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
     let switched = frontends.all() || impatient;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
     let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);
 
-    let enter = |phase| {
-        Some(Model { rollout: Some(Rollout { phase, ..rollout.clone() }), ..model.clone() })
-    };
+    let store = |rollout| Some(Model { rollout: Some(rollout), ..model.clone() });
+    let enter = |phase| store(Rollout { phase, ..rollout.clone() });
     let end = |current: &String, outcome| {
         let (current, outcome) = (current.clone(), Some(outcome));
         Some(Model { current, rollout: None, outcome, ..model.clone() })
@@ -88,9 +96,15 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
             if let Some(reason) = failure(model, rollout, fleet).or(worse(model, rollout, fleet)) {
                 enter(Phase::RollingBack { reason })
             } else if loaded && rollout.phase == Phase::Loading && !held_for.is_zero() {
-                enter(Phase::Canary)
-            } else if loaded && waited >= held_for {
+                let witnesses = present(model, fleet).collect();
+                store(Rollout { phase: Phase::Canary, witnesses, ..rollout.clone() })
+            } else if is_tried && held_for.is_zero() {
                 enter(Phase::Promoting)
+            } else if is_tried && waited >= held_for {
+                // This is a new epoch, to which every frontend answers with its latest counts.
+                store(Rollout { plan: Plan { hold_s: Some(0), ..rollout.plan }, ..rollout.clone() })
+            } else if timed_out && rollout.phase == Phase::Canary && loaded {
+                enter(Phase::RollingBack { reason: COUNTS_LOST.into() })
             } else if timed_out {
                 enter(Phase::RollingBack { reason: too_slow(model, rollout, fleet) })
             } else {
@@ -125,9 +139,32 @@ fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String>
     failures.nth(if rollout.reverts { servers / 2 } else { 0 })
 }
 
+/// A frontend that condemns the canary stops counting, so its verdict would be lost in the sum.
 fn worse(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
-    let counts = Counts::of(model, fleet);
-    counts.summary().filter(|_| counts.is_worse() && !rollout.plan.keep_if_worse)
+    let mut counts = [Counts::of(model, fleet)].into_iter().chain(Counts::each(model, fleet));
+    counts.find(Counts::is_worse).filter(|_| !rollout.plan.keep_if_worse)?.summary()
+}
+
+/// The lives of the frontends that act on the model's latest state.
+pub(super) fn present(model: &Model, fleet: &[Report]) -> impl Iterator<Item = u32> {
+    let frontends = fleet.iter().filter(|node| !node.is_server());
+    frontends.filter(|node| node.has_seen(&model.name, model.epoch)).filter_map(|node| node.life)
+}
+
+/// Whether the new version has had so few requests that any frontend's counts could tip the scale.
+pub(super) fn is_barely_tried(model: &Model, fleet: &[Report]) -> bool {
+    let Counts { new, mirrored, .. } = Counts::of(model, fleet);
+    new.all.max(mirrored.all) < ENOUGH_TRIES
+}
+
+/// Whether counts are missing that could change the verdict. Silence is no consent: a frontend that
+/// is cut off may have seen the new version fail every request.
+pub fn lacks_counts(model: &Model, fleet: &[Report]) -> bool {
+    let Some(Rollout { plan, witnesses, .. }) = &model.rollout else { return false };
+    let is_judged = plan.canary_share > 0.0 && !plan.keep_if_worse || plan.mirror_share > 0.0;
+    is_judged
+        && !witnesses.is_subset(&present(model, fleet).collect())
+        && is_barely_tried(model, fleet)
 }
 
 fn too_slow(model: &Model, rollout: &Rollout, fleet: &[Report]) -> String {
@@ -150,7 +187,11 @@ fn too_slow(model: &Model, rollout: &Rollout, fleet: &[Report]) -> String {
 impl Counts {
     /// Of all the frontends that act on the model's latest state.
     pub fn of(model: &Model, fleet: &[Report]) -> Self {
+        Self::each(model, fleet).sum()
+    }
+
+    fn each(model: &Model, fleet: &[Report]) -> impl Iterator<Item = Self> {
         let current = fleet.iter().filter(|node| node.has_seen(&model.name, model.epoch));
-        current.filter_map(|node| node.trials.get(&model.name).copied()).sum()
+        current.filter_map(|node| node.trials.get(&model.name).copied())
     }
 }

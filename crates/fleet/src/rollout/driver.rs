@@ -3,7 +3,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::advance;
+use super::Phase;
+use super::advance::{advance, is_barely_tried, present};
 use crate::store::{Section, Store};
 use crate::{Model, Report};
 
@@ -12,9 +13,17 @@ const STEP_INTERVAL: Duration = Duration::from_millis(200);
 /// Moves rollouts along. Any number of drivers may run at once: they agree or lose the swap.
 #[derive(Default)]
 pub struct Driver {
-    /// For each model, the epoch last seen and since when.
-    seen: BTreeMap<String, (u64, Instant)>,
+    /// By model.
+    seen: BTreeMap<String, Seen>,
     last_step_took: Duration,
+}
+
+/// A model's state, and since when the driver has waited in it.
+struct Seen {
+    epoch: u64,
+    /// The most frontends that have acted on it at once.
+    frontends: usize,
+    since: Instant,
 }
 
 impl Driver {
@@ -41,11 +50,16 @@ impl Driver {
         for (name, stored) in &models {
             // A record that we cannot read must not hold up the other models.
             let Ok(model) = Model::parse(name, stored) else { continue };
-            let seen = self.seen.entry(name.clone()).or_insert((model.epoch, now));
-            if seen.0 != model.epoch {
-                *seen = (model.epoch, now);
+            let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
+            let afresh = || Seen { epoch, frontends, since: now };
+            let seen = self.seen.entry(name.clone()).or_insert_with(afresh);
+            // A canary's time does not pass while the frontends that would try it have not heard of it.
+            let is_canary = model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Canary);
+            let has_more = is_canary && frontends > seen.frontends;
+            if seen.epoch != epoch || has_more && is_barely_tried(&model, &fleet) {
+                *seen = afresh();
             }
-            if let Some(mut next) = advance(&model, &fleet, now - seen.1) {
+            if let Some(mut next) = advance(&model, &fleet, now - seen.since) {
                 next.epoch += 1;
                 let json = serde_json::to_string(&next)?;
                 store.swap(Section::Models, name, Some(stored), &json).await?;

@@ -16,6 +16,7 @@ mod orders;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use advance::lacks_counts;
 pub use advance::{Count, Progress, advance};
 pub use driver::Driver;
 

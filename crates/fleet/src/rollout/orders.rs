@@ -13,6 +13,10 @@ impl Model {
         self.version(to)?;
         // A way back that has moved no traffic yet stands in the way of no other.
         self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to);
+        // To ask for the version that served before the rollout is to abandon that.
+        if self.current == to {
+            return Ok(self.abandon());
+        }
         match &self.rollout {
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => bail!(self.rolling_back()),
             Some(rollout) if rollout.to == to => ensure!(
@@ -27,10 +31,25 @@ impl Model {
                 self.name,
                 rollout.to
             ),
-            None if self.current == to => {}
             None => self.begin(to.to_owned(), plan, servers, false),
         }
         Ok(self)
+    }
+
+    /// Turns the rollout under way back, if there is one.
+    pub fn abandon(mut self) -> Self {
+        if !self.is_rolling_back()
+            && let Some(rollout) = &mut self.rollout
+        {
+            rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() };
+        }
+        self
+    }
+
+    /// Lets the rollout go on without the counts of frontends that have gone.
+    pub fn forgo_lost_counts(mut self) -> Self {
+        self.rollout.iter_mut().for_each(|rollout| rollout.witnesses.clear());
+        self
     }
 
     /// Sets the canary's share, and holds it there until the next order.
@@ -75,7 +94,20 @@ impl Model {
             (None, Some(Outcome::Finished { from, .. })) => {
                 self.begin(from.clone(), Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, true);
             }
-            (None, Some(Outcome::RolledBack { .. })) => {}
+            // This may be meant for the rollout that has just stopped, or for the one before it.
+            (None, Some(Outcome::RolledBack { version, reason })) => {
+                let others =
+                    self.versions.keys().filter(|it| ![version, &self.current].contains(it));
+                let others = Vec::from_iter(others.map(String::as_str)).join(", ");
+                ensure!(
+                    reason == ON_REQUEST || others.is_empty(),
+                    "the rollout of version `{version}` has stopped by itself, so nothing was rolled \
+                     back now, and version `{0}` is still serving\n\
+                     hint: to leave version `{0}` too, run `tailcut rollout start VERSION --hold-s 0` \
+                     with one of: {others}",
+                    self.current
+                );
+            }
             (None, None) => bail!(
                 "no version that `{}` still has served before, so there is nothing to go back to\n\
                  hint: `tailcut rollout start VERSION` moves to any deployed version",
@@ -111,7 +143,7 @@ impl Model {
             Some(rollout) if rollout.to == version => {
                 rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() };
             }
-            Some(rollout) => rollout.plan.hold_s = Some(0),
+            Some(rollout) => (rollout.plan.hold_s, rollout.witnesses) = (Some(0), [].into()),
             None => {
                 self.begin(successor, Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, false)
             }
@@ -133,8 +165,8 @@ impl Model {
     }
 
     fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {
-        let began = self.epoch + 1;
-        self.rollout = Some(Rollout { to, phase: Phase::Loading, plan, began, servers, reverts });
+        let (phase, began, witnesses) = (Phase::Loading, self.epoch + 1, [].into());
+        self.rollout = Some(Rollout { to, phase, plan, began, servers, reverts, witnesses });
     }
 
     fn rolling_back(&self) -> String {

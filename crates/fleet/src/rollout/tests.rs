@@ -14,6 +14,7 @@ const AGES: Duration = Duration::from_secs(1000);
 fn deployed() -> Model {
     let version = |name: &str| Version {
         exact_only: None,
+        offers: None,
         digest: name.into(),
         stored_in: None,
         group_size: 4,
@@ -37,12 +38,13 @@ fn started() -> Model {
 fn fleet(model: &Model) -> Vec<Report> {
     let servers = (0..10).map(|i| Member::server(&format!("s{i}"), "", ""));
     let frontends = (0..2).map(|i| Member::frontend(&format!("f{i}"), ""));
-    let report = |member| Report {
+    let report = |(member, life)| Report {
+        life: Some(life),
         epochs: [(model.name.clone(), model.epoch)].into(),
         loaded: model.live().map(|version| version.digest.clone()).collect(),
         ..Report::new(member)
     };
-    servers.chain(frontends).map(report).collect()
+    servers.chain(frontends).zip(0..).map(report).collect()
 }
 
 fn phase_after(model: &Model, fleet: &[Report], waited: Duration) -> Option<Phase> {
@@ -62,7 +64,10 @@ fn it_loads_then_tries_a_canary_then_promotes() {
     assert_eq!(loading.default_version().digest, "1");
     let canary = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
     assert_eq!(advance(&canary, &fleet(&canary), HOLD / 2), None);
-    let promoting = stored(advance(&canary, &fleet(&canary), HOLD).unwrap());
+    let closing = stored(advance(&canary, &fleet(&canary), HOLD).unwrap());
+    assert_eq!(closing.default_version().digest, "1");
+    assert_eq!(advance(&closing, &fleet(&canary), NOW), None, "the counts are not fresh");
+    let promoting = stored(advance(&closing, &fleet(&closing), NOW).unwrap());
     assert_eq!((&*promoting.default_version().digest, promoting.live().count()), ("2", 2));
 
     assert_eq!(advance(&promoting, &fleet(&canary), NOW), None, "frontends still use version 1");
@@ -163,6 +168,16 @@ fn going_back_waits_for_no_server_that_is_dead_or_broken() {
 }
 
 #[test]
+fn going_back_waits_for_half_of_the_frontends() {
+    let model = going_back();
+    let mut fleet = fleet(&model);
+    fleet[10].loaded.remove("1");
+    assert_eq!(phase_after(&model, &fleet, PATIENCE), Some(Phase::Promoting));
+    fleet[11].loaded.remove("1");
+    assert_eq!(phase_after(&model, &fleet, PATIENCE), None);
+}
+
+#[test]
 fn going_back_can_be_tried_again_or_go_elsewhere() {
     let model = going_back();
     let failed = run_to_end(stored(advance(&model, &with_broken(&model, 10), NOW).unwrap()));
@@ -240,4 +255,48 @@ fn hopeless_requests_do_not_hide_a_canary_that_always_fails() {
     let tally = |missed| Tally { all: 400, missed, harmful: 0 };
     let canary = |missed| Counts { old: tally(300), new: tally(missed), ..Counts::default() };
     assert!(canary(400).is_worse() && !canary(330).is_worse());
+}
+
+/// A canary whose time is up, and which waits for the frontends' last counts.
+fn closing() -> Model {
+    let loading = started();
+    let canary = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
+    stored(advance(&canary, &fleet(&canary), HOLD).unwrap())
+}
+
+fn counted(missed: u64, all: u64) -> Counts {
+    let old = Tally { all: 9 * all, ..Tally::default() };
+    Counts { old, new: Tally { all, missed, harmful: 0 }, ..Counts::default() }
+}
+
+#[test]
+fn a_frontend_that_has_gone_with_its_counts_gives_no_consent() {
+    let model = closing();
+    let mut fleet = fleet(&model);
+    assert_eq!(phase_after(&model, &fleet[..11], PATIENCE), None);
+    assert!(matches!(phase_after(&model, &fleet[..11], AGES), Some(Phase::RollingBack { .. })));
+    let forced = model.clone().forgo_lost_counts();
+    assert_eq!(phase_after(&forced, &fleet[..11], NOW), Some(Phase::Promoting));
+
+    fleet[11].life = Some(99);
+    assert_eq!(phase_after(&model, &fleet, NOW), None, "its successor has had no time to count");
+    assert_eq!(phase_after(&model, &fleet, PATIENCE), Some(Phase::Promoting));
+
+    fleet[10].trials.insert("m".into(), counted(0, 100));
+    assert_eq!(phase_after(&model, &fleet[..11], NOW), Some(Phase::Promoting), "the rest tried it");
+}
+
+#[test]
+fn one_frontends_verdict_is_not_lost_in_the_sum() {
+    let model = closing();
+    let mut fleet = fleet(&model);
+    fleet[10].trials.insert("m".into(), counted(0, 100_000));
+    fleet[11].trials.insert("m".into(), counted(20, 20));
+    assert!(matches!(phase_after(&model, &fleet, NOW), Some(Phase::RollingBack { .. })));
+}
+
+#[test]
+fn starting_the_version_that_served_abandons_the_rollout() {
+    let abandoned = stored(closing().start("1", Plan::DEFAULT, 10).unwrap());
+    assert_eq!(run_to_end(abandoned).current, "1");
 }

@@ -8,6 +8,8 @@ use std::fmt;
 use anyhow::Result;
 use serde::Serialize;
 
+use crate::lasting::Lasting;
+use crate::reading::parse_all;
 use crate::rollout::{Counts, Phase, Progress, Rollout};
 use crate::store::{Entries, Section, Store};
 use crate::{Model, Outcome, Report, Settings};
@@ -40,11 +42,17 @@ pub struct ModelStatus {
 
 impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
+        let lasting = Lasting::parse(&store.list(Section::Lasting).await?);
         let (models, settings) = (store.list(Section::Models), store.list(Section::Settings));
-        Ok(Self::new(&models.await?, &settings.await?, Report::list(store).await?))
+        Ok(Self::new(&models.await?, &settings.await?, lasting, Report::list(store).await?))
     }
 
-    fn new(records: &Entries, settings: &Entries, nodes: Vec<Report>) -> Self {
+    fn new(
+        records: &Entries,
+        settings: &Entries,
+        mut lasting: Lasting,
+        nodes: Vec<Report>,
+    ) -> Self {
         let mut racks = BTreeMap::<String, usize>::new();
         for server in nodes.iter().filter(|node| node.is_server()) {
             *racks.entry(server.member.rack.clone()).or_default() += 1;
@@ -52,11 +60,14 @@ impl Status {
         let servers = racks.values().sum();
         let (mut models, mut warnings) = (Vec::new(), Vec::new());
         for (name, json) in records {
-            let mut note = |error: anyhow::Error| warnings.push(error.to_string());
-            let Ok(model) = Model::parse(name, json).map_err(&mut note) else { continue };
-            let own =
-                settings.get(name).and_then(|it| Settings::parse(name, it).map_err(note).ok());
-            let settings = own.unwrap_or_default();
+            let own = || Settings::parse(name, settings.get(name)?).err();
+            warnings.extend(Model::parse(name, json).err().or_else(own).map(|it| it.to_string()));
+        }
+        let mut readable = parse_all(records, Model::parse);
+        let mut settings = parse_all(settings, Settings::parse);
+        lasting.reconcile(&mut readable, &mut settings);
+        for (name, model) in readable {
+            let settings = settings.remove(&name).unwrap_or_default();
             models.push(ModelStatus { settings, ..ModelStatus::new(model, &nodes) });
         }
         for status @ ModelStatus { model, .. } in &models {
@@ -115,6 +126,9 @@ impl ModelStatus {
             (Phase::Loading, _) => "loading".to_owned(),
             (Phase::Canary, None) if plan.mirror_share > 0.0 => {
                 format!("mirroring {mirrored}% until `rollout canary` or `rollout promote`")
+            }
+            (Phase::Canary, Some(0)) => {
+                format!("canary at {percent}% until the frontends' last counts are in")
             }
             (Phase::Canary, Some(seconds)) => format!("canary at {percent}% for {seconds} s"),
             (Phase::Canary, None) => format!("canary at {percent}% until `rollout promote`"),

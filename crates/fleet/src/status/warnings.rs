@@ -161,7 +161,7 @@ pub fn behind(models: &[ModelStatus], nodes: &[Report]) -> Option<String> {
         let has_orphans = node.epochs.len() > models.len();
         let follows = |ModelStatus { model, settings, .. }: &ModelStatus| {
             node.epochs.get(&model.name) == Some(&model.epoch)
-                && node.follows(&model.name, settings.epoch)
+                && node.settings_epoch(&model.name) == settings.epoch
         };
         !models.iter().all(follows)
             || !has_orphans && node.loaded.iter().any(|digest| !live.contains(digest))

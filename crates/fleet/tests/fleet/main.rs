@@ -21,4 +21,5 @@ mod disks;
 mod harness;
 mod nodes;
 mod outages;
+mod races;
 mod store;

@@ -11,6 +11,7 @@ use tailcut_transport::error::Error;
 use super::reply::Reply;
 use super::request::Request;
 use super::selection::reserve;
+use super::trial::Ballot;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
 use crate::dispatch::{self, Prediction};
@@ -65,7 +66,7 @@ impl Edge {
     /// It writes the response on a worker, if that takes long.
     async fn infer<T: Send + 'static>(
         &self,
-        request: Request,
+        mut request: Request,
         caller: &Caller,
         deadline: Instant,
         write: impl FnOnce(Reply) -> T + Send + 'static,
@@ -83,7 +84,10 @@ impl Edge {
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         let rows = self.ask(&request, caller, due).await;
-        self.compare_versions(&request, &rows, due - caller.arrived);
+        let mut ballot = request.ballot.take();
+        if let Some(ballot) = &mut ballot {
+            self.compare_versions(ballot, &request, &rows, due - caller.arrived);
+        }
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             // The connection will look again, but could not count the miss.
@@ -103,8 +107,11 @@ impl Edge {
                 caller.entry.end(&rows, caller.arrived.elapsed());
                 response.map_err(explain)
             }
-            _ => Err(Error::too_late("answered in JSON, which is slower than binary")
-                .because(Cause::Decoding)),
+            _ => {
+                ballot.iter_mut().for_each(Ballot::spoil);
+                Err(Error::too_late("answered in JSON, which is slower than binary")
+                    .because(Cause::Decoding))
+            }
         }
     }
 

@@ -15,8 +15,6 @@ pub struct Options {
     pub min_confidence: Option<f32>,
     /// Return a batch's answered rows even if others were refused.
     pub allow_partial: bool,
-    /// The request named its version.
-    pub pinned: bool,
 }
 
 impl Options {

@@ -12,6 +12,7 @@ use tailcut_transport::memory::Memory;
 
 use super::options::Options;
 use super::selection::Selection;
+use super::trial::Ballot;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;
@@ -28,6 +29,7 @@ pub struct Request {
     pub rows: Vec<Bytes>,
     /// Its rows are still files, which must be decoded.
     pub is_photos: bool,
+    pub ballot: Option<Ballot>,
 }
 
 /// What a request's input holds.
@@ -83,7 +85,7 @@ impl Request {
             }
         };
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self { bundle, id, options, selection, rows, is_photos })
+        Ok(Self { bundle, id, options, selection, rows, is_photos, ballot: None })
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.

@@ -11,6 +11,7 @@ use tailcut_fleet::rollout::Trial;
 
 use super::Edge;
 use super::request::Request;
+use crate::catalog::Catalog;
 use crate::dispatch::{self, Prediction};
 
 /// Nothing is mirrored for this long after a query was refused as overloaded.
@@ -18,20 +19,58 @@ const MIRROR_PAUSE: Duration = Duration::from_secs(1);
 
 type Row = Result<Prediction, Miss>;
 
-impl Edge {
-    /// Takes note of how a batch ended that was given `allowed` to run. One that pinned a version
-    /// says nothing of the other, and would let any tenant have a canary rolled back.
-    pub(super) fn compare_versions(&self, batch: &Request, rows: &[Row], allowed: Duration) {
-        let Request { bundle, options, .. } = batch;
-        let served = self.catalog.on_trial(&bundle.manifest().model).filter(|_| !options.pinned);
-        let Some(Served { other: Some(new), trial: Some(trial), mirror_share, .. }) = served else {
-            return;
+/// Goes with a request that was given its version during a trial. However that request ends, it is
+/// counted: one that is dropped before its answer, as when the version turns it away, is a miss.
+pub struct Ballot {
+    trial: Arc<Trial>,
+    new: Arc<Bundle>,
+    is_canary: bool,
+    mirror_share: f64,
+    /// The first refusal among its rows, once they have all ended.
+    outcome: Option<Option<Refusal>>,
+}
+
+impl Ballot {
+    /// There is none if the client chose the version, by its name or by a receipt. That says nothing
+    /// of the other version, and would let any tenant have a canary rolled back.
+    pub fn for_request(catalog: &Catalog, bundle: &Bundle, version: Option<&str>) -> Option<Self> {
+        let served = catalog.on_trial(&bundle.manifest().model).filter(|_| version.is_none())?;
+        let Served { other: Some(new), trial: Some(trial), mirror_share, .. } = served else {
+            return None;
         };
-        if mirror_share == 0.0 {
-            let refusal = rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal));
-            trial.count_request(bundle.digest() == new.digest(), refusal);
-        } else if self.has_room_to_mirror(rows) && rand::random_bool(mirror_share.min(1.0)) {
-            self.mirror(batch, rows, &new, &trial, Instant::now() + allowed);
+        let is_canary = bundle.digest() == new.digest();
+        Some(Self { trial, new, is_canary, mirror_share, outcome: None })
+    }
+
+    /// For a request that fails though its rows were answered.
+    pub fn spoil(&mut self) {
+        self.outcome.take_if(|refusal| refusal.is_none());
+    }
+}
+
+impl Drop for Ballot {
+    fn drop(&mut self) {
+        if self.mirror_share == 0.0 {
+            let refusal = self.outcome.unwrap_or(Some(Refusal::Unavailable));
+            self.trial.count_request(self.is_canary, refusal);
+        }
+    }
+}
+
+impl Edge {
+    /// Takes note of how a batch ended that was given `allowed` to run.
+    pub(super) fn compare_versions(
+        &self,
+        ballot: &mut Ballot,
+        batch: &Request,
+        rows: &[Row],
+        allowed: Duration,
+    ) {
+        ballot.outcome = Some(rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal)));
+        let Ballot { new, trial, mirror_share, .. } = &*ballot;
+        if *mirror_share > 0.0 && self.has_room_to_mirror(rows) && rand::random_bool(*mirror_share)
+        {
+            self.mirror(batch, rows, new, trial, Instant::now() + allowed);
         }
     }
 

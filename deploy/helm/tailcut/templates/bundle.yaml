@@ -46,6 +46,8 @@ containers:
       - start
       - {{ required "set bundle.version to the one in its manifest" $bundle.version | include "tailcut.text" }}
       - {{ required "set bundle.model to the one in its manifest" $bundle.model | printf "--model=%s" | quote }}
+      # The values have the last word, also over a rollout that an earlier Job began.
+      - --replace
       {{- include "tailcut.flags" $bundle.rolloutFlags | indent 6 }}
     {{- include "tailcut.bundle.container" . | nindent 4 }}
 volumes:

@@ -15,6 +15,7 @@ use crate::edge::options::Options;
 use crate::edge::reply::{Parameter, Reply};
 use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
 use crate::edge::selection::{Asked, Selection};
+use crate::edge::trial::Ballot;
 use crate::edge::unsupported;
 use crate::edge::workers::Work;
 use crate::edge::{Caller, Edge};
@@ -46,9 +47,10 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
     census::check(&message, max_batch as usize)?;
     let request: ModelInferRequest = decode(message)?;
     let bundle = catalog.resolve(&request.model_name, given(&request.model_version))?;
+    let ballot = Ballot::for_request(catalog, &bundle, given(&request.model_version));
     let manifest = bundle.manifest();
 
-    let mut options = Options { pinned: !request.model_version.is_empty(), ..Options::default() };
+    let mut options = Options::default();
     for (name, value) in &request.parameters {
         options.set(name, &value.text())?;
     }
@@ -69,7 +71,7 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
         true => files(rows, tensor, raw)?,
         false => Images::Tensor(rows, data(manifest.input.datatype, tensor, raw)?),
     };
-    Request::new(bundle, Some(&request.id), options, selection, images)
+    Ok(Request { ballot, ..Request::new(bundle, Some(&request.id), options, selection, images)? })
 }
 
 fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {

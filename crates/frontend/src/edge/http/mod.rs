@@ -24,6 +24,7 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
 
 use super::receipt::ProxyCall;
+use super::trial::Ballot;
 use super::unsupported;
 use super::workers::Work;
 use super::{Caller, Edge};
@@ -146,15 +147,17 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
         Action::Infer => {
             // Nobody can see the request's `timeout` yet.
             let (bundle, by) = (resolve()?, caller.arrived + edge.settings.limits.read_timeout());
+            let ballot = Ballot::for_request(&catalog, &bundle, version);
             let body = edge.decompress(body, encoding()?, caller.tenant, by).await?;
-            infer(edge, bundle, version.is_some(), head, body, caller).await
+            infer(edge, bundle, ballot, head, body, caller).await
         }
         Action::Classify => {
             let bundle = resolve()?;
+            let ballot = Ballot::for_request(&catalog, &bundle, version);
             let by =
                 caller.uploaded + peek_timeout(head, &body).unwrap_or(edge.timeout_of(&bundle));
             let file = edge.decompress(body, encoding()?, caller.tenant, by).await?;
-            Box::pin(photo::classify(edge, bundle, version.is_some(), head, file, caller)).await
+            Box::pin(photo::classify(edge, bundle, ballot, head, file, caller)).await
         }
     }
 }
@@ -179,7 +182,7 @@ fn route(head: &Parts) -> Result<Route<'_>, Error> {
 async fn infer(
     edge: &Edge,
     bundle: Arc<Bundle>,
-    pinned: bool,
+    ballot: Option<Ballot>,
     head: &Parts,
     body: Bytes,
     caller: Caller,
@@ -196,7 +199,7 @@ async fn infer(
     let parse = move || decode::request(model, &whole, json_length, max_batch);
     let peek = || peek_timeout(head, &body).or(Some(edge.timeout_of(&bundle)));
     let mut request = edge.parse(work, &caller, peek, parse).await?;
-    request.options.pinned = pinned;
+    request.ballot = ballot;
     edge.answer(request, body, caller, encode::response).await
 }
 

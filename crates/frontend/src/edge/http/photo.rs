@@ -16,6 +16,7 @@ use crate::edge::reply::Reply;
 use crate::edge::request::{Images, Request};
 use crate::edge::selection::Selection;
 use crate::edge::tensors::best_first;
+use crate::edge::trial::Ballot;
 use crate::edge::{Caller, Edge};
 
 const DEFAULT_TOP: usize = 5;
@@ -44,13 +45,12 @@ struct Classified<'a> {
 pub async fn classify(
     edge: &Edge,
     bundle: Arc<Bundle>,
-    pinned: bool,
+    ballot: Option<Ballot>,
     head: &Parts,
     file: Bytes,
     caller: Caller,
 ) -> Result<Response, Error> {
-    let (mut options, mut id, mut top) =
-        (Options { pinned, ..Options::default() }, None, DEFAULT_TOP);
+    let (mut options, mut id, mut top) = (Options::default(), None, DEFAULT_TOP);
     for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes()) {
         match &*name {
             "id" => id = Some(value),
@@ -82,6 +82,7 @@ pub async fn classify(
     }
     let images = Images::Photos(vec![file.clone()]);
     let request = Request::new(bundle, id.as_deref(), options, Selection::nothing(), images)?;
+    let request = Request { ballot, ..request };
     let write = move |reply: Reply| {
         let mut body = to_json(&Classified::new(&reply, top));
         body.push(b'\n');

@@ -1,0 +1,122 @@
+//! All that the store holds of one model, as a command read it.
+//!
+//! Commands write only through this, and the write holds only if none of it has changed since. One
+//! that loses a race reads again and decides afresh, so two commands act as if one came first.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+
+use crate::lasting::Lasting;
+use crate::store::{Entries, Entry, Section, Store};
+use crate::{Model, Settings};
+
+pub(crate) struct Reading<'a> {
+    store: &'a dyn Store,
+    name: &'a str,
+    stored_model: Option<String>,
+    stored_settings: Option<String>,
+    stored_lasting: Option<String>,
+    /// Each is `None` if it is absent or cannot be read.
+    model: Option<Model>,
+    settings: Option<Settings>,
+    lasting: Lasting,
+}
+
+/// The entries that can be read.
+pub(crate) fn parse_all<T>(
+    entries: &Entries,
+    parse: impl Fn(&str, &str) -> Result<T>,
+) -> BTreeMap<String, T> {
+    entries.iter().filter_map(|(key, json)| Some((key.clone(), parse(key, json).ok()?))).collect()
+}
+
+impl<'a> Reading<'a> {
+    pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
+        // This comes first, so that it has changed if a command has changed the others meanwhile.
+        let mut stored_lasting = store.list(Section::Lasting).await?;
+        let mut stored_models = store.list(Section::Models).await?;
+        let mut stored_settings = store.list(Section::Settings).await?;
+
+        let mut lasting = Lasting::parse(&stored_lasting);
+        let mut models = parse_all(&stored_models, Model::parse);
+        let mut settings = parse_all(&stored_settings, Settings::parse);
+        // An older release that undeploys a model leaves this behind.
+        if !stored_models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
+            lasting.forget_deployment(name);
+        }
+        lasting.reconcile(&mut models, &mut settings);
+        Ok(Self {
+            store,
+            name,
+            stored_model: stored_models.remove(name),
+            stored_settings: stored_settings.remove(name),
+            stored_lasting: stored_lasting.remove(Lasting::KEY),
+            model: models.remove(name),
+            settings: settings.remove(name),
+            lasting,
+        })
+    }
+
+    /// Whether the model has a record, even one that cannot be read.
+    pub fn exists(&self) -> bool {
+        self.stored_model.is_some()
+    }
+
+    pub fn model(&self) -> Result<Option<Model>> {
+        match (&self.model, &self.stored_model) {
+            (None, Some(unreadable)) => Model::parse(self.name, unreadable).map(Some),
+            (model, _) => Ok(model.clone()),
+        }
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        match (&self.settings, &self.stored_settings) {
+            (None, Some(unreadable)) => Settings::parse(self.name, unreadable),
+            (settings, _) => Ok(settings.clone().unwrap_or_default()),
+        }
+    }
+
+    /// Returns the model as it was stored, or `None` if anyone else wrote first.
+    ///
+    /// Even an unchanged record is written: whoever wrote it may have died before syncing.
+    pub async fn write_model(mut self, mut model: Model) -> Result<Option<Model>> {
+        model.rank = self.lasting.rank(self.name, &self.settings().unwrap_or_default());
+        model.epoch += u64::from(self.model.as_ref() != Some(&model));
+        let json = serde_json::to_string(&model)?;
+        Ok(self.write(&[(Section::Models, self.name, Some(&json))]).await?.then_some(model))
+    }
+
+    /// Likewise.
+    pub async fn write_settings(mut self, mut settings: Settings) -> Result<Option<Settings>> {
+        let json = self.revise(&mut settings)?;
+        Ok(self.write(&[(Section::Settings, self.name, Some(&json))]).await?.then_some(settings))
+    }
+
+    /// Removes the model's record, if it has one, and leaves it these settings.
+    pub async fn remove_model(mut self, mut settings: Settings) -> Result<bool> {
+        self.lasting.forget_deployment(self.name);
+        let json = self.revise(&mut settings)?;
+        // The record goes first, or the model would be served without its settings for a moment.
+        let removal = self.exists().then_some((Section::Models, self.name, None));
+        let writes = removal.into_iter().chain([(Section::Settings, self.name, Some(&*json))]);
+        self.write(&Vec::from_iter(writes)).await
+    }
+
+    fn revise(&mut self, settings: &mut Settings) -> Result<String> {
+        settings.epoch += u64::from(self.settings()? != *settings);
+        self.lasting.keep_settings(self.name, settings);
+        Ok(serde_json::to_string(settings)?)
+    }
+
+    async fn write(&self, writes: &[Entry<'_>]) -> Result<bool> {
+        let read = [
+            (Section::Models, self.name, self.stored_model.as_deref()),
+            (Section::Settings, self.name, self.stored_settings.as_deref()),
+            (Section::Lasting, Lasting::KEY, self.stored_lasting.as_deref()),
+        ];
+        let json = serde_json::to_string(&self.lasting)?;
+        let lasting = [(Section::Lasting, Lasting::KEY, Some(&*json))];
+        self.store.write_if(&read, &[&lasting, writes].concat()).await
+    }
+}

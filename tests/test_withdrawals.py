@@ -1,0 +1,185 @@
+"""A version that was withdrawn stops answering, and none is promoted without fresh evidence."""
+
+import json
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, SECOND, copy_of, digest_of, wait_until
+from linear_bundle import Linear
+from test_commands import PHOTO, models
+from test_trials import failing_on_trousers
+from variants import ending_in, node
+
+
+def answer(fleet, images) -> str:
+    """The version that answered, or the reason for the refusal."""
+    reply = request(fleet, INFER, json_request(images))[1]
+    return reply.get("model_version") or reply["reason"]
+
+
+def distant_frontend(nodes):
+    """It reaches the store by a link of its own, which `cut_off` takes away."""
+    (nodes.folder / "link").symlink_to("store")
+    return nodes.frontend(flags=[f"--store={nodes.folder}/link"])
+
+
+@contextmanager
+def cut_off(nodes):
+    (nodes.folder / "link").unlink()
+    (nodes.folder / "link").touch()
+    yield
+    (nodes.folder / "link").unlink()
+    (nodes.folder / "link").symlink_to("store")
+
+
+def test_a_frontend_that_is_cut_off_stops_serving_a_version_that_was_rolled_back(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = distant_frontend(nodes)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with cut_off(nodes):
+        assert answer(fleet, images[:1]) == "2"
+        nodes.run("rollout", "rollback")
+        wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the frontend to catch up")
+
+
+def test_a_frontend_that_cannot_fetch_the_old_version_does_not_stay_on_the_bad_one(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    able = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    unable = nodes.frontend(flags=[f"--cache={nodes.folder}/empty"])
+    (nodes.folder / "store/bundles").rename(nodes.folder / "unmounted")
+    # Each of its two steps waits 20 s for that frontend.
+    rollback = nodes.start("rollout", "rollback")
+    rollback.wait_for_log("promoting")
+    assert rollback.process.wait(PATIENCE_S) == 0
+    assert answer(able, images[:1]) == "1"
+    wait_until(lambda: answer(unable, images[:1]) == "unavailable", "a refusal")
+    assert request(unable, "/v2/models/fashion", method="GET")[0] == 503
+
+
+def test_a_rollback_after_a_fix_that_failed_is_not_said_to_be_done(nodes, tmp_path):
+    fix = copy_of(SECOND, tmp_path / "fix", version="3")
+    for bundle in [DEMO_BUNDLE, SECOND, fix]:
+        nodes.run("deploy", bundle)
+    shutil.rmtree(nodes.folder / "store/bundles" / digest_of(fix))
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    assert nodes.run("rollout", "start", "3", check=False).returncode
+    refused = nodes.run("rollout", "rollback", check=False)
+    assert refused.returncode and "version `2` is still serving" in refused.stderr
+    assert "--hold-s 0` with one of: 1" in refused.stderr
+
+
+def test_undeploy_moves_no_traffic_to_a_version_with_other_tensors(nodes, tmp_path):
+    linear = Linear("UINT8", "CHW", "N").write(tmp_path / "linear")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", copy_of(linear, tmp_path / "other", model="fashion", version="9"))
+    nodes.server().ready()
+    assert "--new-tensors" in nodes.run("undeploy", "fashion/1", "--force", check=False).stderr
+    assert models(nodes)[0]["current"] == "1"
+
+
+def without_photos(folder: Path) -> Path:
+    manifest = json.loads((SECOND / "manifest.json").read_text())
+    return copy_of(SECOND, folder, input=manifest["input"] | {"tensors_only": True})
+
+
+@pytest.mark.parametrize("has_older_record", [False, True])
+def test_a_version_must_take_and_give_all_that_the_old_one_did(nodes, tmp_path, has_older_record):
+    scores = node("Identity", ["raw"], ["scores"])
+    for version, outputs in [("1", ["scores", "raw"]), ("2", ["scores"])]:
+        model = ending_in(tmp_path / f"{version}.onnx", [scores], outputs)
+        names = ["--name=bare", f"--version={version}", "--output=scores", "--form=logits"]
+        nodes.run("deploy", model, *names)
+    for bundle in [DEMO_BUNDLE, without_photos(tmp_path / "blind")]:
+        nodes.run("deploy", bundle)
+    if has_older_record:
+        for record in nodes.folder.glob("store/models/*"):
+            record.write_text(record.read_text().replace('"offers"', '"dropped"'))
+
+    for model, lack in [("bare", "does not give the output raw"), ("fashion", "not take photos")]:
+        start = ["rollout", "start", "2", f"--model={model}", "--detach"]
+        assert lack in nodes.run(*start, check=False).stderr
+
+
+def test_a_canary_that_turns_requests_away_rolls_back(nodes, tmp_path):
+    for bundle in [DEMO_BUNDLE, without_photos(tmp_path / "blind")]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    rollout = nodes.start("rollout", "start", "2", "--new-tensors", "--canary=0.5", "--hold-s=20")
+    while rollout.process.poll() is None:
+        request(fleet, "/classify", PHOTO)
+    assert "rolled back 2 -> 1: the canary missed" in rollout.log.read_text()
+
+
+def test_a_busy_store_does_not_put_off_a_canarys_review(nodes, images, tmp_path):
+    for bundle in [DEMO_BUNDLE, failing_on_trousers(tmp_path / "failing")]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "3", "--canary=0.5", "--manual")
+    deadlines = iter(range(1, 60_000))
+
+    def is_rolled_back():
+        setting = f"--default-deadline-ms={next(deadlines)}"
+        nodes.run("configure", "other", "--before-deploy", setting)
+        answer(fleet, images[:40])
+        return not models(nodes)[0]["rollout"]
+
+    wait_until(is_rolled_back, "the rollback")
+    assert models(nodes)[0]["current"] == "1"
+
+
+def test_a_canary_is_not_promoted_while_its_frontend_is_cut_off(nodes, images, tmp_path):
+    for bundle in [DEMO_BUNDLE, failing_on_trousers(tmp_path / "failing")]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = distant_frontend(nodes)
+    nodes.run("rollout", "start", "3", "--canary=0.5", "--manual")
+    with cut_off(nodes):
+        assert {answer(fleet, images[:40]) for _ in range(80)} == {"1", "model_failed"}
+        promotion = nodes.start("rollout", "promote")
+        # The command sees that the frontend's lease has ended, and has had its chance to go on.
+        promotion.wait_for_log("frontends 0/0")
+    assert promotion.process.wait(PATIENCE_S) and models(nodes)[0]["current"] == "1"
+
+
+def test_a_mirror_whose_counts_were_lost_is_promoted_only_by_force(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
+    (first := nodes.start("frontend", *ports, "--name=only")).ready()
+    nodes.run("rollout", "start", "2", "--mirror=1")
+    first.process.kill()
+    fleet = nodes.frontend(flags=["--name=only"])
+    for order in [["promote"], ["canary", "1"]]:
+        assert "too few to tell" in nodes.run("rollout", *order, check=False).stderr
+
+    def is_promoted():
+        answer(fleet, images[:40])
+        return nodes.run("rollout", "promote", check=False).returncode == 0
+
+    wait_until(is_promoted, "new counts to do")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old servers let go at once")
+def test_a_move_does_not_strand_a_frontend_that_is_cut_off(nodes, images):
+    nodes.run("configure", "fashion", "--before-deploy", "--place-on=old")
+    nodes.run("deploy", DEMO_BUNDLE)
+    assert all(nodes.server(f"--label={label}").ready() for label in ["old", "new"])
+    fleet, other = distant_frontend(nodes), nodes.frontend()
+    with cut_off(nodes):
+        nodes.run("configure", "fashion", "--place-on=new")
+        assert answer(other, images[:1]) == "1"
+        assert {answer(fleet, images[:1]) for _ in range(20)} == {"1"}
