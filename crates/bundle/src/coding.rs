@@ -162,6 +162,10 @@ impl Code for Bundle {
         self.manifest().output.same_answer(a, b)
     }
 
+    fn classes(&self, output: &Output) -> Vec<usize> {
+        self.manifest().output.answer(output)
+    }
+
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool {
         let are_finite = |others: Vec<Tensor<&[u8]>>| {
             let mut specs = self.manifest().other_outputs.iter().zip(others);

@@ -71,3 +71,10 @@ impl AsRef<[u8]> for Input {
         }
     }
 }
+
+/// Inputs are equal if their bytes are, whoever sent them.
+impl PartialEq for Input {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_ref() == other.as_ref()
+    }
+}

@@ -1,7 +1,6 @@
 //! Whether two inputs are the same, and how far apart two outputs are.
 
 use tailcut_core::{Digest, Fingerprint};
-use twox_hash::XxHash3_64;
 
 use crate::others::{ANY_SIZE, TensorSpec};
 use crate::{Bundle, Output};
@@ -12,10 +11,11 @@ const FLIPPED: f32 = 0.25;
 /// the rounding errors of the larger numbers that it came from.
 const NEAR_ZERO: f64 = 0.01;
 
-/// A 200 kB photo takes about 10 us, where SHA-256 would take 150.
+/// One tenant's input must never pass for another's, nor a harmful one for one that was answered.
+/// BLAKE3 is the quickest hash that can promise that.
 pub fn fingerprint(bundle: Digest, input: &[u8]) -> Fingerprint {
-    let seed = u64::from_le_bytes(*bundle.0.first_chunk().expect("a digest is longer"));
-    Fingerprint::new(XxHash3_64::oneshot_with_seed(seed, input))
+    let hash = blake3::keyed_hash(&bundle.0, input);
+    Fingerprint::new(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")))
 }
 
 /// Rounding can flip a whole number, a text or an open side of a shape in a near tie. So those count
@@ -50,4 +50,22 @@ fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> Option<f32> {
     let each = pairs.map(|(a, b)| ((a - b).abs(), a.abs().max(b.abs())));
     let (widest, largest) = each.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
     Some((widest / largest.max(NEAR_ZERO)) as f32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_that_are_made_to_collide_in_a_fast_hash_are_told_apart() {
+        // XXH3 only adds up the words that share a half with its key, so their order is lost.
+        let crafted = |marked: usize| {
+            let mut input = [0; 784];
+            input[..4].copy_from_slice(&[0xb8, 0xfe, 0x6c, 0x39]);
+            input[64..68].copy_from_slice(&[0x7c, 0x01, 0x81, 0x2c]);
+            input[marked] = 1;
+            fingerprint(Digest([0; 32]), &input)
+        };
+        assert_ne!(crafted(4), crafted(68));
+    }
 }

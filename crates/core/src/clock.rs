@@ -9,6 +9,8 @@ const JITTER: Duration = Duration::from_millis(5);
 /// A backlog clears, so a delay that stays the same for this long is a change in the clocks: a
 /// machine that is suspended or migrated does not count the time that it was away.
 const LASTING: Duration = Duration::from_millis(200);
+/// After this long with no word, the peer's machine may have been away, and there is no backlog to spot.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
 
 /// Turns one peer's times into ours, with no need for synchronised clocks.
 ///
@@ -26,7 +28,8 @@ pub struct PeerClock {
 impl PeerClock {
     /// When something that the peer sent at `sent_at` would have arrived without any hold-up.
     pub fn prompt_arrival(&mut self, sent_at: Time, now: Time) -> Time {
-        let expected = self.anchor.map_or(now, |(theirs, ours)| {
+        let anchor = self.anchor.filter(|&(theirs, _)| sent_at - theirs < FORGOTTEN_AFTER);
+        let expected = anchor.map_or(now, |(theirs, ours)| {
             let elapsed: Duration = sent_at - theirs;
             ours + elapsed + elapsed / DRIFT
         });
@@ -36,8 +39,30 @@ impl PeerClock {
     }
 
     fn has_lasted(&mut self, delay: Duration, now: Time) -> bool {
-        let same = self.lag.filter(|&(lag, _)| lag.abs_diff(delay) <= JITTER);
+        // The drift that has been forgiven meanwhile must not pass for a change.
+        let is_same = |&(lag, since): &(Duration, Time)| {
+            lag.abs_diff(delay) <= JITTER + 2 * (now - since) / DRIFT
+        };
+        let same = self.lag.filter(is_same);
         self.lag = (delay > JITTER).then_some(same.unwrap_or((delay, now)));
         self.lag.is_some_and(|(_, since)| now - since >= LASTING)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many messages seem late once the peer's clock has lost 5 s, if one comes every `gap_s`.
+    fn late_after_a_suspension(gap_s: u64) -> usize {
+        let (mut clock, lost) = (PeerClock::default(), Duration::from_secs(5));
+        clock.prompt_arrival(Time::ZERO, Time::ZERO);
+        let sent = (1..20).map(|turn| Time::ZERO + Duration::from_secs(turn * gap_s));
+        sent.filter(|&at| clock.prompt_arrival(at, at + lost) < at + lost).count()
+    }
+
+    #[test]
+    fn a_peer_that_was_suspended_is_soon_believed_again_however_little_it_sends() {
+        assert_eq!([1, 12, 19, 60].map(late_after_a_suspension), [1, 1, 1, 0]);
     }
 }

@@ -6,7 +6,7 @@ use crate::{Digest, Role, SizeId};
 /// arithmetic, on real tensors in a frontend and on symbols in the simulator.
 pub trait Code {
     /// A query or a parity query. Cloning must be cheap.
-    type Input: Clone;
+    type Input: Clone + PartialEq;
     /// What a model or a parity model returns. Cloning must be cheap.
     type Output: Clone;
 
@@ -40,6 +40,11 @@ pub trait Code {
 
     fn same_label(&self, a: &Self::Output, b: &Self::Output) -> bool;
 
+    /// The classes that an output names: its label, or its tags. Agreement is watched for each apart.
+    fn classes(&self, _output: &Self::Output) -> Vec<usize> {
+        Vec::new()
+    }
+
     /// Whether `output` could have come from this bundle. A server that fails this is treated as lost.
     fn is_plausible(&self, role: Role, output: &Self::Output) -> bool;
 
@@ -49,7 +54,8 @@ pub trait Code {
     /// The largest difference between two outputs, as a share of the largest value in them.
     fn distance(&self, a: &Self::Output, b: &Self::Output) -> f32;
 
-    /// Of the whole query and of this bundle. It is taken of every query, so it must be quick.
+    /// Of the whole query and of this bundle. It is taken of every query, so it must be quick, and
+    /// clients choose the queries, so it must be a hash that nobody can make collide.
     fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
     /// The parity query of as many members as `size` is for, in slot order.
@@ -71,11 +77,11 @@ pub(crate) const SMALLER: f32 = 0.8;
 
 /// Tells one version's query from every other, but for chance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Fingerprint(u64);
+pub struct Fingerprint(u128);
 
 impl Fingerprint {
-    pub fn new(hash: u64) -> Self {
-        Self(hash << 1)
+    pub fn new(hash: impl Into<u128>) -> Self {
+        Self(hash.into() << 1)
     }
 
     /// The same query as the parity model gets it, which can be harmed where the model is not.
@@ -84,7 +90,7 @@ impl Fingerprint {
     }
 
     pub(crate) fn place_among(self, places: usize) -> usize {
-        (self.0 % places as u64) as usize
+        (self.0 as u64 % places as u64) as usize
     }
 
     pub(crate) fn is_in_parity(self) -> bool {

@@ -38,7 +38,7 @@ pub struct Defaults {
     /// `None` leaves it to each frontend.
     pub deadline_us: Option<u64>,
     pub min_confidence: f32,
-    /// The largest share of its answers that may be rebuilt for want of room.
+    /// The largest share of its answers that may be rebuilt for want of room or time.
     pub most_rebuilt: Option<f32>,
 }
 

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::frontend::{Claim, Config, Policy, Ring, ServerInfo};
+use tailcut_core::frontend::{Claim, Config, Policy, Ring, ServerInfo, Tenant};
 use tailcut_core::protocol::{Job, JobId, Load, Tag, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Role};
 use tailcut_frontend::dispatch::{Dispatcher, Miss, Prediction, Refusal, Request, Tracking};
-use tailcut_wire::{Link, LinkError};
+use tailcut_wire::{Link, LinkError, MAX_BACKLOG_BYTES};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -380,4 +380,28 @@ async fn a_busy_frontend_takes_a_second_thread_and_gives_it_back() {
         !is_apart().await
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_batch_that_is_larger_than_its_tenants_share_takes_turns() {
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Honest)], None).await;
+    frontend.dispatcher.set_shares(&[(Tenant::default(), 0.25)]);
+    let rows = (0..=u8::MAX).map(|row| {
+        let opens_batch = (row == 0).then_some(256);
+        frontend.dispatcher.submit(Request { opens_batch, ..frontend.request(row, PATIENCE) })
+    });
+    let responses = join_all(rows).await;
+    assert!(responses.iter().zip(0..=u8::MAX).all(|(response, row)| is_exact(response, row)));
+}
+
+#[tokio::test]
+async fn a_batch_that_is_larger_than_a_links_backlog_does_not_cut_it() {
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Honest)], None).await;
+    let pixels = 0..((2 * MAX_BACKLOG_BYTES) >> 20) as u8;
+    let photos = Vec::from_iter(pixels.clone().map(|pixel| Bytes::from(vec![pixel; 1 << 20])));
+    let rows = photos.into_iter().map(|photo| {
+        frontend.dispatcher.submit(Request { input: photo.into(), ..frontend.request(0, PATIENCE) })
+    });
+    let responses = join_all(rows).await;
+    assert!(responses.iter().zip(pixels).all(|(response, pixel)| is_exact(response, pixel)));
 }

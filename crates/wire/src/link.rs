@@ -98,15 +98,18 @@ impl<S: Read + Write> Link<S> {
 
     /// Writes as much as the stream takes, and keeps the rest.
     pub fn flush(&mut self) -> Result<(), LinkError> {
-        while !self.outbox.is_empty() {
-            match self.stream.write(&self.outbox) {
+        let mut rest = &self.outbox[..];
+        while !rest.is_empty() {
+            match self.stream.write(rest) {
                 Ok(0) => return Err(LinkError::Closed),
-                Ok(written) => drop(self.outbox.drain(..written)),
+                Ok(written) => rest = &rest[written..],
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error.into()),
             }
         }
+        // Only once, since TLS takes little at each write and this moves all the rest.
+        self.outbox.drain(..self.outbox.len() - rest.len());
         Ok(())
     }
 

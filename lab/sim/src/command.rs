@@ -47,7 +47,7 @@ pub struct Assumptions {
     /// The least round trip between a frontend and a server. On average it is half as long again. The default suits one machine.
     #[arg(long, value_name = "MS", default_value = "0.2", value_parser = milliseconds)]
     round_trip_ms: Duration,
-    /// The largest share of answers that may be rebuilt because no server has room for the model itself.
+    /// The largest share of answers that may be rebuilt because no server has room or time for the model itself.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_MOST_REBUILT, value_parser = share)]
     most_rebuilt: f32,
 }

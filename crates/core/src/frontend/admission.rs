@@ -77,11 +77,19 @@ struct Share {
     running: Vec<(Admitted, Time)>,
     /// The rows still to come of a request that was admitted whole.
     promised: usize,
+    /// Whether its latest request is a batch that came when it had no other unanswered.
+    is_alone: bool,
 }
 
 /// Held by a query until it is answered, or its client has gone.
 #[derive(Clone, Default)]
 pub struct Admitted(Arc<()>);
+
+impl Admitted {
+    fn is_held(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+}
 
 impl Shares {
     pub fn new(shares: &[(Tenant, f32)]) -> Self {
@@ -98,12 +106,13 @@ impl Shares {
         outlook: impl FnOnce() -> (Option<Room>, Time),
         now: Time,
     ) -> Result<Option<Admitted>, Refusal> {
-        let Some(Share { share, running, promised }) = self.0.get_mut(&tenant) else {
+        let Some(Share { share, running, promised, is_alone }) = self.0.get_mut(&tenant) else {
             return Ok(None);
         };
-        running.retain(|(query, done_at)| now < *done_at || Arc::strong_count(&query.0) > 1);
+        running.retain(|(query, done_at)| now < *done_at || query.is_held());
         let (room, done_at) = outlook();
         if let Some(rows) = rows {
+            *is_alone = rows > 1 && running.iter().all(|(query, _)| !query.is_held());
             // One request is no flood, and must not be refused for the load of its own first rows.
             let fits = room.is_some_and(|it| rows as f32 <= it.reached * (1.0 - it.in_use));
             *promised = if running.is_empty() && fits { rows } else { 0 };
@@ -117,6 +126,12 @@ impl Shares {
         let query = Admitted::default();
         running.push((query.clone(), done_at));
         Ok(Some(query))
+    }
+
+    /// Whether a row that has just been refused should wait for the rows before it to make room.
+    /// Otherwise a batch that is larger than the share could never be answered.
+    pub fn may_wait(&self, tenant: Tenant) -> bool {
+        self.0.get(&tenant).is_some_and(|share| share.is_alone)
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Query<C: Code, T> {
     pub deadline: Time,
     pub exact_only: bool,
     pub min_confidence: f32,
-    /// The largest share of its model's answers that may be rebuilt for want of room.
+    /// The largest share of its model's answers that may be rebuilt for want of room or time.
     pub most_rebuilt: f32,
     /// For a client that takes receipts.
     pub claim: Option<Claim>,

@@ -80,7 +80,10 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.servers.set_ring(ring);
                 tasks.upkeep(now);
             }
-            Event::Suspects(suspects) => tasks.strikes.hear(suspects, now),
+            Event::Suspects(suspects) => {
+                tasks.strikes.hear(suspects, now);
+                tasks.wake_all_copies(now);
+            }
             Event::Tick => {
                 collector.tick(now);
                 tasks.tick(now);

@@ -1,9 +1,10 @@
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Disconnect, Event, Policy, Refusal};
 
-use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, sizes};
 
 /// A full group whose members and parity have all been running for 30 ms.
 pub fn running_group(policy: Policy) -> Harness {
@@ -186,4 +187,31 @@ fn under_parm_only_full_groups_leave_though_members_share_a_server() {
         let parity = h.sent.iter().filter(|it| it.job.role.is_parity());
         assert_eq!(Vec::from_iter(parity.map(|it| it.job.input)), [112], "{servers} servers");
     }
+}
+
+#[test]
+fn under_parm_a_group_that_never_fills_lets_go_of_its_inputs() {
+    let mut h = Harness::new(Policy::Parm, 10, 5);
+    h.query(1);
+    h.answer(1);
+    h.run_until(3000, &[]);
+    // A group holds its code for as long as its inputs. The others are the harness and the version.
+    assert_eq!(Arc::strong_count(&h.versions[0]), 2);
+}
+
+#[test]
+fn a_group_that_lost_a_member_and_its_parity_is_not_replaced() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    let sizes = sizes(|members| if members == 1 { 0.3 } else { 1.0 });
+    h.versions[0] = Arc::new(Multiply { sizes, ..Multiply::new(1) });
+    let start = h.warm_up(32);
+    [1, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
+    h.run_until(start + 32, &[]);
+    [1, 10, 1000].into_iter().for_each(|input| h.answer(input));
+    h.handle(Event::LinkDown(h.jobs(1111)[0].link));
+    h.handle(Event::LinkDown(h.jobs(100)[0].link));
+    h.run_until(start + 42, &[]);
+    h.jobs(100).iter().filter(|it| it.job.role.is_parity()).for_each(|it| h.complete(it));
+    h.run_until(start + DEADLINE_MS, &[]);
+    assert!(matches!(h.outcome(100), Some(Outcome::Refused(_))));
 }

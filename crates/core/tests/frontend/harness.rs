@@ -11,6 +11,7 @@ use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId,
 pub const DEADLINE_MS: u64 = 60;
 const CHECK_TIME: Duration = Duration::from_secs(1);
 pub const LANES: u16 = 10;
+pub const RARE: i64 = 1 << 40;
 
 /// The model multiplies by the version. Being linear, it is its own perfect parity model.
 pub struct Multiply {
@@ -57,6 +58,11 @@ impl Code for Multiply {
 
     fn same_label(&self, a: &i64, b: &i64) -> bool {
         a == b
+    }
+
+    /// Inputs from [`RARE`] up are of a class of their own.
+    fn classes(&self, output: &i64) -> Vec<usize> {
+        vec![usize::from(*output >= RARE)]
     }
 
     fn is_plausible(&self, _: Role, output: &i64) -> bool {
@@ -113,6 +119,8 @@ pub struct Harness {
     pub disconnected: Vec<(LinkId, Disconnect)>,
     /// Whether spot checks are among the jobs `sent`. If not, they get true answers at once.
     pub shows_checks: bool,
+    /// The servers that refuse every connection.
+    pub dead: Vec<usize>,
     pub reloaded: Vec<usize>,
     pub shared: Vec<Suspect>,
     pub causes: BTreeMap<i64, Cause>,
@@ -149,6 +157,7 @@ impl Harness {
             round_trip: Duration::ZERO,
             disconnected: Vec::new(),
             shows_checks: false,
+            dead: Vec::new(),
             reloaded: Vec::new(),
             shared: Vec::new(),
             causes: BTreeMap::new(),
@@ -266,6 +275,11 @@ impl Harness {
         self.frontend.handle(event, self.now);
         while let Some(action) = self.frontend.poll_action() {
             match action {
+                Action::Connect { link, address }
+                    if self.dead.contains(&address.parse().unwrap()) =>
+                {
+                    self.frontend.handle(Event::LinkDown(link), self.now)
+                }
                 Action::Connect { link, address } => {
                     self.servers.insert(link, address.parse().unwrap());
                     let bundles = self.versions.iter().map(|code| code.digest()).collect();

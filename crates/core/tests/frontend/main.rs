@@ -4,6 +4,8 @@
 mod busy;
 mod coding;
 mod collection;
+mod copies;
+mod evidence;
 mod harness;
 mod network;
 mod planning;

@@ -184,3 +184,25 @@ fn a_pause_of_our_own_is_not_taken_for_a_slower_model() {
     std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
     assert_eq!(h.frontend.status().versions[0].service_time, Some(Duration::from_millis(32)));
 }
+
+#[test]
+fn every_row_of_a_patient_batch_is_sent_again_when_its_server_dies_or_freezes() {
+    for dies in [true, false] {
+        let mut h = Harness::new(Policy::Auto, 2, 2);
+        h.warm_up(32);
+        for input in 0..256 {
+            h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(60));
+        }
+        let Sent { link: lost, server, .. } = h.sent[0];
+        if dies {
+            h.dead.push(server);
+            h.handle(Event::LinkDown(lost));
+        }
+        for _ in 0..200 {
+            h.run_until(h.now_ms() + 32, &[lost]);
+            let sent = std::mem::take(&mut h.sent);
+            sent.iter().filter(|it| it.link != lost).for_each(|it| h.complete(it));
+        }
+        assert!((0..256).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))), "dies: {dies}");
+    }
+}

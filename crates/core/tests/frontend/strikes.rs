@@ -63,6 +63,32 @@ fn where_many_inputs_are_struck_together_no_wait_reaches_a_minute() {
     assert_eq!(crashes(8, 200), [0, 0, 0, 10, 30, 70, 110, 150, 190]);
 }
 
+/// For how long an input is refused after 160 s in which every server that ran it was lost.
+fn seconds_refused_after_an_outage(was_answered: bool) -> usize {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    if was_answered {
+        send(h, POISON, Harness::complete);
+    }
+    let mut send_at = |second: u64, end: fn(&mut Harness, &Sent)| {
+        wait_until(h, 1000 * second);
+        send(h, POISON, end)
+    };
+    (20..180).for_each(|second| _ = send_at(second, crash));
+    (180..).take_while(|&second| send_at(second, Harness::complete) == 0).count()
+}
+
+#[test]
+fn an_input_that_has_ever_been_answered_is_answered_again_within_a_minute_of_an_outage() {
+    assert!(seconds_refused_after_an_outage(true) < 60);
+}
+
+/// With no other input to compare it with, it looks just like one that crashes servers.
+#[test]
+#[should_panic(expected = "it outlasted the outage")]
+fn known_issue_a_new_input_that_is_alone_in_an_outage_is_answered_within_a_minute() {
+    assert!(seconds_refused_after_an_outage(false) < 60, "it outlasted the outage");
+}
+
 #[test]
 fn any_answer_clears_the_strikes() {
     let h = &mut Harness::new(Policy::Resend, 10, 5);
@@ -152,12 +178,27 @@ fn an_input_that_has_just_been_answered_is_not_struck_when_servers_fail() {
 }
 
 #[test]
-fn long_after_its_wait_two_copies_of_an_input_are_both_let_through() {
+fn long_after_its_wait_two_copies_of_an_input_are_both_answered_by_one_server() {
     let h = &mut Harness::new(Policy::Resend, 10, 5);
     send(h, POISON, crash);
     wait_until(h, 21_000);
     (1..3).for_each(|client| h.query_with(client, |query| query.input = POISON));
-    assert_eq!(h.sent.len(), 2);
+    assert_eq!(h.sent.len(), 1);
+    h.answer(POISON);
+    assert!((1..3).all(|client| h.outcome(client) == Some(&Outcome::Exact(POISON))));
+}
+
+#[test]
+fn a_try_that_is_answered_long_after_its_deadline_ends_the_quarantine() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    send(h, POISON, crash);
+    wait_until(h, 10_000);
+    send(h, POISON, |h, slow| {
+        h.run_until(15_000, &[]);
+        h.complete(slow);
+    });
+    h.query_with(-1, |query| query.input = POISON);
+    assert_eq!(h.sent.len(), 1);
 }
 
 #[test]
@@ -258,6 +299,18 @@ fn an_input_that_fails_is_never_rebuilt_and_nothing_is_held_against_it() {
         send(h, 100, Harness::complete);
         assert_eq!(last_outcome(h), &Outcome::Exact(100));
     }
+}
+
+#[test]
+fn inputs_that_fail_leave_the_resends_for_the_others() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    for input in 0..200 {
+        send(h, input, |h, sent| end(h, sent, DropReason::Failed));
+        assert_eq!(last_outcome(h), &Outcome::Refused(Refusal::ModelFailed));
+    }
+    h.query(1000);
+    h.run_until(15, &[h.jobs(1000)[0].link]);
+    assert_eq!(h.jobs(1000).len(), 2);
 }
 
 #[test]

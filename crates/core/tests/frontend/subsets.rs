@@ -69,3 +69,15 @@ fn any_one_rack_can_freeze_and_cost_no_query() {
         }
     }
 }
+
+#[test]
+fn a_frontend_finds_the_last_server_of_a_large_fleet() {
+    for survivor in [0, 250, 500] {
+        let mut h = Harness::new(Policy::Auto, 0, RACKS);
+        h.dead.extend((0..750).filter(|&server| server != survivor));
+        join(&mut h, 0, None);
+        h.run_until(15_000, &[]);
+        h.query(1);
+        assert_eq!(Vec::from_iter(h.sent.iter().map(|it| it.server)), [survivor]);
+    }
+}

@@ -1,8 +1,9 @@
 //! What one tenant cannot do to another.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tailcut_core::frontend::{Policy, Refusal, Tenant};
+use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
 
 use crate::harness::{DEADLINE_MS, Harness, Outcome};
 
@@ -38,4 +39,62 @@ fn a_tenant_that_ruins_its_agreement_loses_only_its_own_reconstructions() {
         h.run_until(h.now_ms() + DEADLINE_MS, &[]);
         assert_eq!(h.outcome(100_000), Some(&expected));
     }
+}
+
+/// Sends a new input that kills each server that it reaches, for good.
+fn harm(h: &mut Harness, tenant: u64, input: i64) {
+    ask(h, tenant, input..input + 1);
+    while let Some(sent) = h.sent.pop() {
+        h.dead.push(sent.server);
+        h.handle(Event::LinkDown(sent.link));
+    }
+    h.run_until(h.now_ms() + 1000, &[]);
+}
+
+#[test]
+fn a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served() {
+    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    h.warm_up(10);
+    (1..=20).for_each(|input| harm(h, 1, input));
+    assert!(h.dead.len() <= 6, "{} servers were lost", h.dead.len());
+    h.query(100);
+    h.answer(100);
+    assert_eq!(h.outcome(100), Some(&Outcome::Exact(100)));
+
+    // It may have been innocent, so it is not left without servers.
+    h.run_until(60_000, &[]);
+    ask(h, 1, 200..201);
+    assert!(!h.jobs(200).is_empty());
+}
+
+#[test]
+fn the_only_tenant_is_kept_from_no_server() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    h.warm_up(10);
+    (1..=2).for_each(|input| harm(h, 0, input));
+    ask(h, 0, 100..200);
+    assert!((0..16).all(|it| h.dead.contains(&it) || h.sent.iter().any(|sent| sent.server == it)));
+}
+
+/// How many of 16 servers one batch reaches, after the default tenant has had 20 answers and another one.
+fn reached_by_a_batch_of(tenant: u64) -> usize {
+    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    h.warm_up(10);
+    ask(h, 1, 0..1);
+    h.answer(0);
+    h.sent.clear();
+    ask(h, tenant, 100..164);
+    BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len()
+}
+
+#[test]
+fn one_batch_of_a_small_tenant_cannot_reach_every_server() {
+    assert_eq!(reached_by_a_batch_of(1), 14);
+}
+
+/// Servers that were kept from it would stand idle.
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_one_batch_of_the_largest_tenant_cannot_reach_every_server() {
+    assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
 }

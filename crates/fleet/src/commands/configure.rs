@@ -27,7 +27,7 @@ pub struct Args {
     /// The `min_confidence` of a request that sets none, from 0 to 1
     #[arg(long, alias = "min-confidence", value_name = "SHARE", value_parser = super::share)]
     default_min_confidence: Option<f64>,
-    /// The largest share of its answers that may be rebuilt because no server has room for the model
+    /// The largest share of its answers that may be rebuilt because no server has room or time for the model
     /// itself, from 0 to 1. It begins at 0.05
     #[arg(long, value_name = "SHARE", value_parser = super::share)]
     most_rebuilt: Option<f64>,

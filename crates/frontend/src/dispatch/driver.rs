@@ -1,25 +1,27 @@
 //! The dispatch task: hands the core what happened, and does what it asks.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailcut_bundle::Bundle;
+use tailcut_core::Time;
 use tailcut_core::frontend::{
     Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LinkId, Miss, Query, Refusal,
-    ServerId, Shares, Suspect,
+    ServerId, Shares, Suspect, Tenant,
 };
-use tailcut_core::protocol::{Job, JobId, ToFrontend, ToServer};
-use tailcut_core::{Output, Time};
+use tailcut_core::protocol::{Job, JobId, ToServer};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_transport::runtime;
-use tailcut_wire::{Heard, Link, LinkError, Links, now, prepare_socket};
+use tailcut_wire::{Heard, Link, LinkError, now, prepare_socket};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
 use super::encoder::Encoder;
+use super::pacer::{Links, Pacer};
 use super::report::Reporter;
 use super::tracer::{Ticket, Tracer};
 use super::{Delay, Prediction, Reconstructed};
@@ -28,6 +30,9 @@ use super::{Delay, Prediction, Reconstructed};
 const COMMANDS_PER_TURN: usize = 128;
 /// Reading a backlog takes time of its own, so under a flood we would never be quite up to date.
 const CATCH_UP_ROUNDS: usize = 3;
+/// How often rows that wait for their tenant's share look for room in it.
+const SHARE_POLL: Duration = Duration::from_millis(1);
+const OVER_SHARE: Miss = Miss { refusal: Refusal::Overloaded, cause: Cause::Client };
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is a query")]
 pub enum Command {
@@ -50,10 +55,22 @@ pub struct Client {
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
 
+impl Client {
+    fn refuse(self, miss: Miss) {
+        _ = self.reply.send((Err(miss), None));
+    }
+}
+
 impl AsRef<Ticket> for Client {
     fn as_ref(&self) -> &Ticket {
         &self.ticket
     }
+}
+
+/// A row of a request that is larger than its tenant's share.
+struct WaitingRow {
+    query: Query<Bundle, Client>,
+    until: Time,
 }
 
 /// A link that the core has asked for, connected or not.
@@ -66,7 +83,8 @@ pub struct Driver {
     inbox: mpsc::UnboundedReceiver<Command>,
     is_open: bool,
     pub core: Frontend<Bundle, Client>,
-    links: Links<ToFrontend<Output>, Stream>,
+    links: Links,
+    pacer: Pacer,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
@@ -74,6 +92,8 @@ pub struct Driver {
     tracked: Vec<(LinkId, JobId)>,
     lag: Lag,
     pub shares: Shares,
+    /// The most pressing first.
+    over_share: HashMap<Tenant, VecDeque<WaitingRow>>,
     encoder: Encoder,
     audit: Audit,
     reporter: Reporter,
@@ -97,12 +117,14 @@ impl Driver {
             is_open: true,
             core,
             links,
+            pacer: Pacer::default(),
             peers: HashMap::new(),
             dialer,
             dials: JoinSet::new(),
             tracked: Vec::new(),
             lag: Lag::default(),
             shares: Shares::default(),
+            over_share: HashMap::new(),
             encoder: Encoder::default(),
             audit,
             reporter: Reporter::new(),
@@ -114,7 +136,7 @@ impl Driver {
 
     /// Whether no command can come, and every query has had its response.
     pub fn is_done(&self) -> bool {
-        !self.is_open && self.core.is_idle()
+        !self.is_open && self.core.is_idle() && self.over_share.is_empty()
     }
 
     /// Runs until it is done, or `stop` says so between two turns. It can go on in any runtime.
@@ -137,7 +159,9 @@ impl Driver {
                 }
                 Some(encoded) = self.encoder.release() => {
                     let (link, messages) = encoded?;
-                    messages.iter().for_each(|message| self.links.send(link.0, message));
+                    for message in messages {
+                        self.pacer.send(&mut self.links, link, message);
+                    }
                 }
                 // An aborted dial must match too, or those behind it would wait for the next turn.
                 Some(dialled) = self.dials.join_next() => {
@@ -174,19 +198,56 @@ impl Driver {
     }
 
     fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
-        let bundle = query.code.digest();
-        let service_time = || self.core.service_time(bundle).unwrap_or_default();
-        let admitted = if self.lag.sheds(query.deadline - now, service_time) {
-            Err(Refusal::Overloaded.because(Cause::Socket))
+        let left = query.deadline - now;
+        if self.lag.sheds(left, || self.service_time(&query)) {
+            query.client.refuse(Refusal::Overloaded.because(Cause::Socket));
+        } else if self.fits_share(&mut query, opens_batch, now) {
+            self.begin(query, now);
+        } else if self.shares.may_wait(query.tenant) {
+            let until = query.deadline - (2 * self.service_time(&query)).max(left / 8);
+            let rows = self.over_share.entry(query.tenant).or_default();
+            rows.insert(rows.partition_point(|it| it.until <= until), WaitingRow { query, until });
         } else {
-            let outlook = || (self.core.room(bundle, now), now + service_time());
-            let admitted = self.shares.admit(query.tenant, opens_batch, outlook, now);
-            admitted.map_err(|refusal| refusal.because(Cause::Client))
-        };
-        match admitted {
-            Ok(counted) => query.client.counted = counted,
-            Err(miss) => return drop(query.client.reply.send((Err(miss), None))),
+            query.client.refuse(OVER_SHARE);
         }
+    }
+
+    fn admit_waiting_rows(&mut self) {
+        for (tenant, mut rows) in std::mem::take(&mut self.over_share) {
+            let now = now();
+            while let Some(mut row) = rows.pop_front() {
+                if now >= row.until || row.query.client.reply.is_closed() {
+                    row.query.client.refuse(OVER_SHARE);
+                } else if self.fits_share(&mut row.query, None, now) {
+                    self.begin(row.query, now);
+                } else {
+                    rows.push_front(row);
+                    self.over_share.insert(tenant, rows);
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Counts the query against its tenant's share, if there is room in that.
+    fn fits_share(
+        &mut self,
+        query: &mut Query<Bundle, Client>,
+        rows: Option<usize>,
+        now: Time,
+    ) -> bool {
+        let bundle = query.code.digest();
+        let done_at = || now + self.core.service_time(bundle).unwrap_or_default();
+        let outlook = || (self.core.room(bundle, now), done_at());
+        let admitted = self.shares.admit(query.tenant, rows, outlook, now);
+        admitted.map(|counted| query.client.counted = counted).is_ok()
+    }
+
+    fn service_time(&self, query: &Query<Bundle, Client>) -> Duration {
+        self.core.service_time(query.code.digest()).unwrap_or_default()
+    }
+
+    fn begin(&mut self, mut query: Query<Bundle, Client>, now: Time) {
         if let Some(tracer) = &mut self.tracer {
             tracer.admitted(&mut query.client.ticket, now);
         }
@@ -203,9 +264,16 @@ impl Driver {
             let now = self.catch_up()?;
             self.handle(Event::Tick, now);
         }
+        self.admit_waiting_rows();
+        self.pacer.release(&mut self.links);
         loop {
-            self.links.end_turn(self.core.next_tick())?;
+            let poll_at = (!self.over_share.is_empty()).then(|| now() + SHARE_POLL);
+            self.links.end_turn(self.core.next_tick().into_iter().chain(poll_at).min())?;
             if !self.links.has_events() {
+                // The rest waits for the next turn, so that other queries get in between.
+                if self.pacer.can_release(&self.links) {
+                    self.links.end_turn(Some(now()))?;
+                }
                 self.tell_of_tracked_jobs();
                 return Ok(());
             }
@@ -311,7 +379,7 @@ impl Driver {
                         self.tracked.push((link, id));
                     }
                     if let Some(message) = self.encoder.hold(link, message) {
-                        self.links.send(link.0, &message);
+                        self.pacer.send(&mut self.links, link, message);
                     }
                 }
                 Action::Respond { client, outcome } => {

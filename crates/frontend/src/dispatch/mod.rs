@@ -9,6 +9,7 @@ mod demand;
 mod driver;
 mod encoder;
 mod meter;
+mod pacer;
 mod placement;
 mod report;
 mod tracer;

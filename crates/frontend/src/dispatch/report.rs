@@ -65,8 +65,9 @@ impl Reporter {
                 version,
                 agreement,
                 floor,
-                "stopped serving reconstructions: too few agree with the model; if the inputs \
-                 have changed for good, run `tailcut train` on recent ones"
+                "stopped serving reconstructions: too few agree with the model, in all or for one \
+                 class, or none could be checked; if the inputs have changed for good, run \
+                 `tailcut train` on recent ones"
             );
         } else {
             tracing::info!(model, version, agreement, floor, "resumed serving reconstructions");

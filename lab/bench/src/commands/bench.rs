@@ -19,7 +19,7 @@ pub struct Args {
     /// How the frontends spend the spare servers.
     #[arg(long, default_value_t)]
     policy: Policy,
-    /// The largest share of answers that may be rebuilt because no server has room for the model
+    /// The largest share of answers that may be rebuilt because no server has room or time for the model
     /// itself [default: 0.05].
     #[arg(long, value_name = "SHARE", value_parser = share)]
     most_rebuilt: Option<f32>,

@@ -2,15 +2,21 @@
 //!
 //! Nearly every group ends with all of its outputs. Rebuilding one of them and comparing costs no
 //! inference, and shows when the inputs have drifted from what the parity model was trained on.
+//! Reconstructions that clients get are compared too, with exact outputs that come after them.
 
 use std::time::Duration;
 
 use super::Group;
+use super::classes::Classes;
 use crate::frontend::config::Config;
 use crate::{Code, Time};
 
 /// One complete group in this many is checked.
 const SAMPLE_EVERY: u64 = 2;
+/// Of reconstructions that are served with no check between them, one in this many gets a job for one.
+const CHECK_EVERY: u64 = 8;
+/// This many with no check between them mean that those jobs come to nothing.
+const MOST_UNCHECKED: u64 = 64;
 /// The average spans about this many checks, which puts its noise near one point.
 const WINDOW: f32 = 256.0;
 /// Unless the operator sets one, the floor is no less than this share of what training measured.
@@ -37,6 +43,10 @@ pub struct Agreement {
     average: f32,
     complete_groups: u64,
     checks: u64,
+    classes: Classes,
+    /// Reconstructions served since the last check, and since when those have been too many.
+    unchecked: u64,
+    in_doubt_since: Time,
     state: State,
 }
 
@@ -65,7 +75,16 @@ impl Agreement {
         let default = Config::DEFAULT_AGREEMENT_FLOOR.max(SHARE_OF_TRAINED * average);
         let floor = chosen_floor.unwrap_or(default);
         let state = if average < floor { State::Useless } else { State::Good };
-        Self { floor, average, complete_groups: 0, checks: 0, state }
+        Self {
+            floor,
+            average,
+            complete_groups: 0,
+            checks: 0,
+            classes: Classes::new(average, floor),
+            unchecked: 0,
+            in_doubt_since: Time::ZERO,
+            state,
+        }
     }
 
     pub fn floor(&self) -> f32 {
@@ -92,39 +111,97 @@ impl Agreement {
         }
     }
 
-    /// Takes a group that has ended, and spends one of its outputs on a check.
-    pub fn sample<C: Code>(&mut self, group: Group<C>, now: Time) {
-        self.complete_groups += u64::from(group.is_complete());
-        let wanted = match self.stance(now) {
-            Stance::Serve => self.complete_groups.is_multiple_of(SAMPLE_EVERY),
-            Stance::Try => true,
-            Stance::Withhold => false,
-        };
-        if wanted
-            && group.is_complete()
-            && let Some(agrees) = group.would_agree(self.checks as usize)
-        {
-            self.count(agrees, now);
+    /// Counts a reconstruction that a client has had, and returns whether to check it at a cost. If
+    /// checks have stopped coming for longer than they could `take`, so do reconstructions.
+    pub fn served(&mut self, take: Duration, now: Time) -> bool {
+        self.unchecked += 1;
+        if self.unchecked == MOST_UNCHECKED {
+            self.in_doubt_since = now;
+        } else if self.unchecked > MOST_UNCHECKED && now - self.in_doubt_since > take {
+            (self.state, self.unchecked) = (State::resting(REST.0, now), 0);
+        }
+        self.unchecked.is_multiple_of(CHECK_EVERY)
+    }
+
+    /// Takes a group that has ended, and spends its outputs on checks.
+    pub fn sample<C: Code>(&mut self, mut group: Group<C>, now: Time) {
+        let stance = self.stance(now);
+        if !group.is_complete() || stance == Stance::Withhold {
+            return;
+        }
+        self.complete_groups += 1;
+        let code = group.code().clone();
+        let is_sampled = stance == Stance::Try || self.complete_groups.is_multiple_of(SAMPLE_EVERY);
+        // Members take turns for the average, which must not favour any class. Between those checks,
+        // the rarest class has one of its own.
+        let turn = is_sampled.then(|| self.checks as usize % group.members().len());
+        if turn.is_none() || stance == Stance::Try {
+            let rarity = |output| self.classes.least_checks(&code.classes(output));
+            let rarest = group.outputs().map(|(slot, output)| (rarity(output), slot)).min();
+            let rarest = rarest.filter(|&(checks, slot)| checks < u64::MAX && Some(slot) != turn);
+            if let Some((exact, rebuilt)) = rarest.and_then(|(_, slot)| group.rehearse(slot)) {
+                self.count_classes(&*code, &exact, &rebuilt, now);
+            }
+        }
+        if let Some((exact, rebuilt)) = turn.and_then(|slot| group.rehearse(slot)) {
+            self.compare(&*code, &exact, &rebuilt, now);
+        }
+    }
+
+    /// Takes one check.
+    pub fn compare<C: Code>(
+        &mut self,
+        code: &C,
+        exact: &C::Output,
+        rebuilt: &C::Output,
+        now: Time,
+    ) {
+        if self.stance(now) != Stance::Withhold {
+            self.count_classes(code, exact, rebuilt, now);
+        }
+        if self.stance(now) != Stance::Withhold {
+            self.count(code.same_label(exact, rebuilt), now);
+        }
+    }
+
+    fn count_classes<C: Code>(
+        &mut self,
+        code: &C,
+        exact: &C::Output,
+        rebuilt: &C::Output,
+        now: Time,
+    ) {
+        if let Some(kept) = self.classes.count(&code.classes(exact), &code.classes(rebuilt)) {
+            self.average = kept;
+            self.rest(now);
         }
     }
 
     fn count(&mut self, agrees: bool, now: Time) {
-        self.checks += 1;
-        let State::Drifted { rest, checks, agreed, .. } = &mut self.state else {
+        (self.checks, self.unchecked) = (self.checks + 1, 0);
+        let State::Drifted { checks, agreed, .. } = &mut self.state else {
             self.average += (f32::from(u8::from(agrees)) - self.average) / WINDOW;
             if self.average < self.floor {
-                self.state = State::resting(REST.0, now);
+                self.rest(now);
             }
             return;
         };
         (*checks, *agreed) = (*checks + 1, *agreed + u32::from(agrees));
         if *checks == TRIAL_CHECKS {
             self.average = *agreed as f32 / TRIAL_CHECKS as f32;
-            self.state = if self.average >= (self.floor + RESUME_ABOVE).min(1.0) {
-                State::Good
+            if self.average >= (self.floor + RESUME_ABOVE).min(1.0) {
+                self.state = State::Good;
             } else {
-                State::resting((*rest * 2).min(REST.1), now)
-            };
+                self.rest(now);
+            }
         }
+    }
+
+    fn rest(&mut self, now: Time) {
+        let rest = match self.state {
+            State::Drifted { rest, .. } => (2 * rest).min(REST.1),
+            _ => REST.0,
+        };
+        self.state = State::resting(rest, now);
     }
 }

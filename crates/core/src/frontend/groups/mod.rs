@@ -1,6 +1,7 @@
 //! Groups: how they fill, are sealed, and rebuild a lost member. Nothing is sent from here.
 
 mod agreement;
+mod classes;
 
 use std::sync::Arc;
 
@@ -151,11 +152,18 @@ impl<C: Code> Group<C> {
         matches!(self.parity, Parity::Arrived(..)) && self.lost() == 0
     }
 
-    /// Whether one member of a complete group, had it been lost, would have kept its label.
-    pub fn would_agree(mut self, turn: usize) -> Option<bool> {
+    /// The outputs that have come, with their slots.
+    pub fn outputs(&self) -> impl Iterator<Item = (usize, &C::Output)> {
+        self.outputs.iter().enumerate().filter_map(|(slot, it)| Some((slot, it.as_ref()?)))
+    }
+
+    /// One member's exact output, and what it would have been rebuilt as had it been lost.
+    pub fn rehearse(&mut self, turn: usize) -> Option<(C::Output, C::Output)> {
         let slot = turn % self.outputs.len();
         let exact = self.outputs[slot].take()?;
-        Some(self.code.same_label(&exact, &self.rebuild(slot)?.output))
+        let rebuilt = self.rebuild(slot);
+        self.outputs[slot] = Some(exact.clone());
+        Some((exact, rebuilt?.output))
     }
 }
 
@@ -242,6 +250,13 @@ impl<C: Code> Groups<C> {
             group.keep_members(waits);
         }
         self.table.get(&id)
+    }
+
+    /// Forgets a group that is open, if none of its members is left.
+    pub fn discard_if_deserted(&mut self, id: GroupId) {
+        if self.get(id).is_some_and(|group| group.live_tasks == 0) {
+            self.seal(id, |_| false);
+        }
     }
 
     /// Forgets a sealed group that will have no parity output.

@@ -61,6 +61,9 @@ impl Budget {
         };
         self.is_saturated = usage.busy >= SATURATED;
         self.overflow.review();
+        if usage.busy < FULL {
+            self.resends = (self.resends + RESENDS_PER_REVIEW).min(MOST_RESENDS_SAVED);
+        }
 
         let needed = self.needed();
         let lanes = self.most_lanes.max(QUIET - needed).min(FULL - needed);

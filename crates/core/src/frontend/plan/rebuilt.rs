@@ -1,4 +1,4 @@
-//! Keeps smaller jobs from hiding a fleet that is too small.
+//! Keeps reconstructions from hiding a fleet that is too small, or a model that is too slow.
 
 use std::collections::VecDeque;
 
@@ -7,8 +7,8 @@ const REVIEWS: usize = 50;
 /// A little of it is kept back, as no two stretches have quite as many answers.
 const ALLOWED: f32 = 0.9;
 
-/// How many more of a version's answers may be rebuilt for want of room. All that a stretch allows
-/// may go in one burst, which is when it is needed.
+/// How many more of a version's answers may be rebuilt though no server has failed. All that a stretch
+/// allows may go in one burst, which is when it is needed.
 #[derive(Default)]
 pub struct Rebuilt {
     most: f32,
@@ -43,6 +43,12 @@ impl Rebuilt {
     /// As the job is sent, or all those of one busy moment would be let through.
     pub fn spend(&mut self) {
         self.tally.smaller_jobs += 1;
+    }
+
+    pub fn spend_if_allowed(&mut self, stays_saturated: bool) -> bool {
+        let is_allowed = self.used(stays_saturated) <= 1.0;
+        self.tally.smaller_jobs += u64::from(is_allowed);
+        is_allowed
     }
 
     pub fn answered(&mut self) {

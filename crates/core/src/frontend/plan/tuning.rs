@@ -46,6 +46,8 @@ pub const ALLOWANCE: (f32, f32) = (0.02, 3.0);
 pub const MOST_SAVED: f32 = 50.0;
 /// Re-sends earned by each query. However much goes wrong, they add no more than this share.
 pub const RESENDS_PER_QUERY: f32 = 0.1;
+/// More are earned by each review that finds room for them, or a quiet frontend would earn none.
+pub const RESENDS_PER_REVIEW: f32 = 2.0;
 /// Re-sends that can be saved up: enough for all of a frontend's jobs on a lost rack.
 pub const MOST_RESENDS_SAVED: f32 = 100.0;
 /// The extra work that times were measured under is averaged over this many queries, as they are.

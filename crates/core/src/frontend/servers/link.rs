@@ -5,18 +5,20 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::flight::{Flight, Watch};
 use super::queue::{Pace, Queue};
 use super::ring::ServerInfo;
 use crate::frontend::trust::Held;
-use crate::protocol::{Job, JobId, LinkId, Load, QUEUED_PER_LANE};
-use crate::{Digest, Fingerprint, Role, Time};
+use crate::point::ServerId;
+use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
+use crate::{Digest, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
 const REPORT_LIFE: Duration = Duration::from_secs(1);
 /// A link is reopened when a job is this far past its deadline. After a partition heals, that
 /// is quicker than waiting for TCP's backed-off retransmission.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// The same, if its server still speaks, and has newer jobs that would be lost with it.
+/// The same, if its server still speaks, and has jobs that should not be lost with it.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// One slow or failed inference is bad luck.
 const LAPSES_TO_SUSPECT: u32 = 2;
@@ -36,6 +38,7 @@ pub struct Link {
     pub server: ServerInfo,
     /// A number for the server's rack, which is cheaper to compare than its name.
     pub rack: u32,
+    pub point: u64,
     pub state: State,
     /// An unwanted link takes no new jobs, and closes once its last one ends.
     pub wanted: bool,
@@ -117,59 +120,11 @@ pub struct Place {
     pub rack: u32,
 }
 
-/// A job that a server has not yet ended. It can outlive its task.
-pub struct Flight {
-    pub job: JobId,
-    pub bundle: Digest,
-    pub role: Role,
-    /// What gets a strike if it is never answered, and when, unless it has had it.
-    pub inputs: SmallVec<[Fingerprint; 2]>,
-    pub strike_at: Option<Time>,
-    /// Whether it is redundant work.
-    pub extra: bool,
-    pub sent_at: Time,
-    /// When its output stops being of use.
-    pub expires: Time,
-    pub watch: Option<Watch>,
-    /// We no longer count on it, though its output is welcome if it comes.
-    pub written_off: bool,
-    /// Its server fell silent, so its time says nothing about the model.
-    pub stalled: bool,
-}
-
-impl Flight {
-    pub fn held(&self, link: LinkId) -> impl Iterator<Item = Held> {
-        self.inputs.iter().map(move |&input| Held { input, link, sent_at: self.sent_at })
-    }
-
-    pub fn of<I>(job: &Job<I>, expires: Time) -> Self {
-        Self {
-            job: job.id,
-            bundle: job.bundle,
-            role: job.role,
-            extra: job.extra,
-            sent_at: job.sent_at,
-            expires,
-            watch: None,
-            inputs: SmallVec::new(),
-            strike_at: None,
-            written_off: false,
-            stalled: false,
-        }
-    }
-}
-
-/// The signs that a job is in trouble.
-#[derive(Clone, Copy)]
-pub struct Watch {
-    pub longest_silence: Duration,
-    pub overdue_at: Time,
-}
-
 impl Link {
     pub fn new(id: LinkId, server: ServerInfo, rack: u32, now: Time) -> Self {
         Self {
             id,
+            point: ServerId::of(&server.address).point().0,
             server,
             rack,
             state: State::Down { retry_at: now },
@@ -227,7 +182,8 @@ impl Link {
 
     pub fn is_stuck(&self, now: Time) -> bool {
         let is_quiet = now - self.last_heard > STUCK_AFTER / 2;
-        let is_in_use = self.flights.iter().any(|job| now < job.expires + STUCK_AFTER);
+        let is_in_use =
+            self.flights.iter().any(|it| it.may_acquit || now < it.expires + STUCK_AFTER);
         let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
         self.flights.iter().any(|job| now >= job.expires + limit)
     }

@@ -1,5 +1,6 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
+mod flight;
 mod link;
 mod queue;
 mod ring;
@@ -8,7 +9,8 @@ mod routing;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use link::{Disconnect, Flight, Health, Place, Watch};
+pub use flight::{Flight, Watch};
+pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
 pub use queue::Pace;
 use rand::Rng;
@@ -30,6 +32,8 @@ const OWN_SHARE: f32 = 0.4;
 const PEAK_DECAY: f32 = 0.995;
 /// With more of its servers out than this, the trouble is more likely at the frontend's end.
 const MOST_STAND_INS: usize = 64;
+/// In case it is not, the rest of the pool is tried in turn, this many at a time and for this long.
+const SEARCH: (usize, Duration) = (128, Duration::from_secs(2));
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,6 +54,8 @@ pub struct Servers {
     /// The names of the racks that links have used; a rack's number is its place here.
     racks: Vec<Arc<str>>,
     peak_flights: f32,
+    /// Whether it is short of servers, and has more to try.
+    is_searching: bool,
     last_link: u64,
     next_upkeep: Time,
     suspicions: u64,
@@ -96,6 +102,7 @@ impl Servers {
             hands: Vec::new(),
             racks: Vec::new(),
             peak_flights: 0.0,
+            is_searching: false,
             last_link: 0,
             next_upkeep: Time::ZERO,
             suspicions: 0,
@@ -111,7 +118,11 @@ impl Servers {
 
     /// Whether upkeep would find nothing to do.
     pub fn are_settled(&self) -> bool {
-        self.links.iter().all(|link| link.wanted && link.is_up() && link.flights().is_empty())
+        !self.is_searching
+            && self
+                .links
+                .iter()
+                .all(|link| link.wanted && link.is_up() && link.flights().is_empty())
     }
 
     pub fn next_upkeep(&self) -> Time {
@@ -177,6 +188,7 @@ impl Servers {
         let mut hands = std::mem::take(&mut self.hands);
         hands.resize(ring.pools().len(), Vec::new());
         self.links.iter_mut().for_each(|link| link.wanted = false);
+        self.is_searching = false;
         for (pool, hand) in ring.pools().iter().zip(&mut hands) {
             let mut needed = size.max(pool.covering_size());
             let most = needed + MOST_STAND_INS;
@@ -191,8 +203,31 @@ impl Servers {
                     break;
                 }
             }
+            if needed > 0 && pool.size() > most {
+                if hand.len() < pool.size() {
+                    *hand = pool.dealt_to(&self.frontend, pool.size());
+                }
+                self.search(&hand[most..], needed, now);
+            }
         }
         self.hands = hands;
+    }
+
+    /// Keeps those of the `further` servers that have been found to serve, and tries the next few.
+    fn search(&mut self, further: &[ServerInfo], mut needed: usize, now: Time) {
+        let is_found = |it: &&mut Link| it.is_up() && !it.is_out() && further.contains(&it.server);
+        for link in self.links.iter_mut().filter(is_found).take(needed) {
+            link.wanted = true;
+            needed -= 1;
+        }
+        if needed > 0 {
+            self.is_searching = true;
+            let turn = (now - Time::ZERO).div_duration_f64(SEARCH.1) as usize;
+            let stretch = further.chunks(SEARCH.0).nth(turn % further.len().div_ceil(SEARCH.0));
+            for server in stretch.unwrap_or_default() {
+                self.link_to(server, now).wanted = true;
+            }
+        }
     }
 
     fn link_to(&mut self, server: &ServerInfo, now: Time) -> &mut Link {
@@ -233,6 +268,10 @@ impl Servers {
     pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {
         let link = self.link(id)?;
         Some((link.place(), link.flight(job)?))
+    }
+
+    pub fn flights(&self, id: LinkId) -> &[Flight] {
+        self.link(id).map_or(&[], Link::flights)
     }
 
     /// The server has ended the job.
@@ -305,6 +344,11 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).count()
     }
 
+    /// The same servers' places on the circle.
+    pub fn points(&self, bundle: Digest) -> Vec<u64> {
+        self.links.iter().filter(|link| link.serves(bundle)).map(|link| link.point).collect()
+    }
+
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
     }
@@ -312,6 +356,10 @@ impl Servers {
     /// One at random, whatever its load, so that each is checked as often as another.
     pub fn any_healthy(&self, bundle: Digest, but: LinkId, rng: &mut impl Rng) -> Option<LinkId> {
         self.healthy(bundle).map(|link| link.id).filter(|&id| id != but).choose(rng)
+    }
+
+    pub fn is_silent(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.state == State::Silent)
     }
 
     /// The chance that a job's server stalls under it, until it is too late.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::link::{Link, Place};
+use crate::frontend::trust::Fence;
 use crate::protocol::LinkId;
 use crate::{Digest, Time};
 
@@ -33,6 +34,8 @@ pub struct Needs<'a> {
     pub tried: &'a [LinkId],
     /// Whether to ignore the servers' load.
     pub blind: bool,
+    /// What keeps its tenant from some servers.
+    pub fence: Option<Fence>,
 }
 
 #[derive(Clone, Copy)]
@@ -99,6 +102,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
     let mut rated = links
         .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link.id))
+        .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point)))
         .map(&mut cost);
     let mut best = rated.next()?;
     for (compared, next) in (2..).zip(rated) {

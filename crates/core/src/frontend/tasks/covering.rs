@@ -1,5 +1,7 @@
 //! Redundancy before any sign of trouble: a second job, or a seat in a group.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
 use super::Tasks;
@@ -10,11 +12,14 @@ use crate::frontend::api::Refusal;
 use crate::frontend::groups::{Group, GroupId};
 use crate::frontend::plan::{Plan, Schedule, Seat};
 use crate::frontend::servers::Place;
+use crate::frontend::trust::Leave;
 use crate::protocol::JobId;
 use crate::{Code, Role, SizeId, Time};
 
 /// Each member counts one of them among its own, so no input reaches more than four servers in all.
 const SERVERS_FOR_PARITY: usize = 2;
+/// A group that must be full waits for more members for this long after its last one's deadline.
+const DESERTED_AFTER: Duration = Duration::from_secs(2);
 
 impl<C: Code, T> Tasks<C, T> {
     /// Carries out the plan of a query that is still unanswered.
@@ -42,7 +47,10 @@ impl<C: Code, T> Tasks<C, T> {
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
         let room = self.servers.holding(code.digest()).saturating_sub(1);
-        let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
+        let may_go = |input| self.strikes.leave(input, now) == Leave::Go;
+        let (input, expires) = (task.fingerprints[0], task.schedule.expires);
+        let has_server = task.servers_left > 0 && may_go(input) && may_go(input.in_parity());
+        let Some(tenant) = task.tenant.filter(|_| room > 0 && has_server) else {
             return;
         };
 
@@ -65,7 +73,9 @@ impl<C: Code, T> Tasks<C, T> {
         joined.join(id, task.input.clone(), task.fingerprints[0]);
         if joined.members().len() >= if must_fill { seat.members } else { seat.members.min(room) } {
             self.seal(group, now);
-        } else if !must_fill {
+        } else if must_fill {
+            self.timers.set(expires + DESERTED_AFTER, Timer::Discard(group));
+        } else {
             self.timers.set(seal_at, Timer::Seal(group));
         }
     }
@@ -119,6 +129,8 @@ impl<C: Code, T> Tasks<C, T> {
             let Some(task) = self.table.get_mut(&member) else { continue };
             task.cover = Cover::None;
             task.servers_left += usize::from(was_harmless);
+            // A parity query that a server took and lost was its one group's, and it gets no other.
+            task.tenant = task.tenant.filter(|_| was_harmless);
             if self.flights_of(member).next().is_none() {
                 let refusal = if was_harmless { Refusal::Overloaded } else { Refusal::Unavailable };
                 self.try_again(member, refusal, now);
@@ -129,7 +141,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
         let group = self.groups.get_mut(id).expect("it has live tasks");
         let members = || group.members().iter().filter_map(|member| self.table.get(member));
-        let fingerprints = group.fingerprints().into();
+        let (fingerprints, owner) = (group.fingerprints().into(), group.tenant());
         let most_patient = members().max_by_key(|task| task.schedule.expires).expect("one waits");
         let (code, role, expires) =
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
@@ -143,6 +155,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.add(Task {
             cover: Cover::Group(id),
             fingerprints,
+            owner,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });

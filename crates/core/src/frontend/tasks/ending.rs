@@ -8,6 +8,7 @@ use super::task::{Setback, Task};
 use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::groups::Group;
+use crate::frontend::plan::Schedule;
 use crate::frontend::servers::Flight;
 use crate::protocol::JobId;
 use crate::{Code, Role, Time};
@@ -29,16 +30,42 @@ impl<C: Code, T> Tasks<C, T> {
     /// Answers the query with a reconstruction, if there is one and it is time.
     pub(super) fn release(&mut self, id: JobId, now: Time) {
         let is_time = self.table.contains_key(&id) && now >= self.hold_until(id);
-        if is_time && let Some(answer) = self.reconstruction(id) {
+        if is_time
+            && let Some(answer) = self.reconstruction(id)
+            && self.pay_for_reconstruction(id, now)
+        {
             self.finish(id, Ok(answer), now);
         }
+    }
+
+    /// Rebuilding is for servers that stall or die. Where it would stand in for a model that is too
+    /// slow, or for servers that are too few, only so many answers may be rebuilt.
+    fn pay_for_reconstruction(&mut self, id: JobId, now: Time) -> bool {
+        let task = &self.table[&id];
+        let Schedule { timing, began, expires, .. } = task.schedule;
+        let own = || self.flights_of(id).filter(|(_, it)| it.role == Role::Model);
+        let is_silent = own().any(|(at, _)| self.servers.is_silent(at.link));
+        let is_straggler = own().any(|(_, it)| it.sent_at + timing.nearly_all <= now);
+        // Where the model has too little time, a stall that is over has made no difference.
+        let had_time = began + timing.nearly_all <= expires;
+        let is_free = match task.setback {
+            _ if is_silent || !timing.measured || self.rules.is_blind => true,
+            Setback::None => is_straggler,
+            Setback::Queued => false,
+            // It paid when its smaller job was sent.
+            Setback::CrowdedOut => true,
+            Setback::Overdue | Setback::Stalled => had_time || own().next().is_none(),
+        };
+        let version = self.versions.get_or_add(&task.code);
+        is_free || version.rebuilt.spend_if_allowed(version.budget.stays_saturated())
     }
 
     /// What the query could be answered with now, that its client would take.
     pub(super) fn reconstruction(&mut self, id: JobId) -> Option<Answer<C>> {
         let task = &self.table[&id];
         let (tenant, least) = (task.tenant?, task.waiting.as_ref()?.min_confidence);
-        if self.versions.get_or_add(&task.code).tenants.agreement_of(tenant).is_too_low() {
+        let agreement = self.versions.get_or_add(&task.code).tenants.agreement_of(tenant);
+        if agreement.is_too_low() || self.failures.contains(task.fingerprints[0]) {
             return None;
         }
         let answer = self.group_of(id)?.rebuild_member(id)?;
@@ -81,7 +108,7 @@ impl<C: Code, T> Tasks<C, T> {
         if task.waiting.is_some() && self.hold_until(id) > now {
             self.timers.set(self.hold_until(id), Timer::Release(id));
         }
-        if self.flights_of(id).next().is_some() {
+        if task.awaits_a_copy || self.flights_of(id).next().is_some() {
             return;
         }
         match task.group() {
@@ -135,6 +162,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Ends a task, and responds to its client.
     fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
+        self.check_later(id, &outcome, now);
         let task = self.table.remove(&id).expect("only a task that we have can end");
         let version = self.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
@@ -142,6 +170,7 @@ impl<C: Code, T> Tasks<C, T> {
                 let for_want_of_room =
                     answer.reconstruction.is_some() && task.setback == Setback::CrowdedOut;
                 version.rebuilt.answered();
+                self.pen.answered(task.owner);
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
             (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model) => {
@@ -154,7 +183,8 @@ impl<C: Code, T> Tasks<C, T> {
         }
         if let Some(group) = task.group().and_then(|group| self.groups.leave(group)) {
             self.stats.count_losses(group.lost());
-            self.actions.extend(version.sample(group, now).map(Action::CrossedFloor));
+            let news = version.watch(group.tenant(), |agreement| agreement.sample(group, now));
+            self.actions.extend(news.map(Action::CrossedFloor));
         }
         self.actions.extend(task.waiting.map(|waiting| waiting.respond(outcome, now)));
     }

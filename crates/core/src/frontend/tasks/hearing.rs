@@ -28,9 +28,13 @@ impl<C: Code, T> Tasks<C, T> {
                 let flight = self.servers.land(link, job, now).expect("it has been checked");
                 self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
                 self.job_done(link, &flight, output, now);
+                self.wake_copies(&flight.inputs, now);
             }
             Update::Dropped { job, why } => match self.servers.land(link, job, now) {
-                Some(flight) => self.job_dropped(link, &flight, why, now),
+                Some(flight) => {
+                    self.job_dropped(link, &flight, why, now);
+                    self.wake_copies(&flight.inputs, now);
+                }
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
             Update::Heartbeat | Update::Collected { .. } => {}
@@ -75,10 +79,12 @@ impl<C: Code, T> Tasks<C, T> {
             // That the parity model can run an input says nothing of the model itself.
             if held.input.is_in_parity() == flight.role.is_parity() {
                 self.strikes.clear(held.input, now);
+                self.failures.remove(held.input);
             } else {
                 self.strikes.pardon(held, now);
             }
         }
+        self.check_with(flight, Some(&output), now);
         if let Some(Doubt { code, links }) = self.spot_checks.ended(id, link, Some(&output)) {
             let servers = links.iter().filter_map(|&it| self.servers.info(it).cloned()).collect();
             self.actions.push_back(Action::Differed { servers, code });
@@ -96,7 +102,9 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         self.spot_check(id, link, &output, now);
-        self.take_output(id, output, now);
+        let copies = self.copies_of(id);
+        self.take_output(id, output.clone(), now);
+        self.share_output(copies, &output, now);
     }
 
     fn smaller_job_done(&mut self, id: JobId, size: SizeId, output: C::Output, now: Time) {
@@ -116,15 +124,24 @@ impl<C: Code, T> Tasks<C, T> {
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
         if why == DropReason::Lost {
+            let jobs = self.servers.flights(link).iter().chain([flight]);
+            self.pen.blame(link, jobs.filter_map(Flight::suspect), now);
             self.strike(link, flight, now);
             return self.job_in_trouble(id, true, now);
         }
         self.pardon(link, flight, now);
+        if why == DropReason::Failed && flight.role == Role::Model {
+            flight.inputs.iter().for_each(|&input| self.failures.add(input));
+        }
         let Some(task) = self.table.get_mut(&id) else { return };
         let refusal = match why {
             DropReason::Failed if flight.role == Role::Model => {
                 task.failed_on.push(link);
                 task.tenant = None;
+                if task.failed_on.len() >= 2 {
+                    // That is an answer too, and has harmed nobody, so its copies need not wait.
+                    self.strikes.clear(task.fingerprints[0], now);
+                }
                 if self.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
@@ -157,9 +174,12 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn link_down(&mut self, link: LinkId, now: Time) {
-        for flight in self.servers.link_down(link, now) {
+        let flights = self.servers.link_down(link, now);
+        self.pen.blame(link, flights.iter().filter_map(Flight::suspect), now);
+        for flight in flights {
             self.strike(link, &flight, now);
             self.job_in_trouble(flight.job, true, now);
+            self.wake_copies(&flight.inputs, now);
         }
     }
 
@@ -169,17 +189,20 @@ impl<C: Code, T> Tasks<C, T> {
             self.pardon(link, &flight, now);
             self.table.entry(flight.job).and_modify(|task| task.servers_left += 1);
             self.job_in_trouble(flight.job, true, now);
+            self.wake_copies(&flight.inputs, now);
         }
     }
 
     fn pardon(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.pardon(held, now));
+        self.check_with(flight, None, now);
         self.spot_checks.ended(flight.job, link, None);
     }
 
     /// The server was lost with this job.
     fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.strike(held, now));
+        self.check_with(flight, None, now);
         self.spot_checks.ended(flight.job, link, None);
     }
 }

@@ -2,13 +2,16 @@
 //!
 //! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
 //! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
-//!    time, on the server where that can start soonest.
+//!    time, on the server where that can start soonest. If other jobs have all the servers that its
+//!    input may reach, it [waits](copies) for them.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
 //! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
-//!    with a refusal.
+//!    with a refusal. A reconstruction is [checked](checking) afterwards.
 
+mod checking;
+mod copies;
 mod covering;
 mod ending;
 mod hearing;
@@ -19,6 +22,8 @@ mod timers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use checking::Unchecked;
+use copies::Copies;
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
@@ -32,7 +37,7 @@ use super::groups::{Group, Groups};
 use super::plan::{Rules, Schedule, Use};
 use super::servers::{Chore, Disconnect, Flight, Place, Servers};
 use super::status::{JobStatus, Stats, Status};
-use super::trust::{SpotChecks, Strikes};
+use super::trust::{Failures, Leave, Pen, SpotChecks, Strikes};
 use super::versions::{Occasion, Versions};
 use crate::protocol::{JobId, LinkId};
 use crate::{Code, Role, Time};
@@ -51,6 +56,10 @@ pub struct Tasks<C: Code, T> {
     table: FxHashMap<JobId, Task<C, T>>,
     last_id: u64,
     groups: Groups<C>,
+    copies: Copies,
+    failures: Failures,
+    pen: Pen,
+    unchecked: FxHashMap<JobId, Unchecked<C>>,
     spot_checks: SpotChecks<C>,
     timers: Timers,
     /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
@@ -75,6 +84,10 @@ impl<C: Code, T> Tasks<C, T> {
             table: FxHashMap::default(),
             last_id: 0,
             groups: Groups::new(rules.parity == Use::Always),
+            copies: Copies::default(),
+            failures: Failures::default(),
+            pen: Pen::default(),
+            unchecked: FxHashMap::default(),
             spot_checks: SpotChecks::new(),
             timers: Timers::default(),
             stats: Stats::default(),
@@ -101,7 +114,8 @@ impl<C: Code, T> Tasks<C, T> {
         let exact_only = query.exact_only
             || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
-            || self.strikes.allowance(fingerprint.in_parity(), now) == 0;
+            || self.failures.contains(fingerprint)
+            || self.strikes.leave(fingerprint.in_parity(), now) == Leave::Refuse;
         let plan = version.admit(&Occasion {
             rules,
             tenant,
@@ -116,7 +130,9 @@ impl<C: Code, T> Tasks<C, T> {
                 .and_then(|it| self.groups.get(it)?.trial()),
         });
         let servers_left = self.strikes.allowance(fingerprint, now);
+        self.pen.asked(tenant, now);
         let id = self.add(Task {
+            owner: tenant,
             fingerprints: [fingerprint].into_iter().collect(),
             tenant: (!exact_only).then_some(tenant),
             servers_left,
@@ -172,7 +188,8 @@ impl<C: Code, T> Tasks<C, T> {
     pub fn next_tick(&self) -> Option<Time> {
         let timer = self.timers.first().map(|(at, _)| at);
         // An idle frontend whose links are all up never wakes.
-        let is_settled = self.servers.are_settled() && self.strikes.is_settled();
+        let is_settled =
+            self.servers.are_settled() && self.strikes.is_settled() && self.copies.is_empty();
         let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
         [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
     }
@@ -204,6 +221,8 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Seal(group) => self.seal(group, now),
                 Timer::Cover(id) => self.cover(id, now),
                 Timer::Release(id) => self.release(id, now),
+                Timer::Retry(id) => self.try_again(id, Refusal::Unavailable, now),
+                Timer::Discard(group) => self.groups.discard_if_deserted(group),
                 Timer::Expire(id) => {
                     self.release(id, now);
                     self.refuse(id, Refusal::Deadline, now);
@@ -230,6 +249,8 @@ impl<C: Code, T> Tasks<C, T> {
         for held in self.servers.take_overdue_inputs(now) {
             self.strikes.strike(held, now);
         }
+        self.wake_all_copies(now);
+        self.pen.review(now);
         self.actions.extend(self.strikes.review(now).map(Action::Share));
         self.versions.review(|bundle| self.servers.usage(bundle, now));
     }
@@ -238,8 +259,10 @@ impl<C: Code, T> Tasks<C, T> {
     pub fn skip_stale_timers(&mut self) {
         while let Some((_, timer)) = self.timers.first() {
             let is_live = match timer {
-                Timer::Seal(group) => self.groups.get(group).is_some_and(Group::is_open),
-                Timer::Cover(id) | Timer::Release(id) | Timer::Expire(id) => {
+                Timer::Seal(group) | Timer::Discard(group) => {
+                    self.groups.get(group).is_some_and(Group::is_open)
+                }
+                Timer::Cover(id) | Timer::Release(id) | Timer::Retry(id) | Timer::Expire(id) => {
                     self.table.contains_key(&id)
                 }
             };

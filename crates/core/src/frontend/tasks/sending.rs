@@ -6,23 +6,27 @@ use smallvec::SmallVec;
 
 use super::Tasks;
 use super::task::{Cover, Setback, Task};
+use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
+use crate::frontend::trust::{Fence, Leave};
 use crate::frontend::versions::Version;
 use crate::protocol::{Job, JobId, LinkId, ToServer};
-use crate::{Code, Fingerprint, Role, Time};
+use crate::{Code, Role, Time};
 
 /// A task goes to no more servers than this, however many turn it away.
 const MOST_TRIES: usize = 10;
 /// The last of those are kept for a query that has nothing else running, and may go to a smaller job.
 const TRIES_KEPT: usize = 2;
 /// Even a job that is not watched for stalls has this, so that a hang is not taken for a dead link.
-const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
+pub const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Until the model has been timed, an input that is held for this long may have hung it.
-const STRIKE_UNTIMED_AFTER: Duration = Duration::from_millis(300);
+const UNTIMED_JOB: Duration = Duration::from_millis(300);
+/// A query that is refused a re-send asks again this often, for as long as it has time.
+const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// No client waits for a spot check, so it has this long.
-const CHECK_TIME: Duration = Duration::from_secs(1);
+pub const CHECK_TIME: Duration = Duration::from_secs(1);
 
 /// Why a task needs a job.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,8 +51,11 @@ struct Attempt {
 }
 
 impl<C: Code, T> Tasks<C, T> {
-    /// Sends one more job for the task, or says why there is none.
+    /// Sends one more job for the task, has it wait for a copy's, or says why there is none.
     pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
+        if !self.may_leave(id, why, now)? {
+            return Ok(());
+        }
         let route = self.route(id, why, now)?;
         self.versions.get_or_add(&self.table[&id].code);
         let attempt = self.most_faithful(id, &route, now);
@@ -57,7 +64,7 @@ impl<C: Code, T> Tasks<C, T> {
         } else if attempt.wait > attempt.longest_wait {
             return Err(Refusal::Overloaded);
         }
-        self.pay_for(id, why, attempt.role)?;
+        self.pay_for(id, why, attempt.role, now)?;
         self.send(id, route, attempt, now);
         Ok(())
     }
@@ -82,7 +89,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_only_hurried =
             schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
         let used = version.rebuilt.used(version.budget.stays_saturated());
-        if is_only_hurried || !self.may_shrink(task, version, has_other, used) {
+        if is_only_hurried || !self.may_shrink(task, version, has_other, used, now) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
@@ -110,6 +117,7 @@ impl<C: Code, T> Tasks<C, T> {
         version: &Version<C>,
         has_other: bool,
         used: f32,
+        now: Time,
     ) -> bool {
         // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
@@ -119,6 +127,7 @@ impl<C: Code, T> Tasks<C, T> {
             && self.rules.chooses_sizes()
             && (has_other || task.had_trouble() || may_replace)
             && version.has_smaller()
+            && self.strikes.leave(task.fingerprints[0].in_parity(), now) == Leave::Go
     }
 
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
@@ -182,13 +191,18 @@ impl<C: Code, T> Tasks<C, T> {
         if role.is_parity() {
             inputs.extend(task.fingerprints.iter().map(|it| it.in_parity()));
         }
-        let strike_at = if timing.measured { overdue_at } else { now + STRIKE_UNTIMED_AFTER };
+        // Until the model has been timed, nothing shows that a job is overdue but its deadline.
+        let (takes, strike_at) =
+            if timing.measured { (timing.overdue, overdue_at) } else { (UNTIMED_JOB, expires) };
         let flight = Flight {
             watch,
             inputs,
             strike_at: Some(strike_at.min(expires)),
+            owner: Some(task.owner),
+            may_acquit: self.strikes.is_in_quarantine(task.fingerprints[0]),
             ..Flight::of(&job, expires)
         };
+        self.count_taker(route.place.link, &flight, wait + takes);
         self.launch(
             route.place.link,
             job,
@@ -197,22 +211,24 @@ impl<C: Code, T> Tasks<C, T> {
         );
     }
 
+    /// A job counts against its inputs from the moment that it is sent.
+    pub(super) fn count_taker(&mut self, link: LinkId, flight: &Flight, takes: Duration) {
+        flight.held(link).for_each(|held| self.strikes.take(held, flight.sent_at + takes));
+    }
+
+    /// What keeps the task's tenant from some servers.
+    pub(super) fn fence(&mut self, id: JobId, now: Time) -> Option<Fence> {
+        let task = &self.table[&id];
+        let bundle = task.code.digest();
+        self.pen.fence(task.owner, bundle, || self.servers.points(bundle), now)
+    }
+
     /// A server that has not had the task, and if possible runs nothing else that could answer it.
     fn route(&mut self, id: JobId, why: Why, now: Time) -> Result<Route, Refusal> {
-        let task =
-            self.table.get(&id).filter(|it| now < it.schedule.expires).ok_or(Refusal::Deadline)?;
+        let fence = self.fence(id, now);
+        let task = &self.table[&id];
         if task.tried.len() + if self.counted_on(id) > 0 { TRIES_KEPT } else { 0 } >= MOST_TRIES {
             return Err(Refusal::Overloaded);
-        }
-        // An input in quarantine has the one job that it was admitted for, and nobody's parity is
-        // worth a server.
-        let is_barred = |&input: &Fingerprint| match (task.role, why) {
-            (Role::Parity(_), _) => self.strikes.has_any(input),
-            (Role::Model, Why::Begun | Why::TurnedAway) => false,
-            (Role::Model, Why::Precaution | Why::Trouble) => self.strikes.is_in_quarantine(input),
-        };
-        if task.servers_left == 0 || task.fingerprints.iter().any(is_barred) {
-            return Err(Refusal::Unavailable);
         }
         let (bundle, schedule) = (task.code.digest(), &task.schedule);
         let joins_now =
@@ -230,6 +246,7 @@ impl<C: Code, T> Tasks<C, T> {
             apart_from: &[],
             tried: &task.tried,
             blind: self.rules.is_blind,
+            fence,
         };
         let apart =
             self.servers.route(&Needs { apart_from: &apart_from, ..anywhere }, &mut self.rng, now);
@@ -246,7 +263,9 @@ impl<C: Code, T> Tasks<C, T> {
         })
     }
 
-    fn pay_for(&mut self, id: JobId, why: Why, role: Role) -> Result<(), Refusal> {
+    fn pay_for(&mut self, id: JobId, why: Why, role: Role, now: Time) -> Result<(), Refusal> {
+        // A job that takes the place of one that has ended adds nothing to the servers' load.
+        let is_free = self.flights_of(id).next().is_none();
         let version = self.versions.get_or_add(&self.table[&id].code);
         let is_copy = u64::from(role == Role::Model);
         match why {
@@ -256,8 +275,13 @@ impl<C: Code, T> Tasks<C, T> {
                 self.stats.copies += is_copy;
             }
             Why::TurnedAway => self.stats.reroutes += 1,
-            Why::Trouble if version.budget.spend_resend() => self.stats.resends += is_copy,
-            Why::Trouble => return Err(Refusal::Unavailable),
+            Why::Trouble if is_free || version.budget.spend_resend() => {
+                self.stats.resends += is_copy
+            }
+            Why::Trouble => {
+                self.timers.set(now + RETRY_EVERY, Timer::Retry(id));
+                return Err(Refusal::Unavailable);
+            }
         }
         Ok(())
     }
@@ -295,7 +319,13 @@ impl<C: Code, T> Tasks<C, T> {
         self.launch(other, job, flight, None);
     }
 
-    fn launch(&mut self, link: LinkId, job: Job<C::Input>, flight: Flight, pace: Option<Pace>) {
+    pub(super) fn launch(
+        &mut self,
+        link: LinkId,
+        job: Job<C::Input>,
+        flight: Flight,
+        pace: Option<Pace>,
+    ) {
         self.servers.launch(link, flight, pace);
         self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
     }

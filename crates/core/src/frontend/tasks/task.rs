@@ -20,6 +20,8 @@ pub struct Task<C: Code, T> {
     pub fingerprints: SmallVec<[Fingerprint; 2]>,
     pub schedule: Schedule,
     pub plan: Plan,
+    /// Whose input it is.
+    pub owner: Tenant,
     /// Whose groups it may join. `None` if it takes no reconstruction.
     pub tenant: Option<Tenant>,
     pub cover: Cover,
@@ -27,6 +29,8 @@ pub struct Task<C: Code, T> {
     pub tried: SmallVec<[LinkId; 2]>,
     /// How many more may take it. One that turns it away has not.
     pub servers_left: usize,
+    /// Whether it needs a job, and [waits](super::copies) for another of the same input to end.
+    pub awaits_a_copy: bool,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
     /// The worst that has befallen its jobs so far.
@@ -67,10 +71,12 @@ impl<C: Code, T> Task<C, T> {
             fingerprints: SmallVec::new(),
             schedule,
             plan,
+            owner: Tenant::default(),
             tenant: None,
             cover: Cover::None,
             tried: SmallVec::new(),
             servers_left: 1,
+            awaits_a_copy: false,
             failed_on: Vec::new(),
             setback: Setback::None,
             paused_before: Duration::ZERO,

@@ -1,7 +1,13 @@
 //! What is not taken on trust: that an input is harmless, and that a server's outputs are right.
 
+mod failures;
+mod pen;
 mod spot_checks;
 mod strikes;
+mod takers;
 
+pub use failures::Failures;
+pub use pen::{Fence, Pen};
 pub use spot_checks::{Checks, Doubt, SpotChecks};
-pub use strikes::{Held, Strikes, Suspect};
+pub use strikes::{Leave, Strikes, Suspect};
+pub use takers::Held;

@@ -1,10 +1,10 @@
 //! Keeps one input from taking down server after server.
 //!
-//! An input gets a strike for each server that took it and has not answered, and any answer clears
+//! An input that has had no answer may reach three servers, and each counts from when it takes a job.
+//! A server that is lost with the job, or lets it go overdue, is a strike, and any answer clears
 //! them all. While it has any, each query of it goes to one server only. With three it is in
-//! quarantine: its repeats are refused for a while, and then one is let
-//! through. If that ends in a strike too, the next wait is twice as long. Frontends
-//! add up each other's strikes.
+//! quarantine: its repeats are refused for a while, and then one is let through. If that ends in a
+//! strike too, the next wait is twice as long. Frontends add up each other's strikes and late jobs.
 //!
 //! A good input is struck whenever it is on a server that fails for any other reason. That costs it
 //! little, so nothing here tries to find out who was to blame.
@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::takers::{Held, Takers};
 use crate::protocol::LinkId;
 use crate::{Fingerprint, Time};
 
@@ -25,11 +26,12 @@ const STRIKES: usize = 3;
 const FIRST_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(640);
 /// While more inputs than this are put in quarantine together, the servers are more likely at fault.
+/// So they are if the input has ever been answered.
 const OUTAGE: usize = 4;
 /// Then no wait is longer than this, so that all are over within a minute of the outage's end.
 const LONGEST_WAIT_IN_AN_OUTAGE: Duration = Duration::from_secs(40);
-/// After a wait, repeats are let through this far apart, until one has its answer or its strike.
-const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+/// Another frontend's late jobs count for no longer than this, since the store may have gone quiet.
+const HEARSAY_FOR: Duration = Duration::from_secs(10);
 /// Most strikes are for a short stall, and are cleared too soon to be worth a write to the store.
 const SHARE_AFTER: Duration = Duration::from_millis(300);
 /// Older strikes begin no wait at a frontend that only now hears of them.
@@ -42,27 +44,37 @@ const ANSWERED_LATELY: (Duration, usize) = (Duration::from_secs(10), 4093);
 /// Counted from the last strike, or from the end of its wait.
 const MEMORY: Duration = Duration::from_secs(300);
 
-/// The strikes that one frontend has given one input. None means that it has had an answer since the
-/// others put the input in quarantine, so that theirs are cleared too.
+/// What one frontend holds against one input. Nothing at all means that it has had an answer since
+/// the others put the input in quarantine, so that their strikes are cleared too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspect {
     input: Fingerprint,
     strikes: u8,
     /// Whether the last was given just now. Old ones come onto a full list as others leave it.
     is_news: bool,
+    /// Jobs that are late, and have had no strike yet.
+    #[serde(default)]
+    late: u8,
 }
 
-/// An input in one job.
-#[derive(Clone, Copy)]
-pub struct Held {
-    pub input: Fingerprint,
-    pub link: LinkId,
-    pub sent_at: Time,
+/// Whether an input may reach one more server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Leave {
+    Go,
+    /// Not until one of its jobs has ended.
+    Wait,
+    Refuse,
 }
 
-impl Held {
-    fn earned(&self, &(link, given_at): &(LinkId, Time)) -> bool {
-        link == self.link && given_at >= self.sent_at
+struct Strike {
+    link: LinkId,
+    given_at: Time,
+    share_at: Time,
+}
+
+impl Strike {
+    fn is_for(&self, held: Held) -> bool {
+        self.link == held.link && self.given_at >= held.sent_at
     }
 }
 
@@ -70,17 +82,22 @@ pub struct Strikes {
     /// Each answer takes the place of whichever was there.
     answers: Vec<Option<(Fingerprint, Time)>>,
     records: FxHashMap<Fingerprint, Record>,
+    takers: Takers,
+    /// The late jobs among those, as of the last review.
+    late: Vec<(Fingerprint, u8)>,
     shared: Vec<Suspect>,
     review_at: Option<Time>,
 }
 
 #[derive(Default)]
 struct Record {
-    /// The servers that owe us an answer to it, and since when.
-    own: SmallVec<[(LinkId, Time); STRIKES]>,
+    /// The servers that owe us an answer to it.
+    own: SmallVec<[Strike; STRIKES]>,
     /// The other frontends' strikes, and how many of those came before an answer that we saw.
     heard: usize,
     cleared: usize,
+    /// Their late jobs, and when that number last changed.
+    late: (usize, Time),
     /// Whether that answer ended a quarantine, which the others have yet to learn.
     is_acquitted: bool,
     struck_at: Time,
@@ -91,12 +108,15 @@ struct Record {
 struct Quarantine {
     began: Time,
     wait: Duration,
-    next_try: Time,
 }
 
 impl Record {
     fn strikes(&self) -> usize {
         self.own.len() + self.heard - self.cleared
+    }
+
+    fn heard_late(&self, now: Time) -> usize {
+        if now - self.late.1 < HEARSAY_FOR { self.late.0 } else { 0 }
     }
 
     fn quarantine(&self) -> Option<Quarantine> {
@@ -110,7 +130,7 @@ impl Record {
 
     fn matters(&self, now: Time) -> bool {
         let wait = self.quarantine().map_or(Duration::ZERO, |it| it.wait);
-        self.heard > 0 || !self.own.is_empty() && now < self.struck_at + wait + MEMORY
+        self.heard + self.late.0 > 0 || !self.own.is_empty() && now < self.struck_at + wait + MEMORY
     }
 
     /// Lower for those that are more worth remembering and sharing.
@@ -121,31 +141,58 @@ impl Record {
 
 impl Strikes {
     pub fn new() -> Self {
-        let answers = vec![None; ANSWERED_LATELY.1];
-        Self { answers, records: FxHashMap::default(), shared: Vec::new(), review_at: None }
+        Self {
+            answers: vec![None; ANSWERED_LATELY.1],
+            records: FxHashMap::default(),
+            takers: Takers::default(),
+            late: Vec::new(),
+            shared: Vec::new(),
+            review_at: None,
+        }
+    }
+
+    fn last_answer(&self, input: Fingerprint) -> Option<Time> {
+        let (answered, then) = self.answers[input.place_among(ANSWERED_LATELY.1)]?;
+        (answered == input).then_some(then)
     }
 
     fn was_answered_lately(&self, input: Fingerprint, at: Time) -> bool {
-        let answer = self.answers[input.place_among(ANSWERED_LATELY.1)];
-        answer.is_some_and(|(answered, then)| answered == input && at < then + ANSWERED_LATELY.0)
+        self.last_answer(input).is_some_and(|then| at < then + ANSWERED_LATELY.0)
     }
 
-    /// How many servers a new query of this input may reach. With none, it is to be refused.
-    pub fn allowance(&mut self, input: Fingerprint, now: Time) -> usize {
-        if !self.has_any(input) || self.was_answered_lately(input, now) {
-            return STRIKES;
+    /// How many servers a new query of this input may reach.
+    pub fn allowance(&self, input: Fingerprint, now: Time) -> usize {
+        if self.has_any(input) && !self.was_answered_lately(input, now) { 1 } else { STRIKES }
+    }
+
+    pub fn leave(&self, input: Fingerprint, now: Time) -> Leave {
+        self.leave_among(STRIKES, input, now)
+    }
+
+    /// Whether a parity query may carry this member. Nobody's parity is worth a server, so one strike
+    /// bars it. But its seat was promised, so copies that have come since do not.
+    pub fn allows_parity(&self, member: Fingerprint, now: Time) -> bool {
+        let has_room = |input| self.leave_among(STRIKES + 1, input, now) == Leave::Go;
+        !self.has_any(member) && has_room(member) && has_room(member.in_parity())
+    }
+
+    fn leave_among(&self, servers: usize, input: Fingerprint, now: Time) -> Leave {
+        if self.was_answered_lately(input, now) {
+            return Leave::Go;
         }
-        let record = self.records.get_mut(&input).expect("it has strikes");
-        match record.quarantine() {
-            None => 1,
-            // Nobody has been waiting to send it again.
-            Some(Quarantine { began, wait, .. }) if now > began + wait + FIRST_WAIT => 1,
-            Some(quarantine) if now < quarantine.next_try => 0,
-            Some(quarantine) => {
-                record.quarantine =
-                    Some(Quarantine { next_try: now + BETWEEN_TRIES, ..quarantine });
-                1
-            }
+        let record = self.records.get(&input);
+        let jobs = self.takers.count(input) + record.map_or(0, |it| it.heard_late(now));
+        match record.and_then(Record::quarantine) {
+            Some(Quarantine { began, wait }) if now < began + wait => Leave::Refuse,
+            _ if jobs == 0 || jobs + record.map_or(0, Record::strikes) < servers => Leave::Go,
+            _ => Leave::Wait,
+        }
+    }
+
+    /// A server is sent this job, which should have ended by `due`.
+    pub fn take(&mut self, held: Held, due: Time) {
+        if !self.was_answered_lately(held.input, held.sent_at) {
+            self.takers.add(held, due + SHARE_AFTER);
         }
     }
 
@@ -159,18 +206,20 @@ impl Strikes {
 
     /// How many inputs are being refused.
     pub fn quarantined(&self, now: Time) -> usize {
-        self.quarantines().filter(|it| now < it.next_try).count()
+        self.quarantines().filter(|it| now < it.began + it.wait).count()
     }
 
     /// The server has let this job go overdue, or has been lost with it. The jobs that it held
     /// together earn one strike between them.
     pub fn strike(&mut self, held: Held, now: Time) {
+        let late_at = self.takers.remove(held);
         if self.was_answered_lately(held.input, held.sent_at) {
             return;
         }
         let own = &mut self.records.entry(held.input).or_default().own;
-        if !own.iter().any(|strike| held.earned(strike)) {
-            own.push((held.link, now));
+        if !own.iter().any(|strike| strike.is_for(held)) {
+            let share_at = late_at.into_iter().fold(now + SHARE_AFTER, Time::min);
+            own.push(Strike { link: held.link, given_at: now, share_at });
             self.struck(held.input, now);
             self.review_at = Some(now);
         }
@@ -178,8 +227,9 @@ impl Strikes {
 
     /// The server has ended this job, and is none the worse.
     pub fn pardon(&mut self, held: Held, now: Time) {
+        self.takers.remove(held);
         if let Some(record) = self.records.get_mut(&held.input) {
-            record.own.retain(|strike| !held.earned(strike));
+            record.own.retain(|strike| !strike.is_for(held));
             self.review_at = Some(now);
         }
     }
@@ -187,6 +237,7 @@ impl Strikes {
     /// The input has been answered.
     pub fn clear(&mut self, input: Fingerprint, now: Time) {
         self.answers[input.place_among(ANSWERED_LATELY.1)] = Some((input, now));
+        self.takers.clear(input);
         if let Some(record) = self.records.get_mut(&input).filter(|it| it.strikes() > 0) {
             record.is_acquitted |= record.strikes() >= STRIKES;
             record.clear();
@@ -196,17 +247,22 @@ impl Strikes {
 
     /// Replaces what the other frontends have shared.
     pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
-        let mut sums: FxHashMap<Fingerprint, (usize, bool)> = FxHashMap::default();
-        for &Suspect { input, strikes, is_news } in &suspects {
+        let mut sums: FxHashMap<Fingerprint, (usize, bool, usize)> = FxHashMap::default();
+        for &Suspect { input, strikes, is_news, late } in &suspects {
             let sum = sums.entry(input).or_default();
-            *sum = (sum.0 + usize::from(strikes), sum.1 || is_news);
+            *sum = (sum.0 + usize::from(strikes), sum.1 || is_news, sum.2 + usize::from(late));
+            self.records.entry(input).or_default();
         }
         for (input, record) in &mut self.records {
             record.heard = record.heard.min(sums.get(input).map_or(0, |sum| sum.0));
             record.cleared = record.cleared.min(record.heard);
             record.is_acquitted &= record.heard > 0;
+            let late = sums.get(input).map_or(0, |sum| sum.2);
+            if late != record.late.0 {
+                record.late = (late, now);
+            }
         }
-        for (input, (sum, is_news)) in sums {
+        for (input, (sum, is_news, _)) in sums {
             for _ in self.records.entry(input).or_default().heard..sum {
                 self.records.entry(input).or_default().heard += 1;
                 if is_news {
@@ -214,7 +270,7 @@ impl Strikes {
                 }
             }
         }
-        for answered in suspects.iter().filter(|suspect| suspect.strikes == 0) {
+        for answered in suspects.iter().filter(|it| it.strikes == 0 && it.late == 0) {
             self.records.entry(answered.input).or_default().clear();
         }
         self.review_at = Some(now);
@@ -232,11 +288,11 @@ impl Strikes {
             (_, Some(last)) => (2 * last.wait).min(LONGEST_WAIT),
         };
         let is_recent = |it: &Quarantine| now - it.began < 2 * LONGEST_WAIT_IN_AN_OUTAGE;
-        if wait > LONGEST_WAIT_IN_AN_OUTAGE && self.quarantines().filter(is_recent).count() > OUTAGE
-        {
+        let is_outage = || self.quarantines().filter(is_recent).count() > OUTAGE;
+        if wait > LONGEST_WAIT_IN_AN_OUTAGE && (self.last_answer(input).is_some() || is_outage()) {
             wait = LONGEST_WAIT_IN_AN_OUTAGE;
         }
-        let quarantine = Quarantine { began: now, wait, next_try: now + wait };
+        let quarantine = Quarantine { began: now, wait };
         self.records.entry(input).or_default().quarantine = Some(quarantine);
     }
 
@@ -246,11 +302,15 @@ impl Strikes {
 
     /// Whether a [`review`](Self::review) is still to come, though nothing more should happen.
     pub fn is_settled(&self) -> bool {
-        self.review_at.is_none()
+        self.review_at.is_none() && self.late.is_empty()
     }
 
     /// Forgets what no longer matters. Returns the list to share, if that has changed.
     pub fn review(&mut self, now: Time) -> Option<Vec<Suspect>> {
+        let late = self.takers.late(now, MOST_SHARED / 2);
+        if late != self.late {
+            (self.late, self.review_at) = (late, Some(now));
+        }
         self.review_at.take_if(|at| *at <= now)?;
         self.records.retain(|_, record| record.matters(now));
         let mut ours = Vec::from_iter(self.records.iter().filter(|(_, it)| !it.own.is_empty()));
@@ -259,24 +319,22 @@ impl Strikes {
         let is_acquitted = |it: &Record| it.is_acquitted && it.heard > 0 && it.own.is_empty();
         let acquitted =
             self.records.iter().filter(|(_, record)| is_acquitted(record)).take(MOST_SHARED / 2);
-        let mut suspects = Vec::from_iter(acquitted.map(|(&input, _)| Suspect {
-            input,
-            strikes: 0,
-            is_news: false,
-        }));
+        let blank = |input| Suspect { input, strikes: 0, is_news: false, late: 0 };
+        let mut suspects = Vec::from_iter(acquitted.map(|(&input, _)| blank(input)));
         for &(&input, record) in &ours {
-            let delay = if record.quarantine().is_some() { Duration::ZERO } else { SHARE_AFTER };
-            let due = record.own.iter().map(|&(_, since)| since + delay);
+            let is_urgent = record.quarantine().is_some();
+            let due = record.own.iter().map(|it| if is_urgent { now } else { it.share_at });
             self.review_at = due.clone().filter(|&at| at > now).chain(self.review_at).min();
             let strikes = due.filter(|&at| at <= now).count().try_into().unwrap_or(u8::MAX);
             if strikes > 0 && suspects.len() < MOST_SHARED {
-                let news_until = record.own.iter().map(|&(_, since)| since + NEWS_FOR).max();
+                let news_until = record.own.iter().map(|it| it.given_at + NEWS_FOR).max();
                 let news_until = news_until.filter(|&until| until > now);
                 self.review_at = news_until.into_iter().chain(self.review_at).min();
                 let is_news = news_until.is_some();
-                suspects.push(Suspect { input, strikes, is_news });
+                suspects.push(Suspect { strikes, is_news, ..blank(input) });
             }
         }
+        suspects.extend(self.late.iter().map(|&(input, late)| Suspect { late, ..blank(input) }));
         for input in Vec::from_iter(ours.iter().skip(MOST_REMEMBERED).map(|&(&input, _)| input)) {
             self.records.remove(&input);
         }

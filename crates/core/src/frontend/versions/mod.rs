@@ -9,7 +9,7 @@ use tenants::Tenants;
 
 use super::api::{Answer, Cause, Miss, Tenant};
 use super::config::Config;
-use super::groups::{Agreement, Group, Stance};
+use super::groups::{Agreement, Stance};
 use super::plan::{Budget, Latency, Plan, Planner, Policy, Rebuilt, Rules, Schedule, Tools, Use};
 use super::servers::Usage;
 use super::status::{LeastTimes, VersionStatus};
@@ -147,7 +147,10 @@ impl<C: Code> Version<C> {
         // A trial of agreement needs groups, whatever they are worth.
         let is_on_trial = stream.agreement.stance(now) == Stance::Try && !exact_only;
         if !rules.is_planned() || !self.latency.knows_its_shape() || is_on_trial {
-            return Plan::standing(occasion.rules, if exact_only { 1 } else { k }, schedule);
+            // Where no member's output would come in time, only a group of one can be checked.
+            let is_alone =
+                exact_only || is_on_trial && rules.is_planned() && schedule.slack.is_zero();
+            return Plan::standing(occasion.rules, if is_alone { 1 } else { k }, schedule);
         }
         let arrivals = stream.arrivals();
         stream.plan(schedule.expires - now, exact_only, now, || {
@@ -171,11 +174,15 @@ impl<C: Code> Version<C> {
         (self.code.sizes()[size.index()].agreement >= self.least_agreement).then_some(size)
     }
 
-    /// Checks a group that has ended. Returns the news if its tenant has just crossed the floor.
-    pub fn sample(&mut self, group: Group<C>, now: Time) -> Option<VersionStatus<C>> {
-        let tenant = &mut self.tenants.stream(group.tenant()).agreement;
+    /// Has the tenant's agreement told something. Returns the news if it has just crossed the floor.
+    pub fn watch(
+        &mut self,
+        tenant: Tenant,
+        tell: impl FnOnce(&mut Agreement),
+    ) -> Option<VersionStatus<C>> {
+        let tenant = &mut self.tenants.stream(tenant).agreement;
         let was_too_low = tenant.is_too_low();
-        tenant.sample(group, now);
+        tell(tenant);
         let (agreement, withheld) = (tenant.average(), tenant.is_too_low());
         (withheld != was_too_low).then(|| VersionStatus { agreement, withheld, ..self.status() })
     }

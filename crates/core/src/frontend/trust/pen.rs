@@ -1,0 +1,165 @@
+//! Keeps a tenant whose inputs keep costing servers away from the servers that the others need.
+//!
+//! Strikes do nothing against a new harmful input each time. So each lost server is put down to one
+//! of the tenants that it was running, and a tenant with a few such losses is kept to a part of the
+//! fleet. The blame is a guess. A wrong one costs little, because the part is as large as the tenant's
+//! share of the answers calls for, and a tenant that has the fleet to itself is never kept from any.
+//!
+//! One request can bring a harmful input for every server, and then it is too late for blame. So a
+//! tenant with under half of the answers is always kept from a few, which are not the same for each.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::frontend::api::Tenant;
+use crate::protocol::LinkId;
+use crate::{Digest, Time};
+
+/// A tenant is penned while it has had this many losses in living [`MEMORY`].
+const LOSSES: usize = 3;
+/// For both a loss and a tenant's last query.
+const MEMORY: Duration = Duration::from_secs(600);
+/// The jobs that one server loses this close together are one loss.
+const ONE_LOSS: Duration = Duration::from_millis(500);
+/// The fence stands still for this long, so that it does not follow a shrinking fleet. Then it is
+/// set anew, so that a tenant whose servers have gone for good has others within a minute.
+const FENCE_STANDS_FOR: Duration = Duration::from_secs(50);
+/// The pen has this many times the share of the servers that its tenants have of the answers.
+const HEADROOM: f32 = 1.25;
+/// The least and the most of the servers that it has. One is always left outside.
+const SIZE: (f32, f32) = (0.25, 0.94);
+/// One server in this many is kept from a small tenant that has done nothing.
+const KEPT_FOR_OTHERS: usize = 8;
+const ANSWERS_HALVE_EVERY: Duration = Duration::from_secs(30);
+
+/// Admits the servers whose [points](crate::Point) come first in some order, which are much the same
+/// at every frontend.
+#[derive(Clone, Copy)]
+pub struct Fence {
+    salt: u64,
+    last: u64,
+}
+
+impl Fence {
+    /// `None` if so many `servers` would be all.
+    fn around(servers: usize, mut points: Vec<u64>, salt: u64) -> Option<Self> {
+        (servers < points.len()).then(|| {
+            let last = *points.select_nth_unstable_by_key(servers - 1, |it| it ^ salt).1;
+            Self { salt, last: last ^ salt }
+        })
+    }
+
+    pub fn admits(self, point: u64) -> bool {
+        point ^ self.salt <= self.last
+    }
+}
+
+#[derive(Default)]
+pub struct Pen {
+    tenants: FxHashMap<Tenant, Conduct>,
+    latest_losses: Vec<(LinkId, Time)>,
+    /// All tenants' together.
+    answers: u64,
+    /// Each small tenant's, and under `None` the one that all penned tenants share. With when it was set.
+    fences: FxHashMap<(Option<Tenant>, Digest), (Fence, Time)>,
+    halved_at: Time,
+}
+
+#[derive(Default)]
+struct Conduct {
+    asked_at: Time,
+    answers: u64,
+    losses: VecDeque<Time>,
+}
+
+impl Conduct {
+    fn is_penned(&self, now: Time) -> bool {
+        self.losses.len() == LOSSES && now - self.losses[0] < MEMORY
+    }
+}
+
+impl Pen {
+    pub fn asked(&mut self, tenant: Tenant, now: Time) {
+        self.tenants.entry(tenant).or_default().asked_at = now;
+    }
+
+    pub fn answered(&mut self, tenant: Tenant) {
+        self.tenants.entry(tenant).or_default().answers += 1;
+        self.answers += 1;
+    }
+
+    /// A server has been lost with these tenants' `jobs`, each of which was overdue or not. The
+    /// tenant with the least traffic is the least likely to have been there by chance.
+    pub fn blame(&mut self, link: LinkId, jobs: impl Iterator<Item = (Tenant, bool)>, now: Time) {
+        self.latest_losses.retain(|&(_, at)| now - at < ONE_LOSS);
+        if self.latest_losses.iter().any(|&(lost, _)| lost == link) {
+            return;
+        }
+        let likeliest = jobs.min_by_key(|(tenant, was_overdue)| {
+            let conduct = self.tenants.get(tenant);
+            let is_penned = conduct.is_some_and(|it| it.is_penned(now));
+            (!is_penned, !was_overdue, conduct.map(|it| it.answers))
+        });
+        let Some((tenant, _)) = likeliest else { return };
+        self.latest_losses.push((link, now));
+        let conduct = self.tenants.entry(tenant).or_default();
+        let was_penned = conduct.is_penned(now);
+        conduct.losses.push_back(now);
+        if conduct.losses.len() > LOSSES {
+            conduct.losses.pop_front();
+        }
+        if conduct.is_penned(now) && !was_penned {
+            self.fences.retain(|(tenant, _), _| tenant.is_some());
+        }
+    }
+
+    /// What keeps the tenant from some of the servers, if anything does. `points` gives those of the
+    /// servers that hold the bundle.
+    pub fn fence(
+        &mut self,
+        tenant: Tenant,
+        bundle: Digest,
+        points: impl FnOnce() -> Vec<u64>,
+        now: Time,
+    ) -> Option<Fence> {
+        let conduct = self.tenants.get(&tenant)?;
+        let is_penned = conduct.is_penned(now);
+        if !is_penned && 2 * conduct.answers >= self.answers {
+            return None;
+        }
+        let key = ((!is_penned).then_some(tenant), bundle);
+        if let Some(&(fence, _)) = self.fences.get(&key).filter(|it| now - it.1 < FENCE_STANDS_FOR)
+        {
+            return Some(fence);
+        }
+        let points = points();
+        let fence = if is_penned {
+            Fence::around(self.size_of_pen(points.len(), now)?, points, 0)
+        } else {
+            let salt = tenant.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            Fence::around(points.len() - points.len() / KEPT_FOR_OTHERS, points, salt)
+        }?;
+        self.fences.insert(key, (fence, now));
+        Some(fence)
+    }
+
+    /// How many of these `servers` it has. `None` if there is no tenant outside it.
+    fn size_of_pen(&self, servers: usize, now: Time) -> Option<usize> {
+        self.tenants.values().find(|it| !it.is_penned(now))?;
+        let inside = self.tenants.values().filter(|it| it.is_penned(now));
+        let share = inside.map(|it| it.answers).sum::<u64>() as f32 / self.answers.max(1) as f32;
+        Some((((HEADROOM * share).clamp(SIZE.0, SIZE.1) * servers as f32) as usize).max(1))
+    }
+
+    pub fn review(&mut self, now: Time) {
+        if now - self.halved_at >= ANSWERS_HALVE_EVERY {
+            self.halved_at = now;
+            self.fences.retain(|_, it| now - it.1 < FENCE_STANDS_FOR);
+            self.tenants.retain(|_, it| now - it.asked_at < MEMORY);
+            self.tenants.values_mut().for_each(|it| it.answers /= 2);
+            self.answers = self.tenants.values().map(|it| it.answers).sum();
+        }
+    }
+}

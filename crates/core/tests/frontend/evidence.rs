@@ -1,0 +1,137 @@
+//! Answers are rebuilt only while there is evidence that this is right, and only so many.
+
+use std::time::Duration;
+
+use tailcut_core::Role;
+use tailcut_core::frontend::{Event, Policy};
+use tailcut_core::protocol::{DropReason, Update};
+
+use crate::harness::{Harness, Outcome, RARE, Sent};
+use crate::planning::{CPU, Stream, half_busy};
+
+/// A frontend whose model takes 32 ms, and whose test sees every job.
+fn timed() -> Harness {
+    let mut h = Stream::new(32.0, CPU, half_busy()).settled();
+    h.shows_checks = true;
+    h
+}
+
+/// Sends a query with 28 ms. Its smaller job is off by `error`. Returns the other jobs that are due.
+fn hurry(h: &mut Harness, input: i64, most_rebuilt: f32, error: i64) -> Vec<Sent> {
+    let start = h.now_ms();
+    h.query_with(input, |query| {
+        query.deadline = query.deadline - Duration::from_millis(32);
+        query.most_rebuilt = most_rebuilt;
+    });
+    while h.now_ms() < start + 32 {
+        h.run_until(h.now_ms() + 1, &[]);
+        let now = h.now_ms();
+        let is_done = |it: &mut Sent| {
+            it.job.role.is_parity() && it.job.sent_at.as_nanos() / 1_000_000 + 11 <= now
+        };
+        for smaller in Vec::from_iter(h.sent.extract_if(.., is_done)) {
+            h.reply(&smaller, smaller.job.bundle, smaller.job.input + error);
+        }
+    }
+    let now = h.now_ms();
+    h.sent.extract_if(.., |it| it.job.sent_at.as_nanos() / 1_000_000 + 32 <= now).collect()
+}
+
+/// How many of these hurried queries are rebuilt, where `end` ends their other jobs.
+fn rebuilt(
+    h: &mut Harness,
+    inputs: std::ops::Range<i64>,
+    (most_rebuilt, error): (f32, i64),
+    end: fn(&mut Harness, &Sent),
+) -> usize {
+    for input in inputs.clone() {
+        hurry(h, input, most_rebuilt, error).iter().for_each(|sent| end(h, sent));
+    }
+    inputs.filter(|&it| matches!(h.outcome(it), Some(Outcome::Rebuilt(_)))).count()
+}
+
+#[test]
+fn the_floor_is_checked_while_every_answer_is_rebuilt() {
+    let h = &mut timed();
+    assert!(rebuilt(h, 10_000..10_300, (1.0, 0), Harness::complete) > 290);
+    assert!(rebuilt(h, 11_000..11_300, (1.0, 1), Harness::complete) < 100);
+    assert!(h.frontend.status().versions[0].withheld);
+
+    rebuilt(h, 12_000..13_000, (1.0, 0), Harness::complete);
+    assert!(!h.frontend.status().versions[0].withheld, "it resumes by itself");
+}
+
+#[test]
+fn a_query_whose_own_job_never_ran_is_run_again_to_check_it() {
+    let only_checks_run = |h: &mut Harness, sent: &Sent| {
+        if sent.job.extra { h.complete(sent) } else { h.turn_away(sent) }
+    };
+    assert!(rebuilt(&mut timed(), 10_000..10_800, (1.0, 0), only_checks_run) > 790);
+    assert!(rebuilt(&mut timed(), 10_000..10_800, (1.0, 1), only_checks_run) < 600);
+}
+
+#[test]
+fn reconstructions_stop_when_checks_do() {
+    assert!(rebuilt(&mut timed(), 10_000..10_400, (1.0, 0), Harness::turn_away) < 150);
+}
+
+#[test]
+fn only_so_many_answers_are_rebuilt_for_a_model_that_is_too_slow() {
+    assert_eq!(rebuilt(&mut timed(), 10_000..10_100, (0.0, 0), Harness::complete), 0);
+    // The stream's 3,000 exact answers allow some at first.
+    let h = &mut timed();
+    assert!(rebuilt(h, 10_000..10_400, (0.05, 0), Harness::complete) <= 150);
+    assert_eq!(rebuilt(h, 11_000..11_100, (0.05, 0), Harness::complete), 0);
+}
+
+#[test]
+fn no_such_limit_holds_for_a_server_that_has_died_or_frozen() {
+    for dies in [true, false] {
+        let h = &mut timed();
+        let start = h.now_ms();
+        h.query_with(1, |query| query.most_rebuilt = 0.0);
+        let own = h.jobs(1)[0].link;
+        h.run_until(start + 30, &[]);
+        if dies {
+            h.handle(Event::LinkDown(own));
+        }
+        h.run_until(start + 55, &[own]);
+        h.jobs(1).iter().filter(|it| it.job.role.is_parity()).for_each(|it| h.complete(it));
+        h.run_until(start + 60, &[own]);
+        assert_eq!(h.outcome(1), Some(&Outcome::Rebuilt(1)));
+    }
+}
+
+#[test]
+fn an_input_that_the_model_has_failed_on_is_not_rebuilt_until_it_has_been_answered() {
+    let h = &mut timed();
+    let mut is_rebuilt = |end: fn(&mut Harness, &Sent)| {
+        let running = hurry(h, 5, 1.0, 0);
+        running.iter().for_each(|sent| end(h, sent));
+        matches!(h.outcomes.remove(&5), Some((Outcome::Rebuilt(_), _)))
+    };
+    let fail = |h: &mut Harness, sent: &Sent| {
+        h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Failed });
+    };
+    let ends = [fail, fail, Harness::complete, Harness::complete];
+    assert_eq!(ends.map(&mut is_rebuilt), [true, false, false, true]);
+}
+
+#[test]
+fn a_rare_class_that_reconstructions_lose_stops_them() {
+    for is_lost in [false, true] {
+        let h = &mut Harness::new(Policy::Coded, 12, 6);
+        for group in 0..1000 {
+            // One query in 28 is of the rare class, in any slot.
+            let rare = (group % 7 == 0).then_some(4 * group + group % 4);
+            for client in 4 * group..4 * group + 4 {
+                h.query_with(client, |it| it.input += RARE * i64::from(Some(client) == rare));
+            }
+            for sent in std::mem::take(&mut h.sent) {
+                let loses = is_lost && sent.job.role != Role::Model && sent.job.input >= RARE;
+                h.reply(&sent, sent.job.bundle, sent.job.input - RARE * i64::from(loses));
+            }
+        }
+        assert_eq!(h.frontend.status().versions[0].withheld, is_lost);
+    }
+}
