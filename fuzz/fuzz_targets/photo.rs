@@ -6,7 +6,14 @@ use std::fs;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use tailcut_bundle::{Bundle, MANIFEST_FILE, MODEL_FILE, PARITY_FILE, demo_dir};
+use peak_alloc::PeakAlloc;
+use tailcut_bundle::{Bundle, MANIFEST_FILE, MODEL_FILE, Metered, PARITY_FILE, demo_dir};
+
+#[global_allocator]
+static ALLOCATOR: Metered<PeakAlloc> = Metered(PeakAlloc);
+
+/// What a photo may hold beyond twice what its header asked for. No file here has over 8 KiB.
+const SPARE_BYTES: usize = 4 << 20;
 
 /// The demo's, changed so that even the smallest seeds are reduced.
 static BUNDLE: LazyLock<Bundle> = LazyLock::new(|| {
@@ -21,11 +28,13 @@ static BUNDLE: LazyLock<Bundle> = LazyLock::new(|| {
 });
 
 libfuzzer_sys::fuzz_target!(|file: &[u8]| {
-    // Slower ones are valid. One that only claims to be quick shows as a hang, or in memory.
+    // Slower ones are valid. One that only claims to be quick shows as a hang.
     if let Ok(photo) = BUNDLE.photo(file)
         && photo.decoding_time() < Duration::from_millis(1)
-        && let Ok(row) = photo.decode()
     {
-        assert_eq!(row.len(), 28 * 28);
+        PeakAlloc.reset_peak_usage();
+        let most = PeakAlloc.current_usage() + 2 * photo.decoding_memory() + SPARE_BYTES;
+        assert!(photo.decode().map_or(true, |row| row.len() == 28 * 28));
+        assert!(PeakAlloc.peak_usage() <= most, "it took more memory than its header said");
     }
 });

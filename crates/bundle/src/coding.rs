@@ -10,7 +10,7 @@ use crate::code::{self, confidence};
 use crate::others::{self, MAX_OUTPUT_BYTES, Tensor, TensorSpec};
 use crate::{Bundle, Datatype, Input, InputError, Output, likeness};
 
-/// No model's score comes near this, and a group's worth of them still adds up to a finite number.
+/// A group's worth of such scores still adds up to a finite number.
 const MAX_SCORE: f32 = 1e30;
 
 /// One of a job's inputs, as its model takes it.
@@ -171,8 +171,11 @@ impl Code for Bundle {
             let mut specs = self.manifest().other_outputs.iter().zip(others);
             specs.all(|(spec, tensor)| spec.datatype.are_finite(tensor.data))
         };
+        // A model may mask a class with the lowest float, unless a decoder must subtract that.
+        let is_added = role.is_parity() || (!self.sizes.is_empty() && code::adds(self.manifest()));
+        let most = if is_added { MAX_SCORE } else { f32::MAX };
         output.len() == self.output_values(role)
-            && output.iter().all(|score| score.abs() <= MAX_SCORE)
+            && output.iter().all(|score| score.abs() <= most)
             && (role.is_parity() || self.others(output).is_some_and(are_finite))
     }
 

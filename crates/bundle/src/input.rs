@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::code::Query;
 
+/// The longest input that a job can carry. A server's largest message has 16 MiB, header and all.
+pub const MAX_INPUT_BYTES: usize = (16 << 20) - 1024;
+
 /// Members of up to this many bytes in all are encoded sooner than another thread could be woken.
 const QUICK_BYTES: usize = 16 << 10;
 

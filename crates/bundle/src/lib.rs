@@ -30,12 +30,12 @@ pub use coding::InputTensor;
 pub use dataset::Dataset;
 pub use demo::demo_dir;
 pub use graph::Graph;
-pub use input::Input;
+pub use input::{Input, MAX_INPUT_BYTES};
 pub use library::python_prefixes;
 pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
-pub use photo::{Photo, PhotoError};
+pub use photo::{Metered, Photo, PhotoError};
 pub use runtime::{Device, Interrupter, Provider, Runtime};
 pub use scores::top_class;
 pub use tailcut_core::Output;

@@ -33,6 +33,12 @@ impl OutputSpec {
         }
     }
 
+    /// The probabilities that a client is shown. If the model gives them they stay as they are,
+    /// though rounding may keep them from adding up to 1.
+    pub fn shown(&self, scores: &[f32]) -> Vec<f32> {
+        if self.form.is_logits() { self.probabilities(scores) } else { scores.to_vec() }
+    }
+
     /// Estimated probabilities, which may be out of range, as the model would give them.
     pub(crate) fn scores(&self, probabilities: impl Iterator<Item = f32>) -> Vec<f32> {
         let mut scores = if self.form.is_tags() {

@@ -76,6 +76,17 @@ impl InputSpec {
         }
     }
 
+    /// Whether every float of an image is a pixel of its own channel, but for rounding. An encoder
+    /// would clamp any other, and the model would not.
+    pub fn is_in_range(&self, tensor: &[u8]) -> bool {
+        let each = self.convert(tensor.as_chunks().0, |channel| {
+            let (mean, std) = self.normalisation(channel);
+            move |value| (f32::from_le_bytes(value) * std + mean - 127.5).abs() <= 128.0
+        });
+        // A loop that never stops early vectorises.
+        each.iter().fold(true, |all, &is_pixel| all & is_pixel)
+    }
+
     /// A row's pixels and its palette, which may be empty, if it has that form.
     fn split<'a>(&self, row: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
         let (pixels, palette) = row.split_at_checked(self.size().values())?;

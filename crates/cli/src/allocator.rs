@@ -7,8 +7,11 @@
 use std::time::Duration;
 use std::{io, thread};
 
+use tailcut_bundle::Metered;
+
+/// Its count is what holds a photo's decoder to the memory that it was given.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Metered<mimalloc::MiMalloc> = Metered(mimalloc::MiMalloc);
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(4);
 /// Other threads give back only what has been free for this long.

@@ -48,13 +48,28 @@ pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
     }
     let length = head.headers.get(&JSON_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     let json = length.and_then(|length| body.get(..length)).unwrap_or(body);
-    let key = br#""timeout""#;
-    let value = |at: usize| {
-        let rest = &json[at + key.len()..];
+    let value = |key_ends: usize| {
+        let rest = json[key_ends..].trim_ascii_start().strip_prefix(b":")?.trim_ascii_start();
         let rest = String::from_utf8_lossy(&rest[..rest.len().min(64)]);
-        let value = rest.trim_start().strip_prefix(':')?.split([',', '}']).next()?;
-        timeout_of(value.trim().trim_matches('"'))
+        timeout_of(rest.split([',', '}']).next()?.trim().trim_matches('"'))
     };
     // A tensor may have a parameter of that name too, and the longest cuts no request short.
-    memchr::memmem::find_iter(json, key).take(8).filter_map(value).max()
+    timeout_keys(json).filter_map(value).max()
+}
+
+/// Where the first few strings end that read `timeout`. Any of its letters may be an escape.
+fn timeout_keys(json: &[u8]) -> impl Iterator<Item = usize> {
+    const PLAIN: &[u8] = br#""timeout""#;
+    const LONGEST: usize = r"\u0074".len() * "timeout".len();
+
+    let around = move |escape: usize| {
+        let from = escape.saturating_sub(LONGEST);
+        let start = from + memchr::memrchr(b'"', &json[from..escape])?;
+        let end = escape + json[escape..].iter().take(LONGEST + 1).position(|&it| it == b'"')? + 1;
+        (serde_json::from_slice::<String>(&json[start..end]).ok()? == "timeout").then_some(end)
+    };
+    let escapes = [br"\u006", br"\u007"].into_iter();
+    let escapes = escapes.flat_map(|start| memchr::memmem::find_iter(json, start).take(64));
+    let plain = memchr::memmem::find_iter(json, PLAIN).take(8).map(|start| start + PLAIN.len());
+    plain.chain(escapes.filter_map(around))
 }

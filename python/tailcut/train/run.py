@@ -78,6 +78,8 @@ def train(
     _check_positive(minutes=minutes, threads=threads, parity_cost=parity_cost)
     bundle.check_name("--name", name)
     bundle.check_name("--version", version)
+    if name == "stats":
+        raise Unusable("the protocol keeps /v2/models/stats for statistics", "pass `--name`")
     folder.check_free(out)
 
     model = Model(Path(model), mean, std, size, output, resize, form, threshold, channels)

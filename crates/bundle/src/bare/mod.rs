@@ -15,7 +15,7 @@ use prost::Message;
 use crate::bundle::sha256;
 use crate::manifest::{Channels, FORMAT, Resize};
 use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime};
-use crate::{library, onnx, weights};
+use crate::{MAX_INPUT_BYTES, library, onnx, weights};
 
 /// What an ONNX file does not say.
 #[derive(Debug, Default, PartialEq, clap::Args)]
@@ -77,6 +77,29 @@ impl FormFlag {
 /// Opens a bundle, or makes one in the folder `scratch` of an ONNX file or a Triton model folder.
 /// Also returns what the user should know of how the model was read.
 pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
+    let (bundle, notes) = open_or_make(path, args, scratch)?;
+    check_servable(&bundle).with_context(|| format!("cannot serve `{}`", path.display()))?;
+    Ok((bundle, notes))
+}
+
+/// Nodes do not insist on these, so that a version which is deployed already still loads.
+fn check_servable(bundle: &Bundle) -> Result<()> {
+    let Manifest { model, input, .. } = bundle.manifest();
+    ensure!(
+        model != "stats",
+        "the protocol keeps /v2/models/stats for statistics\nhint: pass another `--name`"
+    );
+    let parity = bundle.roles().filter(|role| role.is_parity()).map(|it| bundle.input_bytes(it));
+    let largest = parity.fold(input.size().values(), usize::max);
+    ensure!(
+        largest <= MAX_INPUT_BYTES,
+        "one query of it takes {largest} bytes, and a server takes at most {MAX_INPUT_BYTES}\n\
+         hint: export it for smaller images, or pass a smaller `--size`"
+    );
+    Ok(())
+}
+
+fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
     if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
         return write(path, args, scratch);
     }

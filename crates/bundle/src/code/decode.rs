@@ -12,6 +12,11 @@ pub fn parity_output(Manifest { code, output, .. }: &Manifest) -> (&'static str,
     }
 }
 
+/// Whether the parity output is the sum of its members' scores as they are, however large.
+pub fn adds(manifest: &Manifest) -> bool {
+    !matches!(manifest.code.name, CodeName::Parity | CodeName::Slots)
+}
+
 /// The arguments are those of [`tailcut_core::Code::decode`].
 pub fn decode(
     manifest: &Manifest,

@@ -2,14 +2,19 @@
 
 use std::iter::successors;
 
+use zune_jpeg::JpegDecoder;
+use zune_jpeg::zune_core::bytestream::ZCursor;
+
 use super::PhotoError::{self, Unsupported};
 use super::damaged;
 
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
 const MOST_PARTS: usize = 10_000;
+const START_OF_IMAGE: u8 = 0xD8;
+const END_OF_IMAGE: u8 = 0xD9;
 const START_OF_SCAN: u8 = 0xDA;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Encoding {
     Jpeg,
     ProgressiveJpeg,
@@ -18,7 +23,7 @@ pub enum Encoding {
     LosslessWebP,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Header {
     pub encoding: Encoding,
     pub width: u32,
@@ -70,15 +75,37 @@ impl Header {
             _ => return None,
         };
         let side = |at| bytes_at(segment, at).map(|side| u16::from_be_bytes(side).into());
-        // Unless the first scan has everything, two bytes are kept for each sample until the last.
         let components = *segment.get(5)?;
         let scan = jpeg_segments(file).take(MOST_PARTS).find(|it| it.0 == START_OF_SCAN);
         let is_whole = marker != 0xC2 && scan.and_then(|it| it.1.get(4)) == Some(&components);
-        let samples = segment.iter().skip(7).step_by(3).map(|it| f32::from((it >> 4) * (it & 15)));
-        let samples = samples.clone().sum::<f32>() / samples.fold(1.0, f32::max);
-        let scratch = if is_whole { 0.0 } else { 2.0 * samples };
-        let depth = if components == 1 { 1 } else { 3 };
-        Some(Self { encoding, width: side(3)?, height: side(1)?, depth, scratch })
+        let samples =
+            segment.iter().skip(7).step_by(3).map(|it| usize::from((it >> 4) * (it & 15)));
+        Some(Self::of_frame(encoding, (side(3)?, side(1)?), samples.collect(), is_whole))
+    }
+
+    /// A JPEG's header as its decoder has read it.
+    pub fn of_decoder(decoder: &mut JpegDecoder<ZCursor<&[u8]>>) -> Option<Self> {
+        let (info, is_whole) = (decoder.info()?, !decoder.buffers_all_coefficients()?);
+        let encoding = match info.sof {
+            frame if frame.is_lossless() => return None,
+            frame if frame.is_progressive() => Encoding::ProgressiveJpeg,
+            _ => Encoding::Jpeg,
+        };
+        let planes = decoder.raw_output().layout()?.into_iter().take(info.components.into());
+        let samples = planes.map(|it| it.horizontal_sampling_factor * it.vertical_sampling_factor);
+        let size = (info.width.into(), info.height.into());
+        Some(Self::of_frame(encoding, size, samples.collect(), is_whole))
+    }
+
+    /// `samples` says how many blocks of each component cover the same pixels.
+    fn of_frame(encoding: Encoding, size: (u32, u32), samples: Vec<usize>, is_whole: bool) -> Self {
+        let densest = samples.iter().copied().fold(1, usize::max);
+        let in_a_pixel = samples.iter().sum::<usize>() as f32 / densest as f32;
+        // Unless the first scan has everything, each sample is kept until the last: two bytes, and
+        // a bit that says whether it is zero.
+        let scratch = if is_whole { 0.0 } else { 2.125 * in_a_pixel };
+        let depth = if samples.len() == 1 { 1 } else { 3 };
+        Self { encoding, width: size.0, height: size.1, depth, scratch }
     }
 
     fn of_png(file: &[u8]) -> Option<Self> {
@@ -138,11 +165,27 @@ pub fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     })
 }
 
-pub fn jpeg_is_whole(file: &[u8]) -> bool {
-    const END_OF_IMAGE: [u8; 2] = [0xFF, 0xD9];
+/// Where the marker is that ends the image, unless another image begins first.
+pub fn jpeg_end(file: &[u8]) -> Option<usize> {
     // Look only after the segments before the scan: a thumbnail in one has an end marker of its own.
-    let scan = jpeg_segments(file).find(|&(marker, _)| marker == START_OF_SCAN);
-    scan.is_some_and(|(_, scan)| scan.windows(2).rev().any(|pair| pair == END_OF_IMAGE))
+    let (_, mut rest) = jpeg_segments(file).find(|&(marker, _)| marker == START_OF_SCAN)?;
+    loop {
+        rest = &rest[memchr::memchr(0xFF, rest)?..];
+        let length = match *rest.get(1)? {
+            END_OF_IMAGE => return Some(file.len() - rest.len()),
+            START_OF_IMAGE => return None,
+            // Data, a restart or padding.
+            ..0xC0 | 0xD0..=0xD7 | 0xFF => 1,
+            _ => 2 + usize::from(u16::from_be_bytes(bytes_at(rest, 2)?)),
+        };
+        rest = rest.get(length..)?;
+    }
+}
+
+/// The decoder takes an early end of a progressive scan for blank blocks. So we follow the last
+/// scan with ones, which no code consists of. A whole scan has no need to read them.
+pub fn jpeg_with_tripwire(before_end: &[u8]) -> Vec<u8> {
+    [before_end, [[0xFF, 0]; 1024].as_flattened(), &[0xFF, END_OF_IMAGE]].concat()
 }
 
 /// Each chunk's name and content.

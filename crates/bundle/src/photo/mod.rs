@@ -6,13 +6,15 @@
 
 mod file;
 mod fit;
+mod meter;
 mod orientation;
 
-use std::io::Cursor;
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use image::{DynamicImage, ImageFormat, ImageReader, Limits};
+use zune_jpeg::errors::DecodeErrors;
 use zune_jpeg::zune_core::bytestream::ZCursor;
 use zune_jpeg::zune_core::colorspace::ColorSpace;
 use zune_jpeg::zune_core::options::DecoderOptions;
@@ -20,6 +22,8 @@ use zune_jpeg::{JpegDecoder, JpegScale};
 
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{fit, image_of};
+pub use self::meter::Metered;
+use self::meter::{Allowance, Rationed};
 use crate::manifest::InputSpec;
 
 /// Room for a phone's 50-megapixel photo, and 192 MB as 8-bit colour.
@@ -27,6 +31,8 @@ const MAX_PIXELS: u64 = 64_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
+/// For a decoder's tables, and whatever else it needs for even the smallest photo.
+const SPARE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PhotoError {
@@ -46,6 +52,8 @@ pub enum PhotoError {
         MAX_PIXELS / 1_000_000
     )]
     TooLarge { width: u32, height: u32 },
+    #[error("the photo takes more memory to decode than any of its size should; save it again")]
+    Bomb,
     #[error("the photo is damaged or incomplete: {0}")]
     Damaged(String),
 }
@@ -102,17 +110,29 @@ impl<'a> Photo<'a> {
             _ => 4,
         };
         let half_resized = side / reduction * size.width.max(size.height) * size.channels;
-        let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy);
-        decoded + half_resized + (pixels as f32 * scratch) as usize
+        // A reduced JPEG is first decoded into as many as four planes.
+        let planes = if reduction > 1 { 4 } else { 0 };
+        let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
+        // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
+        let rows = match self.header.encoding {
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => 256 * side,
+            _ => 0,
+        };
+        decoded + half_resized + rows + (pixels as f32 * scratch) as usize
     }
 
-    /// One row for the model.
+    /// One row for the model. Under a [`Metered`] allocator, it fails as soon as the decoder holds
+    /// much more than [`Photo::decoding_memory`].
     pub fn decode(&self) -> Result<Bytes, PhotoError> {
         let orientation = orientation::of(self.file, self.header.encoding)?;
+        let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
+        let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg => self.decode_jpeg()?,
-            Encoding::Png => self.decode_as(ImageFormat::Png)?,
-            Encoding::WebP | Encoding::LosslessWebP => self.decode_as(ImageFormat::WebP)?,
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => self.decode_jpeg(allowance)?,
+            Encoding::Png => self.decode_as(ImageFormat::Png, allowance)?,
+            Encoding::WebP | Encoding::LosslessWebP => {
+                self.decode_as(ImageFormat::WebP, allowance)?
+            }
         };
         let size = (self.header.width, self.header.height);
         Ok(fit(image, size, self.reduction(), orientation, self.spec))
@@ -130,16 +150,20 @@ impl<'a> Photo<'a> {
         }
     }
 
-    fn decode_jpeg(&self) -> Result<DynamicImage, PhotoError> {
-        // The decoder would paint what is missing grey, and the model would then label a photo
-        // that nobody sent. Each block of 8x8 takes a bit at the least.
+    fn decode_jpeg(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
+        // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
         let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
-        if is_too_short || !file::jpeg_is_whole(self.file) {
+        let Some(end) = file::jpeg_end(self.file).filter(|_| !is_too_short) else {
             return Err(damaged("the file ends before the image does"));
-        }
+        };
+        let file = match self.header.encoding {
+            Encoding::ProgressiveJpeg => Cow::Owned(file::jpeg_with_tripwire(&self.file[..end])),
+            _ => Cow::Borrowed(self.file),
+        };
         let (Header { width, height, .. }, reduction) = (self.header, self.reduction());
         let options = DecoderOptions::default()
             .set_strict_mode(false)
+            .jpeg_set_max_metadata_size(0)
             .set_max_width(width as usize)
             .set_max_height(height as usize)
             .jpeg_set_scale(match reduction {
@@ -147,19 +171,34 @@ impl<'a> Photo<'a> {
                 8 => Some(JpegScale::Eighth),
                 _ => None,
             });
-        let mut decoder = JpegDecoder::new_with_options(ZCursor::new(self.file), options);
-        decoder.decode_headers().map_err(damaged)?;
+        let mut decoder = JpegDecoder::new_with_options(ZCursor::new(&*file), options);
+        decoder.set_cancel(move || allowance.is_spent());
+        let failed = |error| match error {
+            DecodeErrors::Cancelled => PhotoError::Bomb,
+            error => damaged(error),
+        };
+        decoder.decode_headers().map_err(failed)?;
+        // It makes room for the whole image at one go, so it must have read the header that we did.
+        if Header::of_decoder(&mut decoder) != Some(self.header) {
+            return Err(damaged("its headers disagree"));
+        }
         let is_grey = decoder.input_colorspace() == Some(ColorSpace::Luma);
         let colours = if is_grey { ColorSpace::Luma } else { ColorSpace::RGB };
-        decoder.set_options(options.jpeg_set_out_colorspace(colours));
+        // Odd headers do no harm. But the decoder would paint the rest of a damaged scan grey, and
+        // the model would then label a photo that nobody sent.
+        decoder.set_options(options.jpeg_set_out_colorspace(colours).set_strict_mode(true));
 
-        let pixels = decoder.decode().map_err(damaged)?;
+        let pixels = decoder.decode().map_err(failed)?;
         let (width, height) = (width.div_ceil(reduction), height.div_ceil(reduction));
         let image = image_of(width, height, colours.num_components(), pixels);
         image.ok_or_else(|| damaged("its headers disagree about its size"))
     }
 
-    fn decode_as(&self, format: ImageFormat) -> Result<DynamicImage, PhotoError> {
+    fn decode_as(
+        &self,
+        format: ImageFormat,
+        allowance: Allowance,
+    ) -> Result<DynamicImage, PhotoError> {
         let Header { width, height, depth, .. } = self.header;
         let mut limits = Limits::default();
         // A PNG's colour profile is inflated up to this limit, and then ignored. So allow no more
@@ -168,11 +207,15 @@ impl<'a> Photo<'a> {
             u64::from(depth) * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
         limits.max_alloc = Some(needed.min(MAX_DECODED_BYTES));
         (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
-        let mut reader = ImageReader::with_format(Cursor::new(self.file), format);
+        let mut file = Rationed::new(self.file, allowance);
+        let mut reader = ImageReader::with_format(&mut file, format);
         reader.limits(limits);
-        reader.decode().map_err(|error| match error {
-            image::ImageError::Limits(_) => PhotoError::TooLarge { width, height },
-            error => damaged(error),
-        })
+        match reader.decode() {
+            _ if file.was_cut_off => Err(PhotoError::Bomb),
+            Ok(image) if (image.width(), image.height()) == (width, height) => Ok(image),
+            Ok(_) => Err(damaged("its headers disagree about its size")),
+            Err(image::ImageError::Limits(_)) => Err(PhotoError::TooLarge { width, height }),
+            Err(error) => Err(damaged(error)),
+        }
     }
 }

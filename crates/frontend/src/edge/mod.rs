@@ -23,6 +23,7 @@ mod infer;
 mod metadata;
 mod options;
 mod photo;
+mod pixels;
 mod receipt;
 mod relay;
 mod reply;
@@ -50,7 +51,7 @@ use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::{Door, Due, Io, Line, Listener, Origin, Port, Protocol, Service};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 use self::receipt::ProxyCall;
 use self::workers::Workers;
@@ -75,8 +76,8 @@ struct Edge {
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
-    /// A permit for each MiB that large photos may be decoded into.
-    pixels: Arc<Semaphore>,
+    pixels: pixels::Pixels,
+    second_chances: photo::SecondChances,
     workers: Workers,
 }
 
@@ -236,7 +237,8 @@ pub async fn serve(
         overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
         memory,
-        pixels: Arc::new(Semaphore::new(settings.pixels_mib())),
+        pixels: pixels::Pixels::new(settings.pixels_mib()),
+        second_chances: Default::default(),
         workers: Workers::new(settings.decode_threads.into()),
         settings,
         access,

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use hyper::HeaderMap;
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::Error;
 
@@ -49,6 +50,27 @@ impl Options {
         }
         Ok(())
     }
+}
+
+/// Refuses one of ours, or a near miss, in a `place` where it would be overlooked.
+pub fn check_misplaced(name: &str, place: &str) -> Result<(), Error> {
+    let Some(ours) = Options::NAMES.iter().find(|ours| is_near_miss(name, ours)) else {
+        return Ok(());
+    };
+    Err(Error::bad_input(format!(
+        "`{name}` is not read {place}; put `{ours}` in the request's `parameters`, or in the URL of \
+         /classify"
+    )))
+}
+
+/// A `timeout` is let pass here, since gateways add headers of that name for themselves.
+pub fn check_headers(headers: &HeaderMap) -> Result<(), Error> {
+    let is_ours = |name: &&str| {
+        let name = || name.bytes().map(|letter| if letter == b'-' { b'_' } else { letter });
+        Options::NAMES.iter().any(|&ours| ours != "timeout" && name().eq(ours.bytes()))
+    };
+    let found = headers.keys().map(|name| name.as_str()).find(is_ours);
+    found.map_or(Ok(()), |name| check_misplaced(name, "in a header"))
 }
 
 /// Whether `name` is within two slips of `ours`, apart from case and punctuation.

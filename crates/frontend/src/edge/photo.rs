@@ -3,13 +3,15 @@
 //! A photo has one deadline, from its last byte, and decoding comes out of it. Its header says how
 //! long that will take, so no time is spent on a photo that could not be answered.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_bundle::{Bundle, PhotoError};
-use tailcut_core::frontend::{Cause, Refusal};
+use tailcut_core::Digest;
+use tailcut_core::frontend::{Cause, Refusal, Tenant};
 use tailcut_transport::error::{Error, Reason};
 use tokio::time::timeout_at;
 
@@ -24,6 +26,27 @@ const HUGE: Duration = Duration::from_millis(60);
 const CAUTION: u32 = 3;
 /// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
 const OWN_MIB: usize = 4;
+/// The thread that serves queries reads no more headers than this, since each may take 50 us.
+const FEW_HEADERS: usize = 2;
+
+/// Photos that are refused for their model's time can never show that it has become quicker. So once
+/// one has been refused, another now and then is decoded whatever that leaves the model.
+#[derive(Default)]
+pub struct SecondChances(Mutex<HashMap<(Tenant, Digest), Instant>>);
+
+impl SecondChances {
+    const EVERY: Duration = Duration::from_millis(250);
+
+    fn begin(&self, key: (Tenant, Digest)) {
+        self.0.lock().unwrap().entry(key).or_insert_with(Instant::now);
+    }
+
+    fn take(&self, key: (Tenant, Digest)) -> bool {
+        let mut lasts = self.0.lock().unwrap();
+        let due = lasts.get_mut(&key).filter(|last| last.elapsed() >= Self::EVERY);
+        due.map(|last| *last = Instant::now()).is_some()
+    }
+}
 
 impl Edge {
     /// Turns files into rows for the model, and leaves the model time to answer them.
@@ -42,12 +65,20 @@ impl Edge {
             }
             error => error,
         };
-        let cost_of = |(index, file): (usize, &Bytes)| {
-            let photo = bundle.photo(file).map_err(|it| in_row(index, it))?;
-            Ok((photo.decoding_time(), self.room_for(photo.decoding_memory())?))
+        let (model, headers) = (bundle.clone(), files.clone());
+        let read_headers = move || {
+            let cost_of = |(index, file): (usize, &Bytes)| {
+                let photo = model.photo(file).map_err(|it| in_row(index, it))?;
+                Ok((photo.decoding_time(), photo.decoding_memory()))
+            };
+            headers.iter().enumerate().map(cost_of).collect::<Result<(Vec<_>, Vec<_>), Error>>()
         };
-        let (times, rooms): (Vec<_>, Vec<_>) =
-            files.iter().enumerate().map(cost_of).collect::<Result<_, Error>>()?;
+        let (times, memories) = match count {
+            ..=FEW_HEADERS => read_headers()?,
+            _ => self.workers.run(Work::Tensor, caller.tenant, deadline, read_headers).await?,
+        };
+        let rooms = memories.into_iter().map(|bytes| self.room_for(bytes));
+        let rooms = rooms.collect::<Result<Vec<_>, _>>()?;
         // Any more at once would only lengthen the queue for this tenant's other requests.
         let at_once = usize::from(self.settings.decode_threads).min(count);
         let shared = times.iter().sum::<Duration>() / at_once as u32;
@@ -56,21 +87,27 @@ impl Edge {
         caller.shed(deadline)?;
         let timeout = deadline - caller.arrived;
         let least = self.dispatcher.least_times(bundle.digest()).await.unwrap_or_default();
-        let model = least.exact;
+        let (model, key) = (least.exact, (caller.tenant, bundle.digest()));
         let kept = match timeout.saturating_sub(model + 2 * TIMER_SLACK) {
             // A model that is too slow by itself is no fault of the photo's. The core will say so.
             Duration::ZERO => Duration::ZERO,
+            _ if decoding + TIMER_SLACK < timeout && self.second_chances.take(key) => {
+                Duration::ZERO
+            }
             // One that may leave the model too little time can still have a smaller job.
             spare if spare < CAUTION * decoding && !exact_only => least.any,
             _ => model,
         };
         let too_slow = || {
+            if decoding + TIMER_SLACK < timeout {
+                self.second_chances.begin(key);
+            }
             let usual = self.timeout_of(bundle);
             too_slow(decoding, timeout, (CAUTION * decoding + usual).max(2 * (decoding + model)))
         };
         let decode = async |(index, file): (usize, Bytes)| {
             let (takes, end_by) = (times[index], deadline - kept);
-            let room = self.pixels.clone().acquire_many_owned(rooms[index]);
+            let room = self.pixels.take(caller.tenant, rooms[index]);
             let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
             let room = room.map_err(|_| busy())?;
             let work = match takes {
@@ -118,7 +155,9 @@ impl Edge {
 
 fn describe(error: PhotoError) -> Error {
     match error {
-        PhotoError::TooLarge { .. } => Error::new(Reason::TooLarge, error.to_string()),
+        PhotoError::TooLarge { .. } | PhotoError::Bomb => {
+            Error::new(Reason::TooLarge, error.to_string())
+        }
         PhotoError::Damaged(_) => Error::bad_input(format!("{error}; send the whole file")),
         _ => Error::bad_input(error.to_string()),
     }

@@ -1,12 +1,11 @@
 //! A request that has been checked against its model, whichever transport brought it.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tailcut_bundle::manifest::InputSpec;
 use tailcut_bundle::others::Element;
-use tailcut_bundle::{Bundle, Datatype, Input};
+use tailcut_bundle::{Bundle, Datatype, Input, MAX_INPUT_BYTES};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
 
@@ -16,8 +15,6 @@ use super::trial::Ballot;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;
-/// What may join a group: true pixels, with room for a resize that overshoots.
-const ORDINARY_PIXELS: [f32; 2] = [-16.0, 271.0];
 /// An id is kept while its query lives, and is written to the audit log.
 const MAX_ID_BYTES: usize = 256;
 
@@ -72,18 +69,22 @@ impl Request {
             Images::Photos(files) => files,
             Images::Tensor(rows, data) => {
                 check_length(spec, rows, &data)?;
-                if spec.datatype != Datatype::Uint8 && !is_ordinary(spec, &data) {
+                let tensors = data.chunks(spec.row_bytes());
+                let is_float = spec.datatype != Datatype::Uint8;
+                if is_float && !tensors.clone().all(|tensor| spec.is_in_range(tensor)) {
                     check_floats(spec, &data)?;
                     // The encoder clamps such values and the model does not, so the decoder would
                     // subtract an output that the parity never held.
                     options.exact_only = true;
                 }
-                let tensors = data.chunks(spec.row_bytes());
                 // All or none, since one slice of `data` would keep the whole of it in memory.
                 let packed: Option<_> = tensors.clone().map(|tensor| spec.pack(tensor)).collect();
                 packed.unwrap_or_else(|| tensors.map(|row| data.slice_ref(row)).collect())
             }
         };
+        let longest =
+            rows.iter().map(|row| if is_photos { spec.size().values() } else { row.len() });
+        check_fits_a_job(longest.max().unwrap_or(0))?;
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
         Ok(Self { bundle, id, options, selection, rows, is_photos, ballot: None })
     }
@@ -182,24 +183,20 @@ fn check_length(spec: &InputSpec, rows: usize, data: &[u8]) -> Result<(), Error>
     Ok(())
 }
 
+/// A server would end the link that brought a longer one, with every other job on it.
+fn check_fits_a_job(bytes: usize) -> Result<(), Error> {
+    if bytes <= MAX_INPUT_BYTES {
+        return Ok(());
+    }
+    let advice = format!(
+        "one row takes {bytes} bytes, and a server takes at most {MAX_INPUT_BYTES}; send photos, or \
+         floats that were made from 8-bit pixels, or deploy a model for smaller images"
+    );
+    Err(Error::new(Reason::TooLarge, advice))
+}
+
 fn floats(data: &[u8]) -> impl Iterator<Item = f32> {
     data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
-}
-
-fn is_ordinary(spec: &InputSpec, data: &[u8]) -> bool {
-    let (least, most) = ordinary_values(spec).into_inner();
-    // A loop that never stops early vectorises.
-    floats(data).fold(true, |all, value| all & (least <= value) & (value <= most))
-}
-
-/// [`ORDINARY_PIXELS`] as the model takes them, by the most lenient channel.
-fn ordinary_values(spec: &InputSpec) -> RangeInclusive<f32> {
-    let scaled = |pixel: f32| {
-        let channels = (0..spec.size().channels).map(|channel| spec.normalisation(channel));
-        channels.map(move |(mean, std)| (pixel - mean) / std)
-    };
-    let [least, most] = ORDINARY_PIXELS.map(scaled);
-    least.fold(f32::MAX, f32::min).max(f32::MIN)..=most.fold(f32::MIN, f32::max).min(f32::MAX)
 }
 
 fn check_floats(spec: &InputSpec, data: &[u8]) -> Result<(), Error> {

@@ -36,7 +36,7 @@ impl Settings {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
-    /// Large photos may be decoded into as much memory again as large bodies may fill.
+    /// One tenant's large photos may be decoded into as much memory again as large bodies may fill.
     pub(super) fn pixels_mib(&self) -> usize {
         (self.limits.max_buffered_bytes() >> 20) * 3 / 4
     }

@@ -11,7 +11,7 @@ use tailcut_transport::grpc::{Peeked, peek};
 
 use super::{LIGHT_BYTES, census, decode, given};
 use crate::catalog::Catalog;
-use crate::edge::options::Options;
+use crate::edge::options::{Options, check_misplaced};
 use crate::edge::reply::{Parameter, Reply};
 use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
 use crate::edge::selection::{Asked, Selection};
@@ -57,6 +57,9 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
     let tensor = only_input(&manifest.input, &request.inputs)?;
     let mut parameters =
         request.outputs.iter().map(|it| &it.parameters).chain([&tensor.parameters]);
+    for name in parameters.clone().flat_map(|it| it.keys()) {
+        check_misplaced(name, "on a tensor")?;
+    }
     if parameters.any(|it| it.contains_key("shared_memory_region")) {
         return Err(unsupported::error(unsupported::SHARED_MEMORY));
     }

@@ -13,6 +13,7 @@ use tailcut_transport::error::Error;
 
 use super::parameters::Parameters;
 use super::values;
+use crate::edge::options::{Options, check_misplaced};
 use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported;
@@ -25,6 +26,11 @@ struct Body<'a> {
     parameters: Option<Parameters>,
     inputs: Vec<Tensor<'a>>,
     outputs: Option<Vec<Output<'a>>>,
+    // These four are here and on tensors only to be refused. Flattening would buffer their values.
+    timeout: Option<IgnoredAny>,
+    exact_only: Option<IgnoredAny>,
+    min_confidence: Option<IgnoredAny>,
+    allow_partial: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -55,6 +61,10 @@ struct TensorParameters {
     binary_data: Option<bool>,
     classification: Option<usize>,
     shared_memory_region: Option<IgnoredAny>,
+    timeout: Option<IgnoredAny>,
+    exact_only: Option<IgnoredAny>,
+    min_confidence: Option<IgnoredAny>,
+    allow_partial: Option<IgnoredAny>,
 }
 
 pub fn json_length(header: &HeaderValue) -> Result<usize, Error> {
@@ -83,6 +93,8 @@ pub fn request(
             error.to_string()
         ))
     })?;
+    let Body { timeout, exact_only, min_confidence, allow_partial, .. } = request;
+    check_absent([timeout, exact_only, min_confidence, allow_partial], "beside `inputs`")?;
     let manifest = bundle.manifest();
     let Parameters { options, binary_data_output, mistake } =
         request.parameters.unwrap_or_default();
@@ -93,6 +105,12 @@ pub fn request(
     let tensor = only_input(&manifest.input, &request.inputs)?;
     let outputs = request.outputs.unwrap_or_default();
     let mut parameters = outputs.iter().map(|output| output.parameters).chain([tensor.parameters]);
+    for it in parameters.clone().flatten() {
+        check_absent(
+            [it.timeout, it.exact_only, it.min_confidence, it.allow_partial],
+            "on a tensor",
+        )?;
+    }
     if parameters.any(|it| it.is_some_and(|it| it.shared_memory_region.is_some())) {
         return Err(unsupported::error(unsupported::SHARED_MEMORY));
     }
@@ -126,6 +144,12 @@ pub fn request(
         }
     };
     Request::new(bundle, request.id.as_deref(), options, selection, images)
+}
+
+/// `found` is in the order of [`Options::NAMES`].
+fn check_absent(found: [Option<IgnoredAny>; 4], place: &str) -> Result<(), Error> {
+    let mut names = Options::NAMES.iter().zip(found).filter(|(_, value)| value.is_some());
+    names.try_for_each(|(name, _)| check_misplaced(name, place))
 }
 
 impl Output<'_> {

@@ -23,6 +23,7 @@ use tailcut_transport::body::Encoding;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
 
+use super::options::{check_headers, check_misplaced};
 use super::receipt::ProxyCall;
 use super::trial::Ballot;
 use super::unsupported;
@@ -133,6 +134,9 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
         Some(model) => catalog.resolve(model, version),
         None => catalog.resolve(&catalog.oldest()?, None),
     };
+    if matches!(action, Action::Infer | Action::Classify) {
+        check_headers(&head.headers)?;
+    }
     let encoding = || Encoding::from_header(head.headers.get(CONTENT_ENCODING));
     match action {
         Action::Live => Ok(ok(&json!({ "live": true }))),
@@ -145,6 +149,10 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
         Action::Metrics => Box::pin(metrics(edge)).await,
         Action::Index => Ok(ok(&Box::pin(edge.index(asks_for_ready(&body))).await)),
         Action::Infer => {
+            let query = form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes());
+            for (name, _) in query {
+                check_misplaced(&name, "in the URL of /infer")?;
+            }
             // Nobody can see the request's `timeout` yet.
             let (bundle, by) = (resolve()?, caller.arrived + edge.settings.limits.read_timeout());
             let ballot = Ballot::for_request(&catalog, &bundle, version);

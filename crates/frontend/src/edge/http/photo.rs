@@ -94,7 +94,7 @@ pub async fn classify(
 impl<'a> Classified<'a> {
     fn new(reply: &'a Reply, top: usize) -> Self {
         let manifest = reply.bundle.manifest();
-        let probabilities = manifest.output.probabilities(reply.scores());
+        let probabilities = manifest.output.shown(reply.scores());
         let classes = best_first(reply.scores(), top);
         let label = |class: usize| match &manifest.output.labels {
             Some(labels) => Cow::from(&labels[class]),

@@ -1,0 +1,13 @@
+# 234. Rows that the encoder clamps joined groups
+
+**How it showed.** Beside floats that were 25% too bright in one channel, 6 of 11 ordinary reconstructions had another label, at a
+confidence of 1.00. This is the case that entry 193 did not trace.
+
+**The cause.** What could join a group was judged by the most lenient channel, with 6% to spare. The encoder clamps each channel and the
+model does not, so the decoder subtracted an output that the parity never held.
+
+**The fix.** A request is `exact_only` unless each value rounds to a pixel of its own channel, by the encoder's own arithmetic. The cost is
+that floats from a resize that overshoots are no longer rebuilt, unless the client clips them.
+
+**The test.** `test_a_row_that_the_encoder_would_clamp_joins_no_group`. It failed without the fix, and the review's reproduction no longer
+shows the bug.

@@ -1,0 +1,12 @@
+# 244. A JPEG that was cut off got a label
+
+**How it showed.** With its retry appended, a broken upload was painted grey, and 43 of 50 had another label.
+
+**The cause.** Any later `FF D9` was taken for the file's end, and the decoder was lenient.
+
+**The fix.** We walk the scans to the end marker, and the decoder is strict from the first scan on. Even then it accepts an early end of a
+progressive scan, so that scan is followed by bits that are no code, which costs a copy of such files. A progressive file that ends cleanly
+between two scans is a valid photo with less detail, and is still answered.
+
+**The test.** `test_a_jpeg_that_was_cut_off_is_refused_whatever_follows`. It failed without the fix, and the review's reproduction no longer
+shows the bug. `test_odd_but_sound_photos_are_answered` guards the other side.

@@ -1,0 +1,163 @@
+"""Photos that lie about their cost or are damaged are refused, and harm no other tenant."""
+
+import gzip
+import json
+import re
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from select import select
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from clients import INFER, connect, post_head, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
+from test_as_given import model_giving, serving
+from test_neighbours import TOKENS, tokens  # noqa: F401
+from test_photo_deadlines import blank
+from test_pixels import picture, saved
+
+PATIENT = "/classify?timeout=60000000"
+
+
+def webp_with(groups: int, as_alpha=False) -> bytes:
+    """A valid photo of one pixel. A decoder makes each group's few bytes into 6 kB of tables."""
+
+    def bits(*fields: tuple[int, int]) -> str:
+        return "".join(format(value, f"0{width}b")[::-1] for value, width in fields)
+
+    def only(symbol: int) -> str:
+        return bits((1, 1), (0, 1), (1, 1), (symbol, 8))
+
+    def chunk(name: bytes, content: bytes) -> bytes:
+        return name + struct.pack("<I", len(content)) + content + bytes(len(content) % 2)
+
+    header = bits((0, 8)) if as_alpha else bits((0x2F, 8), (0, 32))
+    has_cache_and_groups = bits((0, 1), (1, 1), (11, 4), (1, 1), (0, 3), (0, 1))
+    last_group = only((groups - 1) % 256) + only((groups - 1) // 256) + only(0) * 3
+    many_greens = bits((0, 1), (11, 4), (0, 42), (1, 3), (1, 1), (5, 3), (2046, 12))
+    stream = header + has_cache_and_groups + last_group + (many_greens + only(0) * 4) * groups
+    data = int(stream[::-1], 2).to_bytes(len(stream) // 8 + 9, "little")
+    if as_alpha:
+        colours = saved("WEBP", Image.new("RGB", (1, 1)))[12:]
+        chunks = chunk(b"VP8X", b"\x10" + bytes(9)) + chunk(b"ALPH", b"\1" + data[1:]) + colours
+    else:
+        chunks = chunk(b"VP8L", data)
+    return chunk(b"RIFF", b"WEBP" + chunks)
+
+
+def jpeg_with_a_decoy(side: int) -> bytes:
+    """A progressive photo, with a baseline header where the decoder does not look."""
+
+    def segment(marker: int, content: bytes) -> bytes:
+        return struct.pack(">BBH", 0xFF, marker, len(content) + 2) + content
+
+    frame = struct.pack(">BHHB", 8, side, side, 4) + b"\1\x11\0\2\x11\0\3\x11\0\4\x11\0"
+    frames = segment(0x02, segment(0xC0, frame)) + segment(0xC2, frame)
+    tables = segment(0xDB, b"\0" + b"\1" * 64) + segment(0xC4, b"\0\1" + bytes(16))
+    scan = segment(0xDA, b"\4\1\0\2\0\3\0\4\0\0\0\0") + bytes(side * side // 128)
+    return b"\xff\xd8" + frames + tables + scan + b"\xff\xd9"
+
+
+@pytest.mark.parametrize("trick", ["codes", "codes of the alpha", "decoy"])
+def test_a_photo_gets_no_more_memory_than_its_header_asked_for(nodes, trick):
+    fleet = serving(nodes, DEMO_BUNDLE / "model.onnx")
+    if trick == "decoy":
+        bomb = jpeg_with_a_decoy(8000)
+    else:
+        assert request(fleet, PATIENT, webp_with(2, "alpha" in trick))[0] == 200
+        bomb = webp_with(65536, "alpha" in trick)
+    status, body = request(fleet, PATIENT, bomb)
+    [frontend] = fleet.pids("frontends")
+    peak_kb = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{frontend}/status").read_text())[1]
+    assert int(peak_kb) < 150_000
+    assert status == (400 if trick == "decoy" else 413), body
+
+
+def test_odd_but_sound_photos_are_answered(nodes, tmp_path):
+    model = model_giving(tmp_path / "colour.onnx", np.float32([1, 2]), (3, 32, 32))
+    fleet = serving(nodes, model, "--form=logits")
+    noise = np.random.default_rng(0).integers(0, 256, (300, 400, 4), np.uint8)
+    noisy, jpeg, profile = Image.fromarray(noise), saved("JPEG"), noise.tobytes()
+    tables, progressive = jpeg.index(b"\xff\xdb"), saved("JPEG", progressive=True)
+    files = {
+        "lossless noise": saved("WEBP", noisy, lossless=True),
+        "lossless and large": saved("WEBP", picture((2000, 1500)), lossless=True, method=0),
+        "noisy alpha": saved("WEBP", noisy),
+        "a PNG's large profile": saved("PNG", icc_profile=profile),
+        "a JPEG's large profile": saved("JPEG", icc_profile=profile),
+        "a wide PNG": saved("PNG", picture((65_000, 9)).convert("RGBA")),
+        "a wide JPEG": saved("JPEG", picture((65_000, 17))),
+        "a wide progressive JPEG": saved("JPEG", picture((65_000, 17)), progressive=True),
+        "a panorama": saved("JPEG", picture((16_000, 1100))),
+        "large and progressive": saved("JPEG", picture((4000, 3000)), progressive=True),
+        "restarts": saved("JPEG", restart_marker_blocks=3),
+        "bytes between headers": jpeg[:tables] + bytes(9) + jpeg[tables:],
+        "bytes before the end": jpeg[:-2] + bytes(range(40)) + jpeg[-2:],
+        "bytes before a progressive end": progressive[:-2] + bytes(40) + progressive[-2:],
+        "progressive restarts": saved("JPEG", progressive=True, restart_marker_blocks=1),
+        "a second photo after the end": jpeg + jpeg,
+    }
+    answers = {name: request(fleet, PATIENT, file) for name, file in files.items()}
+    assert {name: body for name, (status, body) in answers.items() if status != 200} == {}
+
+
+@pytest.mark.parametrize("size", [(203, 151), (2100, 2100)])
+@pytest.mark.parametrize("options", [{}, {"progressive": True}, {"restart_marker_rows": 1}])
+def test_a_jpeg_that_was_cut_off_is_refused_whatever_follows(fleet, size, options):
+    whole = saved("JPEG", picture(size), **options)
+    last_scan = whole.rindex(b"\xff\xda")
+    for cut in (whole[: len(whole) // 3], whole[: (last_scan + len(whole)) // 2]):
+        for ending in (whole, b"\xff\xd9", whole[-40:]):
+            status, body = request(fleet, PATIENT, cut + ending)
+            assert status == 400 and "damaged" in body["error"], (len(cut), len(ending), body)
+
+
+def test_one_tenants_photos_leave_another_room_to_decode(start_fleet, tokens):  # noqa: F811
+    fleet, bomb = start_fleet(tokens=tokens, policy="plain"), blank(7900)
+    photo, as_bo = blank(2500), {"Authorization": f"Bearer {TOKENS['bo']}"}
+    head = post_head(len(bomb), f"Authorization: Bearer {TOKENS['ann']}")
+    with ExitStack() as stack:
+        bombs = [stack.enter_context(connect(fleet.http)) for _ in range(200)]
+        for connection in bombs:
+            connection.sendall(head.replace(INFER.encode(), PATIENT.encode()) + bomb)
+        assert select(bombs, [], [], PATIENCE_S)[0]
+        assert request(fleet, PATIENT, photo, as_bo)[0] == 200
+        assert len(select(bombs, [], [], 0)[0]) < len(bombs) / 2
+
+
+def test_a_batchs_headers_are_not_read_where_queries_are_served(start_fleet):
+    def ticks(stat: Path) -> int:
+        return int(stat.read_text().rpartition(")")[2].split()[11])
+
+    fleet = start_fleet(policy="plain")
+    padded = b"\xff\xd8" + b"\xff" * 9900 + saved("JPEG", picture((8, 8)))[2:]
+    raw = b"".join(struct.pack("<I", len(file)) + file for file in [padded] * 255 + [b"no photo"])
+    tensor = {"name": "image", "datatype": "BYTES", "shape": [256]}
+    head = json.dumps({"inputs": [tensor | {"parameters": {"binary_data_size": len(raw)}}]})
+    headers = {"Inference-Header-Content-Length": str(len(head)), "Content-Encoding": "gzip"}
+    body, process = gzip.compress(head.encode() + raw), Path(f"/proc/{fleet.pids('frontends')[0]}")
+    lasting = [*process.glob("task/*/stat")]
+    before = np.array([sum(map(ticks, lasting)), ticks(process / "stat")])
+    for _ in range(60):
+        assert "in row 255" in request(fleet, INFER, body, headers)[1]["error"]
+    serving, whole = [sum(map(ticks, lasting)), ticks(process / "stat")] - before
+    assert serving < whole / 2
+
+
+def test_photos_are_answered_once_a_slow_model_is_quick_again(nodes):
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=fashion")
+    service = {"lanes": 32, "median_ms": 3000, "sigma": 0}
+    slow = nodes.start("server", "--listen=127.0.0.1:0", f"--inject-service={json.dumps(service)}")
+    slow.ready()
+    fleet = nodes.frontend()
+    with ThreadPoolExecutor(20) as pool:
+        assert {*pool.map(lambda _: request(fleet, "/classify", blank(28))[0], range(20))} == {200}
+    slow.process.kill()
+    nodes.server().ready()
+    # It takes about 100 ms to decode, which leaves the model less than it used to take.
+    photo = blank(7000)
+    wait_until(lambda: request(fleet, "/classify?timeout=3080000", photo)[0] == 200, "an answer")
