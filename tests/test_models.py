@@ -233,7 +233,9 @@ def test_a_placed_model_is_reached_moves_and_rolls_out(start_fleet, shoes, image
         for frontend in each:
             stack.enter_context(good_traffic(frontend, images, Oracle(shoes), model="shoes"))
         operator.ok("configure", "shoes", f"--place-on=gpu,{second['name']}")
-        assert holders() == [second["name"], "labelled"]
+        # The old server keeps it for 30 s after its last job, and all this traffic goes on.
+        assert holders()[-2:] == [second["name"], "labelled"]
+        wait_until(lambda: holders() == [second["name"], "labelled"], "the old server to let go")
         operator.ok("deploy", copy_of(shoes, tmp_path / "twin", version="2"))
         assert "rolled out" in operator.ok("rollout", "start", "2", "--model=shoes", "--hold-s=0")
 

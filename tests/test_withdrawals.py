@@ -173,7 +173,6 @@ def test_a_mirror_whose_counts_were_lost_is_promoted_only_by_force(nodes, images
     wait_until(is_promoted, "new counts to do")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old servers let go at once")
 def test_a_move_does_not_strand_a_frontend_that_is_cut_off(nodes, images):
     nodes.run("configure", "fashion", "--before-deploy", "--place-on=old")
     nodes.run("deploy", DEMO_BUNDLE)
@@ -183,3 +182,20 @@ def test_a_move_does_not_strand_a_frontend_that_is_cut_off(nodes, images):
         nodes.run("configure", "fashion", "--place-on=new")
         assert answer(other, images[:1]) == "1"
         assert {answer(fleet, images[:1]) for _ in range(20)} == {"1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the canary's runs can be foreseen")
+def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--canary=0.5", "--manual")
+    # The first answer of a run shows that the next requests go to the canary too.
+    last = "2"
+    for _ in range(400):
+        last, before = answer(fleet, images[:1]), last
+        if (before, last) == ("1", "2"):
+            for _ in range(3):
+                request(fleet, INFER, json_request(images[:1, :, :9]))
+    assert nodes.run("rollout", "promote", check=False).returncode == 0

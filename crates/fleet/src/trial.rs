@@ -17,6 +17,7 @@ const DEVIATIONS: f64 = 3.0;
 const BUNCH: f64 = 4.0;
 /// So many inputs may cost two servers each before it is put down to the new version.
 const TOLERATED_HARM: f64 = 2.0;
+const ENDED_FOR_EACH_OPEN: u64 = 4;
 
 /// One frontend's counts, since the canary's share last changed.
 #[derive(Debug, Default)]
@@ -28,6 +29,8 @@ pub struct Counts {
     /// Requests that named no version, by the version that they were given.
     pub old: Tally,
     pub new: Tally,
+    /// Requests that were given the new version and have not ended yet.
+    pub open: u64,
     /// Rows that the old version answered exactly, and that were then sent to the new one.
     pub mirrored: Tally,
     /// Those to which it gave the same answer.
@@ -45,8 +48,14 @@ pub struct Tally {
 }
 
 impl Trial {
+    /// Each must be followed by [`Trial::count_request`].
+    pub fn open_request(&self, is_canary: bool) {
+        self.0.lock().unwrap().open += u64::from(is_canary);
+    }
+
     pub fn count_request(&self, is_canary: bool, refusal: Option<Refusal>) {
         let counts = &mut *self.0.lock().unwrap();
+        counts.open = counts.open.saturating_sub(is_canary.into());
         if is_canary { &mut counts.new } else { &mut counts.old }.count(refusal);
     }
 
@@ -65,6 +74,11 @@ impl Counts {
     /// Whether the new version does worse than the old one, beyond doubt.
     pub fn is_worse(&self) -> bool {
         self.misses_more() || self.answers_fewer() || self.harms_servers()
+    }
+
+    /// Whether enough of the canary's requests have ended. Those that will fail often end last.
+    pub(crate) fn are_settled(&self) -> bool {
+        self.open.saturating_mul(ENDED_FOR_EACH_OPEN) <= self.new.all
     }
 
     /// The servers that it takes down are the old version's too, so both would miss alike.
@@ -92,7 +106,7 @@ impl Counts {
 
     /// In words, once there is something to tell.
     pub fn summary(&self) -> Option<String> {
-        let Self { old, new, mirrored, agreed } = *self;
+        let Self { old, new, mirrored, agreed, .. } = *self;
         if self.harms_servers() {
             let harmful = new.harmful + mirrored.harmful;
             return Some(format!("the new version crashed or hung servers on {harmful} requests"));
@@ -120,6 +134,7 @@ impl Sum for Counts {
         all.fold(Self::default(), |sum, next| Self {
             old: sum.old.plus(next.old),
             new: sum.new.plus(next.new),
+            open: sum.open + next.open,
             mirrored: sum.mirrored.plus(next.mirrored),
             agreed: sum.agreed + next.agreed,
         })

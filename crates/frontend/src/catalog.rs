@@ -201,4 +201,14 @@ mod tests {
             assert_eq!([version(Some("1")), version(Some("2"))], ["1", "2"]);
         }
     }
+
+    #[test]
+    fn a_request_whose_version_a_receipt_chose_is_no_part_of_a_trial() {
+        let demo = format!("{}/../../demo/bundles/1", env!("CARGO_MANIFEST_DIR"));
+        let (bundle, catalog) = (Arc::new(Bundle::open(demo).unwrap()), Catalog::default());
+        let served = Served { trial: Some(Arc::default()), ..Served::only(bundle.clone()) };
+        catalog.replace(&[served], &[]);
+        assert!(catalog.preferring(None).on_trial("fashion").is_some());
+        assert!(catalog.preferring(Some(bundle.digest())).on_trial("fashion").is_none());
+    }
 }

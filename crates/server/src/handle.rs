@@ -61,7 +61,7 @@ impl Handle {
         let mailbox = self.mailbox.clone();
         let tell = move |news| mailbox.post(Command::Examined(news));
         let examiner = Examiner::start(bundle, engine.clone(), tell)?;
-        Ok(Arc::new(Model { bundle: bundle.clone(), engine, examiner }))
+        Ok(Arc::new(Model { bundle: bundle.clone(), used: false.into(), engine, examiner }))
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.

@@ -1,9 +1,11 @@
-//! Which bundles a server holds: those that the fleet wants, and no others.
+//! Which bundles a server holds: those that the fleet wants, and those that have just moved away.
 //!
 //! A frontend that is cut off from the store never hears that a version has been withdrawn. Its
 //! servers do, and stop offering that version, so it refuses the queries and a proxy moves on.
+//! Nor does it hear that a model has moved. That model may still answer, so it stays while it is used.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -18,6 +20,8 @@ use crate::{Handle, Priority};
 /// Time for the queries that were given a version just before its end to reach their servers. Jobs
 /// that are here by then keep their model for as long as they need it.
 const GRACE: Duration = Duration::from_secs(2);
+/// A bundle that has moved to other servers goes once it has had no job for this long.
+const LINGER: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct ModelManager {
@@ -30,9 +34,9 @@ pub struct ModelManager {
 struct Held {
     models: Vec<Arc<Model>>,
     wanted: BTreeSet<String>,
-    /// Placed on other servers, and so never offered here.
+    /// Wanted on other servers only.
     elsewhere: BTreeSet<String>,
-    /// When each of those goes that are held and not wanted.
+    /// For each that is held and not wanted here, since when it has been due to go.
     leaving: BTreeMap<String, Instant>,
 }
 
@@ -51,22 +55,27 @@ impl ModelManager {
         }
     }
 
-    /// Stops serving the bundles whose grace is over, and says when the next one's will be.
+    /// Stops serving the bundles whose time is up, and says when to look again.
     fn remove_unwanted(&self, now: Instant) -> Option<Instant> {
-        let Held { models, wanted, leaving, .. } = &mut *self.held.lock().unwrap();
+        let Held { models, wanted, elsewhere, leaving } = &mut *self.held.lock().unwrap();
         let (before, count) = (std::mem::take(leaving), models.len());
         models.retain(|model| {
             let digest = model.bundle.digest_hex();
-            let goes = before.get(digest).copied().unwrap_or(now + GRACE);
-            if !wanted.contains(digest) && now < goes {
-                leaving.insert(digest.to_owned(), goes);
+            let (has_moved, is_used) =
+                (elsewhere.contains(digest), model.used.swap(false, Relaxed));
+            let since = before.get(digest).copied().filter(|_| !(has_moved && is_used));
+            let since = since.unwrap_or(now);
+            let is_leaving = !wanted.contains(digest);
+            if is_leaving && now >= since + if has_moved { LINGER } else { GRACE } {
+                return false;
             }
-            wanted.contains(digest) || now < goes
+            leaving.extend(is_leaving.then(|| (digest.to_owned(), since)));
+            true
         });
         if models.len() < count {
             self.server.offer(models.clone());
         }
-        leaving.values().min().copied()
+        (!leaving.is_empty()).then_some(now + GRACE / 8)
     }
 }
 
@@ -77,10 +86,6 @@ impl Host for ModelManager {
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
-        let has_moved = |model: &mut Arc<Model>| elsewhere.contains(model.bundle.digest_hex());
-        if held.models.extract_if(.., has_moved).count() > 0 {
-            self.server.offer(held.models.clone());
-        }
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
     }
@@ -109,28 +114,46 @@ mod tests {
     use super::*;
     use crate::{Open, Settings};
 
-    #[test]
-    fn a_version_that_is_no_longer_wanted_goes_after_a_short_grace() {
+    /// It holds the demo's two versions.
+    fn manager() -> (ModelManager, [Arc<Bundle>; 2]) {
         let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
         let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
         let manager =
             ModelManager::new(crate::start(&settings.unwrap(), Open::new(false)).unwrap().0);
         let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
-        let [old, new] = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
-        manager.load(&old).unwrap();
-        manager.load(&new).unwrap();
-        manager.keep([new.digest().to_string()].into(), [].into());
+        let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
+        bundles.iter().for_each(|bundle| manager.load(bundle).unwrap());
+        (manager, bundles)
+    }
 
-        let held = || {
-            let models = &manager.held.lock().unwrap().models;
-            Vec::from_iter(models.iter().map(|model| model.bundle.digest()))
-        };
-        let now = Instant::now();
-        for moment in [now, now + GRACE / 2] {
-            assert_eq!(manager.remove_unwanted(moment), Some(now + GRACE));
-            assert_eq!(held(), [old.digest(), new.digest()]);
-        }
+    /// The versions that are left at that time, if all have `jobs` or none has.
+    fn held_at(manager: &ModelManager, now: Instant, jobs: bool) -> String {
+        manager.held.lock().unwrap().models.iter().for_each(|it| it.used.store(jobs, Relaxed));
+        manager.remove_unwanted(now);
+        let models = &manager.held.lock().unwrap().models;
+        models.iter().map(|model| model.bundle.manifest().version.clone()).collect()
+    }
+
+    #[test]
+    fn a_version_that_is_no_longer_wanted_goes_though_it_gets_jobs() {
+        let ((manager, [_, new]), now) = (manager(), Instant::now());
+        manager.keep([new.digest().to_string()].into(), [].into());
+        let held = [now, now + GRACE / 2, now + GRACE].map(|time| held_at(&manager, time, true));
+        assert_eq!(held, ["12", "12", "2"]);
         assert_eq!(manager.remove_unwanted(now + GRACE), None);
-        assert_eq!(held(), [new.digest()]);
+    }
+
+    #[test]
+    fn a_model_that_has_moved_stays_for_as_long_as_it_gets_jobs() {
+        let ((manager, bundles), now) = (manager(), Instant::now());
+        let [first, second] = bundles.map(|bundle| bundle.digest().to_string());
+        manager.keep([].into(), [first.clone(), second].into());
+        assert!((0..3).all(|round| held_at(&manager, now + round * LINGER, true) == "12"));
+
+        // One that is then withdrawn goes all the same.
+        manager.keep([].into(), [first].into());
+        assert_eq!(held_at(&manager, now + 2 * LINGER + GRACE, true), "1");
+        assert_eq!(held_at(&manager, now + 3 * LINGER, false), "1");
+        assert_eq!(held_at(&manager, now + 4 * LINGER, false), "");
     }
 }

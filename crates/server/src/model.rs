@@ -1,6 +1,8 @@
 //! A bundle that is loaded and warm, and inferences on it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
@@ -12,6 +14,8 @@ use crate::examiner::Examiner;
 
 pub struct Model {
     pub bundle: Arc<Bundle>,
+    /// Every job sets it.
+    pub(crate) used: AtomicBool,
     /// It is let go of before the examiner, so that freeing it never falls to the serving loop.
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) examiner: Examiner,
@@ -24,6 +28,7 @@ impl Model {
     }
 
     fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<(Digest, Output), DropReason> {
+        self.used.store(true, Relaxed);
         let in_service = || self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing));
         in_service()?;
         let output =

@@ -190,6 +190,12 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         );
     }
 
+    if let Some(Rollout { to, reverts: true, .. }) = &model.rollout
+        && let Err(lack) = known.check(&model, to, "going back goes on all the same")
+    {
+        eprintln!("warning: {lack}");
+    }
+
     let goal = match &model.rollout {
         Some(rollout) if !model.is_rolling_back() => &rollout.to,
         _ => &model.current,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailcut_core::Digest;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
@@ -29,8 +30,15 @@ pub struct State {
     /// As in [`Records`].
     pub read_at: Option<std::time::Instant>,
     pub rolling_out: bool,
+    pub placements: Placements,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Placements {
     /// Of all the models.
-    pub placements: BTreeSet<Placement>,
+    pub all: BTreeSet<Placement>,
+    /// Of each loaded bundle that is not held everywhere.
+    pub by_bundle: Vec<(Digest, Vec<Placement>)>,
 }
 
 pub struct Follower {
@@ -57,7 +65,7 @@ enum Joining {
 
 impl Follower {
     pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
-        let (report, placements) = (Report::new(me.clone()), BTreeSet::new());
+        let (report, placements) = (Report::new(me.clone()), Placements::default());
         let (state, states) =
             watch::channel(State { report, read_at: None, rolling_out: false, placements });
         let (records, slots, served, trials) = Default::default();
@@ -118,7 +126,7 @@ impl Follower {
             self.records.models.values().partition(|model| self.holds(model));
         let digest = |version: &Version| version.digest.clone();
         let live = here.iter().flat_map(|model| model.live());
-        let elsewhere = elsewhere.iter().flat_map(|model| model.versions.values());
+        let elsewhere = elsewhere.iter().flat_map(|model| model.live());
         self.loader.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
 
         // A served model's default version is missing only after the store has jumped. Frontends
@@ -194,6 +202,19 @@ impl Follower {
         }
     }
 
+    fn placements(&self) -> Placements {
+        let mut placements = Placements::default();
+        for model in self.models() {
+            let own = Vec::from_iter(self.records.settings_of(model).placements().cloned());
+            if !own.iter().any(Placement::is_everywhere) {
+                let bundles = model.live().filter_map(|version| self.slots.bundle(version));
+                placements.by_bundle.extend(bundles.map(|bundle| (bundle.digest(), own.clone())));
+            }
+            placements.all.extend(own);
+        }
+        placements
+    }
+
     fn report(&self) {
         let Records { models, settings, read_at } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
@@ -213,12 +234,11 @@ impl Follower {
                 None => {}
             }
         }
-        let placements = self.models().flat_map(|it| self.records.settings_of(it).placements());
         let state = State {
             report,
             read_at: *read_at,
             rolling_out: self.models().any(|model| model.rollout.is_some()),
-            placements: placements.cloned().collect(),
+            placements: self.placements(),
         };
         self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);
     }

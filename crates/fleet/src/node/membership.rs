@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tailcut_core::Digest;
 use tailcut_core::frontend::{Ring, ServerInfo};
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until};
 
 use super::Host;
-use super::follower::State;
+use super::follower::{Placements, State};
 use super::roster::Roster;
 use crate::rollout::Driver;
 use crate::store::{Section, Store};
@@ -64,20 +65,21 @@ pub async fn follow(
     }
 }
 
-fn ring(
-    servers: &[Member],
-    frontends: &BTreeSet<Arc<str>>,
-    placements: &BTreeSet<Placement>,
-) -> Ring {
+fn ring(servers: &[Member], frontends: &BTreeSet<Arc<str>>, placements: &Placements) -> Ring {
     let ring =
         Ring::new(servers.iter().map(server_info).collect(), frontends.iter().cloned().collect());
-    if placements.iter().all(Placement::is_everywhere) {
+    if placements.all.iter().all(Placement::is_everywhere) {
         return ring;
     }
     let pool = |placement: &Placement| {
         servers.iter().filter(|server| placement.includes(server)).map(server_info).collect()
     };
-    ring.with_pools(placements.iter().map(pool).collect())
+    let home = |(bundle, own): &(Digest, Vec<Placement>)| {
+        let holders = servers.iter().filter(|server| own.iter().any(|it| it.includes(server)));
+        (*bundle, holders.map(|server| (*server.name).into()).collect())
+    };
+    ring.with_pools(placements.all.iter().map(pool).collect())
+        .with_homes(placements.by_bundle.iter().map(home).collect())
 }
 
 fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {

@@ -62,7 +62,7 @@ impl NodeArgs {
 /// and a frontend the third and the rest.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
-    /// Those that are wanted `elsewhere` must go at once: frontends would go on using them here.
+    /// Those that are wanted `elsewhere` may stay, for frontends that have not heard of their move.
     fn keep(&self, _wanted: BTreeSet<String>, _elsewhere: BTreeSet<String>) {}
 
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.

@@ -42,8 +42,11 @@ impl Trials {
             // A report that names a new epoch holds the counts of that moment. That is how whoever
             // is about to promote the version asks for fresh ones.
             let kept = same.map(|old| {
-                let counts = if old.epoch == *epoch { old.counts } else { old.trial.counts() };
-                (old.trial, old.reviews, counts, old.stopped)
+                let (reviews, counts) = match old.epoch == *epoch {
+                    true => (old.reviews, old.counts),
+                    false => (0, old.trial.counts()),
+                };
+                (old.trial, reviews, counts, old.stopped)
             });
             let (trial, reviews, counts, stopped) = kept.unwrap_or_default();
             if plan.canary_share > 0.0 || plan.mirror_share > 0.0 {

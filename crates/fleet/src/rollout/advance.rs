@@ -1,12 +1,13 @@
 //! When a rollout takes its next step.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Serialize;
 
 use super::orders::ON_REQUEST;
 use super::{Counts, Phase, Plan, Rollout};
-use crate::{Kind, Model, Outcome, Report};
+use crate::{Defaults, Kind, Model, Outcome, Report};
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
 /// by then, and only nodes that are alive but stuck are left behind. That is safe: frontends send
@@ -79,6 +80,9 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     // Frontends that came in the place of others need some time to count for them.
     let is_replaced = frontends.done >= rollout.witnesses.len() && impatient;
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
+    let is_settled = rollout.plan.keep_if_worse
+        || Counts::of(model, fleet).are_settled()
+        || waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
     let switched = frontends.all() || impatient;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
@@ -98,14 +102,16 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
             } else if loaded && rollout.phase == Phase::Loading && !held_for.is_zero() {
                 let witnesses = present(model, fleet).collect();
                 store(Rollout { phase: Phase::Canary, witnesses, ..rollout.clone() })
-            } else if is_tried && held_for.is_zero() {
+            } else if has_new_witnesses(model, fleet) {
+                store(Rollout { witnesses: present(model, fleet).collect(), ..rollout.clone() })
+            } else if is_tried && is_settled && held_for.is_zero() {
                 enter(Phase::Promoting)
-            } else if is_tried && waited >= held_for {
+            } else if is_tried && waited >= held_for && !held_for.is_zero() {
                 // This is a new epoch, to which every frontend answers with its latest counts.
                 store(Rollout { plan: Plan { hold_s: Some(0), ..rollout.plan }, ..rollout.clone() })
-            } else if timed_out && rollout.phase == Phase::Canary && loaded {
+            } else if timed_out && loaded && !is_tried {
                 enter(Phase::RollingBack { reason: COUNTS_LOST.into() })
-            } else if timed_out {
+            } else if timed_out && !loaded {
                 enter(Phase::RollingBack { reason: too_slow(model, rollout, fleet) })
             } else {
                 None
@@ -155,6 +161,18 @@ pub(super) fn present(model: &Model, fleet: &[Report]) -> impl Iterator<Item = u
 pub(super) fn is_barely_tried(model: &Model, fleet: &[Report]) -> bool {
     let Counts { new, mirrored, .. } = Counts::of(model, fleet);
     new.all.max(mirrored.all) < ENOUGH_TRIES
+}
+
+/// Whether frontends have come that may yet be the only ones to try the canary.
+fn has_new_witnesses(model: &Model, fleet: &[Report]) -> bool {
+    let Some(Rollout { phase: Phase::Canary, plan, witnesses, .. }) = &model.rollout else {
+        return false;
+    };
+    let present = BTreeSet::from_iter(present(model, fleet));
+    plan.hold_s != Some(0)
+        && present.len() > witnesses.len()
+        && present.is_superset(witnesses)
+        && is_barely_tried(model, fleet)
 }
 
 /// Whether counts are missing that could change the verdict. Silence is no consent: a frontend that

@@ -6,6 +6,8 @@ use super::{Phase, Plan, Rollout};
 use crate::{Model, Outcome};
 
 pub(super) const ON_REQUEST: &str = "an operator asked for it";
+const REPLACED: &str = "an operator asked for another version";
+const UNDEPLOYED: &str = "an operator undeployed it";
 
 impl Model {
     /// `servers` is the size of the fleet now.
@@ -36,12 +38,12 @@ impl Model {
         Ok(self)
     }
 
-    /// Turns the rollout under way back, if there is one.
+    /// Turns the rollout under way back, if there is one, to make way for another version.
     pub fn abandon(mut self) -> Self {
         if !self.is_rolling_back()
             && let Some(rollout) = &mut self.rollout
         {
-            rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() };
+            rollout.phase = Phase::RollingBack { reason: REPLACED.into() };
         }
         self
     }
@@ -94,14 +96,15 @@ impl Model {
             (None, Some(Outcome::Finished { from, .. })) => {
                 self.begin(from.clone(), Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, true);
             }
-            // This may be meant for the rollout that has just stopped, or for the one before it.
+            // Unless it repeats the last order, it may be meant for the rollout that has just
+            // stopped, or for the one before it.
             (None, Some(Outcome::RolledBack { version, reason })) => {
                 let others =
                     self.versions.keys().filter(|it| ![version, &self.current].contains(it));
                 let others = Vec::from_iter(others.map(String::as_str)).join(", ");
                 ensure!(
                     reason == ON_REQUEST || others.is_empty(),
-                    "the rollout of version `{version}` has stopped by itself, so nothing was rolled \
+                    "the rollout of version `{version}` had stopped already, so nothing was rolled \
                      back now, and version `{0}` is still serving\n\
                      hint: to leave version `{0}` too, run `tailcut rollout start VERSION --hold-s 0` \
                      with one of: {others}",
@@ -141,7 +144,7 @@ impl Model {
             }
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => {}
             Some(rollout) if rollout.to == version => {
-                rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() };
+                rollout.phase = Phase::RollingBack { reason: UNDEPLOYED.into() };
             }
             Some(rollout) => (rollout.plan.hold_s, rollout.witnesses) = (Some(0), [].into()),
             None => {

@@ -300,3 +300,32 @@ fn starting_the_version_that_served_abandons_the_rollout() {
     let abandoned = stored(closing().start("1", Plan::DEFAULT, 10).unwrap());
     assert_eq!(run_to_end(abandoned).current, "1");
 }
+
+#[test]
+fn a_canary_is_not_promoted_while_its_requests_are_still_open() {
+    let model = closing();
+    let mut fleet = fleet(&model);
+    fleet[10].trials.insert("m".into(), Counts { open: 50, ..counted(0, 50) });
+    assert_eq!(advance(&model, &fleet, PATIENCE), None);
+    assert_eq!(phase_after(&model, &fleet, AGES), Some(Phase::Promoting), "no deadline is so long");
+    fleet[10].trials.insert("m".into(), Counts { open: 50, ..counted(0, 500) });
+    assert_eq!(phase_after(&model, &fleet, NOW), Some(Phase::Promoting));
+}
+
+#[test]
+fn a_frontend_that_comes_during_the_canary_is_missed_if_it_goes() {
+    let loading = started();
+    let canary = stored(advance(&loading, &fleet(&loading)[..11], NOW).unwrap());
+    let canary = stored(advance(&canary, &fleet(&canary), NOW).unwrap());
+    assert_eq!(advance(&canary, &fleet(&canary), NOW), None);
+    assert_eq!(advance(&canary, &fleet(&canary)[..11], PATIENCE), None);
+}
+
+#[test]
+fn only_a_rollback_passes_for_the_repeat_of_one() {
+    let fixing = || stored(run_to_end(started()).start("3", Plan::DEFAULT, 10).unwrap());
+    assert!(run_to_end(fixing().roll_back(10).unwrap()).roll_back(10).is_ok());
+    for ended in [fixing().vacate("3", 10), fixing().abandon()] {
+        assert!(run_to_end(ended).roll_back(10).is_err());
+    }
+}

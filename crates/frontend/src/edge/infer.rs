@@ -92,7 +92,7 @@ impl Edge {
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             // The connection will look again, but could not count the miss.
             if rows.iter().any(Result::is_ok) {
-                caller.due.check()?;
+                caller.due.check().inspect_err(|_| ballot.iter_mut().for_each(Ballot::spoil))?;
             }
             caller.entry.end(&rows, caller.arrived.elapsed());
             return Reply::new(request, rows, lease).map(write).map_err(explain);

@@ -39,6 +39,9 @@ impl Ballot {
             return None;
         };
         let is_canary = bundle.digest() == new.digest();
+        if mirror_share == 0.0 {
+            trial.open_request(is_canary);
+        }
         Some(Self { trial, new, is_canary, mirror_share, outcome: None })
     }
 

@@ -45,6 +45,8 @@ pub struct Link {
     /// Connections that failed since the last one that served a job.
     pub failures: u32,
     pub lanes: u16,
+    /// What its server can run, and those of them that we would send it.
+    pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
     flights: Vec<Flight>,
     load: Load,
@@ -131,6 +133,7 @@ impl Link {
             wanted: true,
             failures: 0,
             lanes: 1,
+            offered: SmallVec::new(),
             bundles: SmallVec::new(),
             flights: Vec::new(),
             load: Load::default(),

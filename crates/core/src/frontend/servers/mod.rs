@@ -1,6 +1,7 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
 mod flight;
+mod homes;
 mod link;
 mod queue;
 mod ring;
@@ -114,6 +115,7 @@ impl Servers {
     pub fn set_ring(&mut self, ring: Arc<Ring>) {
         self.ring = ring;
         self.hands.clear();
+        self.prefer_homes();
     }
 
     /// Whether upkeep would find nothing to do.
@@ -132,6 +134,9 @@ impl Servers {
     /// Follows the ring and the load, and says which links to open, retry and close to match.
     pub fn upkeep(&mut self, now: Time) -> Vec<Chore> {
         self.next_upkeep = now + UPKEEP_EVERY;
+        if !self.ring.homes.is_empty() {
+            self.prefer_homes();
+        }
         self.choose_servers(now);
         let chores = self.links.iter_mut().filter_map(|link| match link.state {
             State::Down { retry_at } if link.wanted && now >= retry_at => {
@@ -291,7 +296,8 @@ impl Servers {
     /// Notes what a server can run. Returns whether another should stand in for it.
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
         let Some(link) = self.link_mut(id) else { return false };
-        (link.state, link.lanes, link.bundles) = (State::Up, lanes.max(1), bundles.into());
+        (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
+        link.bundles.clone_from(&link.offered);
         link.is_out()
     }
 

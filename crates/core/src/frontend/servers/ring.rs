@@ -6,12 +6,13 @@
 //! lap, so each shares its servers with many others, and no set of hot frontends has one stretch to
 //! itself. No coordination is needed, as every frontend derives the same ring.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use crate::Digest;
 use crate::point::stable_hash;
 
 /// The first stretch is at least this long, so that every frontend has this many racks if there are.
@@ -31,6 +32,8 @@ pub struct Ring {
     frontends: Vec<Arc<str>>,
     /// Smaller rings, when models are placed on some servers only.
     pools: Vec<Ring>,
+    /// The bundles that are placed on some servers only, each with those servers' names.
+    pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
 }
 
 impl Ring {
@@ -53,13 +56,18 @@ impl Ring {
         }
         placed.sort_by(|a, b| a.0.total_cmp(&b.0));
         let servers = placed.into_iter().map(|(_, server)| server).collect();
-        Self { servers, frontends, pools: Vec::new() }
+        Self { servers, frontends, pools: Vec::new(), homes: Vec::new() }
     }
 
     /// Divides the fleet into sets of servers that hold the same model. They may overlap.
     pub fn with_pools(self, pools: Vec<Vec<ServerInfo>>) -> Self {
         let pools = pools.into_iter().map(|servers| Self::new(servers, self.frontends.clone()));
         Self { pools: pools.collect(), ..self }
+    }
+
+    /// Names the servers on which each of these bundles is placed.
+    pub fn with_homes(self, homes: Vec<(Digest, BTreeSet<Arc<str>>)>) -> Self {
+        Self { homes, ..self }
     }
 
     pub(crate) fn frontends(&self) -> usize {
