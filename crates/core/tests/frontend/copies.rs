@@ -51,6 +51,16 @@ fn a_batch_of_equal_good_rows_is_answered_by_its_first_output() {
 }
 
 #[test]
+fn a_patient_batch_of_equal_rows_outlasts_a_pause_of_every_server() {
+    let h = &mut Harness::new(Policy::Auto, 8, 4);
+    let start = h.warm_up(32);
+    ask(h, 0..16, 60);
+    h.run_until(start + 1000, &Vec::from_iter(h.servers.keys().copied()));
+    h.answer(INPUT);
+    assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))));
+}
+
+#[test]
 fn a_copy_takes_the_place_of_a_job_that_has_ended_without_an_output() {
     let h = &mut Harness::new(Policy::Plain, 3, 3);
     ask(h, 0..4, 5);

@@ -71,6 +71,30 @@ fn a_query_whose_own_job_never_ran_is_run_again_to_check_it() {
 }
 
 #[test]
+fn good_groups_do_not_hide_that_the_reconstructions_which_are_served_are_wrong() {
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    h.warm_up(32);
+    for group in 0..2000 {
+        let start = h.now_ms();
+        (4 * group..4 * group + 4).for_each(|input| h.query(input));
+        h.run_until(start + 32, &[]);
+        // In one group of ten a server stalls, and only there is the parity output wrong.
+        let lost = (group % 10 == 0).then(|| h.sent.remove(0));
+        for sent in std::mem::take(&mut h.sent) {
+            let error = i64::from(lost.is_some() && sent.job.role.is_parity());
+            h.reply(&sent, sent.job.bundle, sent.job.input + error);
+        }
+        if let Some(lost) = lost {
+            h.run_until(start + 60, &[lost.link]);
+            h.complete(&lost);
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        }
+    }
+    let rebuilt = h.outcomes.values().filter(|it| matches!(it.0, Outcome::Rebuilt(_))).count();
+    assert!((1..100).contains(&rebuilt), "{rebuilt} were rebuilt");
+}
+
+#[test]
 fn reconstructions_stop_when_checks_do() {
     assert!(rebuilt(&mut timed(), 10_000..10_400, (1.0, 0), Harness::turn_away) < 150);
 }

@@ -68,6 +68,16 @@ fn a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served() {
 }
 
 #[test]
+fn that_holds_though_the_others_have_been_blamed_for_losses_too() {
+    let h = &mut Harness::new(Policy::Auto, 19, 4);
+    h.warm_up(10);
+    harm(h, 0, 1);
+    (2..=20).for_each(|input| harm(h, 1, input));
+    h.query(100);
+    assert!(!h.jobs(100).is_empty());
+}
+
+#[test]
 fn the_only_tenant_is_kept_from_no_server() {
     let h = &mut Harness::new(Policy::Resend, 16, 4);
     h.warm_up(10);

@@ -41,6 +41,8 @@ pub enum Stance {
 pub struct Agreement {
     floor: f32,
     average: f32,
+    /// The same for queries that had no exact output in time, which the others could outnumber.
+    where_needed: f32,
     complete_groups: u64,
     checks: u64,
     classes: Classes,
@@ -78,6 +80,7 @@ impl Agreement {
         Self {
             floor,
             average,
+            where_needed: average,
             complete_groups: 0,
             checks: 0,
             classes: Classes::new(average, floor),
@@ -148,14 +151,30 @@ impl Agreement {
         }
     }
 
-    /// Takes one check.
-    pub fn compare<C: Code>(
+    /// Takes an exact output that came too late for its client.
+    pub fn compare_late<C: Code>(
         &mut self,
         code: &C,
         exact: &C::Output,
         rebuilt: &C::Output,
         now: Time,
     ) {
+        if self.stance(now) == Stance::Withhold {
+            return;
+        }
+        let agrees = code.same_label(exact, rebuilt);
+        let average =
+            self.where_needed + (f32::from(u8::from(agrees)) - self.where_needed) / WINDOW;
+        // It sinks no further than the floor, so that a few checks can show that it has recovered.
+        self.where_needed = average.max(self.floor);
+        if average < self.floor {
+            self.average = average;
+            self.rest(now);
+        }
+        self.compare(code, exact, rebuilt, now);
+    }
+
+    fn compare<C: Code>(&mut self, code: &C, exact: &C::Output, rebuilt: &C::Output, now: Time) {
         if self.stance(now) != Stance::Withhold {
             self.count_classes(code, exact, rebuilt, now);
         }

@@ -96,7 +96,7 @@ impl<C: Code, T> Tasks<C, T> {
             && let Some(exact) = exact
         {
             let version = self.versions.get_or_add(&code);
-            let news = version.watch(tenant, |it| it.compare(&*code, exact, &rebuilt, now));
+            let news = version.watch(tenant, |it| it.compare_late(&*code, exact, &rebuilt, now));
             self.actions.extend(news.map(Action::CrossedFloor));
         }
     }

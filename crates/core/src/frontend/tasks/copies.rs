@@ -60,9 +60,12 @@ impl<C: Code, T> Tasks<C, T> {
     /// Sends or refuses as many of the queries that wait with these inputs as need wait no longer.
     pub(super) fn wake_copies(&mut self, inputs: &[Fingerprint], now: Time) {
         for &input in inputs {
-            while let Some(copies) = self.copies.get_mut(&input)
-                && self.strikes.leave(input, now) != Leave::Wait
-            {
+            while let Some(copies) = self.copies.get_mut(&input) {
+                match self.strikes.leave(input, now) {
+                    Leave::Wait => break,
+                    Leave::Refuse if self.strikes.is_overdue(input) => break,
+                    Leave::Go | Leave::Refuse => {}
+                }
                 let Some((id, why)) = copies.pop_front() else {
                     self.copies.remove(&input);
                     break;

@@ -201,7 +201,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// The server was lost with this job.
     fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
-        flight.held(link).for_each(|held| self.strikes.strike(held, now));
+        flight.held(link).for_each(|held| self.strikes.strike(held, true, now));
         self.check_with(flight, None, now);
         self.spot_checks.ended(flight.job, link, None);
     }

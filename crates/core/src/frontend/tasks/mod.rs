@@ -247,7 +247,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
 
         for held in self.servers.take_overdue_inputs(now) {
-            self.strikes.strike(held, now);
+            self.strikes.strike(held, false, now);
         }
         self.wake_all_copies(now);
         self.pen.review(now);

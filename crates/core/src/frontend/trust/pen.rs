@@ -125,7 +125,8 @@ impl Pen {
         now: Time,
     ) -> Option<Fence> {
         let conduct = self.tenants.get(&tenant)?;
-        let is_penned = conduct.is_penned(now);
+        let has_outsiders = || self.tenants.values().any(|it| !it.is_penned(now));
+        let is_penned = conduct.is_penned(now) && has_outsiders();
         if !is_penned && 2 * conduct.answers >= self.answers {
             return None;
         }
@@ -136,7 +137,7 @@ impl Pen {
         }
         let points = points();
         let fence = if is_penned {
-            Fence::around(self.size_of_pen(points.len(), now)?, points, 0)
+            Fence::around(self.size_of_pen(points.len(), now), points, 0)
         } else {
             let salt = tenant.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
             Fence::around(points.len() - points.len() / KEPT_FOR_OTHERS, points, salt)
@@ -145,12 +146,11 @@ impl Pen {
         Some(fence)
     }
 
-    /// How many of these `servers` it has. `None` if there is no tenant outside it.
-    fn size_of_pen(&self, servers: usize, now: Time) -> Option<usize> {
-        self.tenants.values().find(|it| !it.is_penned(now))?;
+    /// How many of these `servers` it has.
+    fn size_of_pen(&self, servers: usize, now: Time) -> usize {
         let inside = self.tenants.values().filter(|it| it.is_penned(now));
         let share = inside.map(|it| it.answers).sum::<u64>() as f32 / self.answers.max(1) as f32;
-        Some((((HEADROOM * share).clamp(SIZE.0, SIZE.1) * servers as f32) as usize).max(1))
+        (((HEADROOM * share).clamp(SIZE.0, SIZE.1) * servers as f32) as usize).max(1)
     }
 
     pub fn review(&mut self, now: Time) {

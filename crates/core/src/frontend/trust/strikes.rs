@@ -70,6 +70,8 @@ struct Strike {
     link: LinkId,
     given_at: Time,
     share_at: Time,
+    /// If not, the server still has the job, and may yet answer.
+    is_lost: bool,
 }
 
 impl Strike {
@@ -200,6 +202,11 @@ impl Strikes {
         self.records.get(&input).is_some_and(|record| record.strikes() > 0)
     }
 
+    /// Whether a server that has been struck with it may yet answer.
+    pub fn is_overdue(&self, input: Fingerprint) -> bool {
+        self.records.get(&input).is_some_and(|record| record.own.iter().any(|it| !it.is_lost))
+    }
+
     pub fn is_in_quarantine(&self, input: Fingerprint) -> bool {
         self.records.get(&input).and_then(Record::quarantine).is_some()
     }
@@ -211,15 +218,17 @@ impl Strikes {
 
     /// The server has let this job go overdue, or has been lost with it. The jobs that it held
     /// together earn one strike between them.
-    pub fn strike(&mut self, held: Held, now: Time) {
+    pub fn strike(&mut self, held: Held, is_lost: bool, now: Time) {
         let late_at = self.takers.remove(held);
         if self.was_answered_lately(held.input, held.sent_at) {
             return;
         }
         let own = &mut self.records.entry(held.input).or_default().own;
-        if !own.iter().any(|strike| strike.is_for(held)) {
+        if let Some(strike) = own.iter_mut().find(|strike| strike.is_for(held)) {
+            strike.is_lost |= is_lost;
+        } else {
             let share_at = late_at.into_iter().fold(now + SHARE_AFTER, Time::min);
-            own.push(Strike { link: held.link, given_at: now, share_at });
+            own.push(Strike { link: held.link, given_at: now, share_at, is_lost });
             self.struck(held.input, now);
             self.review_at = Some(now);
         }
