@@ -64,6 +64,7 @@ lint: .venv/test.installed ## Run only the formatting checks and lints
 	$(BIN)/ruff check
 	$(BIN)/mypy
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cp Cargo.lock fuzz/ && cargo check --manifest-path fuzz/Cargo.toml --no-default-features --target-dir target
 
 deny: $(BIN)/cargo-deny ## Check the Rust dependencies' licences and sources
 	$(BIN)/cargo-deny --locked check licenses bans sources

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from contextlib import ExitStack
 from urllib.error import HTTPError
 from urllib.request import urlopen
@@ -10,7 +11,7 @@ import pytest
 from tritonclient.utils import InferenceServerException
 
 from clients import TRANSPORTS, Triton
-from fleets import DEMO_BUNDLE, TAILCUT, copy_of, wait_until
+from fleets import DEMO_BUNDLE, TAILCUT, copy_of, frozen, wait_until
 from proxies import counter, running_proxy
 from secured import Secured
 
@@ -30,21 +31,17 @@ def test_one_frontend_that_has_not_heard_of_a_model_is_not_believed(
 
 
 def test_a_frontend_that_is_behind_does_not_set_a_models_deadline(start_fleet, images):
-    current, behind = (start_fleet(policy="plain", median_ms=300) for _ in range(2))
+    current, behind = (start_fleet(policy="plain", deadline_ms=2000) for _ in range(2))
     with running_proxy([current.http, behind.http]) as proxy, Triton(proxy, "http") as client:
         wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
         store = behind.description["store"]
         configure = [TAILCUT, "configure", "fashion", "--default-deadline-ms=20", "--store", store]
         subprocess.run(configure, check=True)
-
-        def is_answered():
-            try:
-                return client.infer(images[:1])
-            except InferenceServerException:
-                return None
-
-        # Otherwise the proxy gives up after 20 ms, even on the frontend that allows more.
-        assert sum(bool(is_answered()) for _ in range(10)) > 0
+        with frozen(*current.pids("frontends"), *behind.pids("frontends")):
+            began = time.monotonic()
+            with pytest.raises(InferenceServerException, match="deadline"):
+                client.infer(images[:1])
+        assert time.monotonic() - began > 1
 
 
 @pytest.mark.parametrize("has_tokens", [False, True])

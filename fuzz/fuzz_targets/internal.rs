@@ -124,6 +124,7 @@ fn query(now: Time) -> Query<Bundle, ()> {
         tenant: Default::default(),
         deadline: now + 20 * STEP,
         exact_only: false,
+        most_rebuilt: None,
         min_confidence: 0.0,
         claim: None,
     }

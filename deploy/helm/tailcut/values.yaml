@@ -7,6 +7,7 @@ image:
   pullSecrets: []
 
 # Required: your etcd, as etcd://HOST:PORT,HOST:PORT[/CLUSTER].
+# With certificates it must be 3.4.44, 3.5.30, 3.6.11 or a later release of its series.
 store: ""
 
 # For every node. Put the bundle store's AWS_* variables here, or use the service account.
