@@ -124,7 +124,7 @@ fn query(now: Time) -> Query<Bundle, ()> {
         tenant: Default::default(),
         deadline: now + 20 * STEP,
         exact_only: false,
-        most_rebuilt: None,
+        most_rebuilt: 0.05,
         min_confidence: 0.0,
         claim: None,
     }
