@@ -10,3 +10,5 @@ still refused at once.
 
 **The test.** `a_batch_that_is_larger_than_its_tenants_share_takes_turns` in `crates/frontend/tests/dispatch.rs` failed
 before. In a review's reproduction ten batches of ten were exact.
+A test in `tests/test_neighbours.py` asked that only ten rows of a batch be answered. It now asks that only ten be sent at
+first, and that all be answered.

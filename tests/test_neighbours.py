@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from select import select
@@ -83,17 +84,21 @@ def test_a_tenant_with_a_share_has_its_flood_refused_and_leaves_room(start_fleet
         headers = {"Authorization": f"Bearer {TOKENS[tenant]}"}
         return request(fleet, INFER, json_request(images[:rows], parameters), headers)[1]
 
-    def jobs_sent() -> bool:
-        return metric(frontend, "tailcut_link_bytes_total", direction="sent") > 5 * images[0].size
+    def jobs_sent() -> float:
+        # A job is its image and under 100 bytes more.
+        sent = metric(frontend, "tailcut_link_bytes_total", direction="sent")
+        return sent / (images[0].size + 100)
 
     [frontend] = metrics_addresses(fleet, "frontend")
     with ThreadPoolExecutor() as pool:
-        flood = pool.submit(ask, "ann", 200, allow_partial=True, timeout=20_000_000)
-        wait_until(jobs_sent, "the flood to reach the servers")
+        began = time.monotonic()
+        flood = pool.submit(ask, "ann", 30, timeout=60_000_000)
+        wait_until(lambda: jobs_sent() > 9, "the flood to reach the servers")
         assert "--tenant-share" in ask("ann", 1)["error"]
+        # In an idle fleet she borrows up to half of the lanes, until her first rows are answered.
+        assert jobs_sent() < 10.5 or time.monotonic() - began > 2
         assert ask("bo", 8)["parameters"]["kind"] == "exact"
-    # In an idle fleet she borrows up to half of the lanes.
-    assert flood.result()["parameters"]["row_kinds"].count("exact") == 10
+    assert flood.result()["parameters"]["kind"] == "exact"
 
 
 def test_a_tenants_own_rows_do_not_get_its_request_refused(start_fleet, images, tokens):
