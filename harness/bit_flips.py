@@ -12,7 +12,12 @@ def flip_a_bias(pid: int, bundle: Path, bit: int) -> int:
     graph = onnx.load(bundle / "model.onnx").graph
     name = next(node.input[2] for node in reversed(graph.node) if len(node.input) == 3)
     bias = next(numpy_helper.to_array(it) for it in graph.initializer if it.name == name).tobytes()
-    flipped = (int.from_bytes(bias[:4], "little") ^ 1 << bit).to_bytes(4, "little")
+    return flip(pid, bias, bit)
+
+
+def flip(pid: int, values: bytes, bit: int) -> int:
+    """Flips a bit of the first of these floats, wherever the process holds them."""
+    flipped = (int.from_bytes(values[:4], "little") ^ 1 << bit).to_bytes(4, "little")
     places = []
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
@@ -24,7 +29,7 @@ def flip_a_bias(pid: int, bundle: Path, bit: int) -> int:
             with suppress(OSError):
                 memory.seek(start)
                 data, at = memory.read(end - start), -1
-                while (at := data.find(bias, at + 1)) >= 0:
+                while (at := data.find(values, at + 1)) >= 0:
                     places.append(start + at)
         for place in places:
             memory.seek(place)

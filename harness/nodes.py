@@ -61,8 +61,8 @@ class Nodes(ExitStack):
         self.callback(process.kill)
         return Node(process, log)
 
-    def server(self, *flags) -> Node:
-        return self.start("server", f"--listen={ANY_PORT}", "--lanes=16", *flags)
+    def server(self, *flags, lanes=16) -> Node:
+        return self.start("server", f"--listen={ANY_PORT}", f"--lanes={lanes}", *flags)
 
     def frontend(self, http=ANY_PORT, policy="plain", deadline_ms=20_000, flags=()) -> Fleet:
         """By default, one whose answers are all exact."""

@@ -1,22 +1,27 @@
-"""A server judges itself by its probes, and nothing else takes it out of service."""
+"""A server that is wrong leaves service, and no other does."""
 
 import json
+import os
 import random
-import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from hashlib import sha256
 from itertools import cycle
+from pathlib import Path
 
 import numpy as np
+import onnx
 import pytest
 
 from backends.stand_in import StandIn, Status
-from bit_flips import flip_a_bias
+from bit_flips import flip, flip_a_bias
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
 from monitoring import metric
-from variants import constant, ending_in, node
+from relays import Meddler
+from variants import UNIT_VECTOR, constant, ending_in, node, run
 
 # Long enough for a cheap model to be checked several times, and for a withdrawal to show.
 A_FEW_CHECKS_S = 3.5
@@ -65,10 +70,108 @@ def test_a_flipped_bit_is_found_and_mended_by_a_reload(nodes, images, oracle, fl
     assert status(nodes)[0] == 1 and metric(metrics, "tailcut_server_lapses_total") == 1
 
 
+@pytest.mark.parametrize("flags", [[], ["--inline-below-us=0"]], ids=["on the loop", "on workers"])
+def test_no_answer_leaves_with_a_flipped_bit_though_no_probe_shows_it(nodes, images, flags):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server(*flags)).ready()
+    fleet = nodes.frontend()
+    _, before = request(fleet, INFER, json_request(images[:64]))
+    # Every real image lights the channel that this weight reads, and no probe does.
+    weights = onnx.load(DEMO_BUNDLE / "model.onnx").graph.initializer
+    layer = next(onnx.numpy_helper.to_array(it) for it in weights if it.name == "onnx::Conv_55")
+    assert flip(server.process.pid, layer[55, 30, 0, 1].tobytes(), bit=21)
+
+    def is_answered() -> bool:
+        code, after = request(fleet, INFER, json_request(images[:64]))
+        assert code != 200 or after["outputs"] == before["outputs"]
+        return code == 200
+
+    wait_until(is_answered, "an answer")
+    server.wait_for_log("its weights have changed in memory")
+
+
+def serve_with_a_setting_to_flip(nodes):
+    """It is no weight, and counts only if an image's top row is black, as no probe's is."""
+    slope = np.float32(0.1234567)
+    ending = [
+        node("Cast", ["image"], ["pixels"], to=1),
+        node("Flatten", ["pixels"], ["row"]),
+        constant("top", np.arange(28)),
+        node("Gather", ["row", "top"], ["edge"], axis=1),
+        node("ReduceMax", ["edge"], ["light"]),
+        constant("half", np.float32(0.5)),
+        node("Sub", ["light", "half"], ["lit"]),
+        node("LeakyRelu", ["lit"], ["shift"], alpha=float(slope)),
+        node("Add", ["raw", "shift"], ["scores"]),
+    ]
+    bundle = deploy(nodes, ending)
+    (server := nodes.server()).ready()
+    return bundle, server, lambda: flip(server.process.pid, slope.tobytes(), bit=22)
+
+
+def test_a_fault_outside_the_weights_is_found_by_running_a_query_again(nodes, images):
+    _, server, flip_it = serve_with_a_setting_to_flip(nodes)
+    fleet, image = nodes.frontend(), images[:1] * (np.arange(28) > 0)[:, None]
+    assert request(fleet, INFER, json_request(image))[0] == 200
+    assert flip_it()
+    server.wait_for_log("out of service")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the weights are sealed")
+def test_no_answer_leaves_with_a_fault_outside_the_weights(nodes, images):
+    bundle, _, flip_it = serve_with_a_setting_to_flip(nodes)
+    fleet, image = nodes.frontend(), images[:1] * (np.arange(28) > 0)[:, None]
+    flip_it()
+    code, body = request(fleet, INFER, json_request(image))
+    right = run(bundle / "model.onnx", image)["scores"]
+    assert code != 200 or np.abs(body["outputs"][0]["data"] - right).max() <= 1e-4
+
+
+def test_a_busy_server_does_not_put_off_a_slow_check(nodes):
+    """At the lowest priority, a check of this model would take seconds on a busy core."""
+    slow = [constant("size", [1500, 1500]), node("ReduceMax", ["raw"], ["most"], keepdims=0)]
+    slow += [node("Expand", ["most", "size"], ["wide"]), node("MatMul", ["wide", "wide"], ["big"])]
+    slow += [node("ReduceMin", ["big"], ["least"]), node("Min", ["raw", "least"], ["scores"])]
+    deploy(nodes, slow)
+    (server := nodes.server("--inference-timeout-ms=60000", lanes=1)).ready()
+    end = time.monotonic() + 2 * A_FEW_CHECKS_S
+    while time.monotonic() < end:
+        for thread in Path(f"/proc/{server.process.pid}/task").iterdir():
+            with suppress(OSError):
+                priority = os.getpriority(os.PRIO_PROCESS, int(thread.name))
+                assert priority == os.getpriority(os.PRIO_PROCESS, server.process.pid)
+        time.sleep(0.005)
+
+
+def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
+    def port(name, element=onnx.TensorProto.BOOL, shape=()):
+        return onnx.helper.make_tensor_value_info(name, element, shape)
+
+    state = [[port(f"go{it}"), port(f"kept{it}", onnx.TensorProto.FLOAT, None)] for it in ("", 2)]
+    steps = [node("Identity", [name], [f"{name}2"]) for name in ("go", "kept")]
+    inputs = [port("turn", onnx.TensorProto.INT64), *state[0]]
+    model = onnx.load(DEMO_BUNDLE / "model.onnx")
+    model.graph.node[-1].output[0] = "raw"
+    body = onnx.helper.make_graph(steps, "body", inputs, state[1])
+    loop = node("Loop", ["", "always", "raw"], ["scores"], body=body)
+    model.graph.node.extend([constant("always", True), loop])
+
+    nodes.run("deploy", ending_in(nodes.folder / "sound.onnx", UNIT_VECTOR, ["scores"]))
+    [sound] = nodes.folder.glob("store/bundles/*")
+    manifest = json.loads((sound / "manifest.json").read_text()) | {"model": "looping"}
+    (bundle := nodes.folder / "looping").mkdir()
+    onnx.save(model, bundle / "model.onnx")
+    manifest["files"] = {"model.onnx": sha256((bundle / "model.onnx").read_bytes()).hexdigest()}
+    (bundle / "manifest.json").write_text(json.dumps(manifest))
+    nodes.run("deploy", bundle)
+    nodes.server("--inference-timeout-ms=100").wait_for_log("still running after")
+
+
 def test_a_server_that_is_wrong_and_cannot_reload_exits(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     (server := nodes.server()).ready()
-    shutil.rmtree(nodes.folder / "cache")
+    for file in nodes.folder.glob("cache/**/model.onnx"):
+        file.write_bytes(b"damaged")
     assert flip_a_bias(server.process.pid, DEMO_BUNDLE, bit=22)
     wait_until(server.process.poll, "an exit")
     assert "a reload did not mend it" in server.log.read_text()
@@ -98,31 +201,23 @@ def test_rounding_near_zero_raises_no_alarm(nodes):
     assert in_service == 1 and "wrong" not in warnings
 
 
-def test_a_server_that_differs_from_others_reloads_once_and_serves_on(nodes, images):
-    class Odd(StandIn):
-        """It is right on the probes."""
-
-        queries = {image.tobytes() for image in images}
-
-        def scores(self, name, inputs):
-            is_query = name == "model" and inputs["image"].tobytes() in self.queries
-            return np.roll(super().scores(name, inputs), is_query)
-
+def test_a_server_that_two_others_outvote_leaves_service_and_they_stay(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
-    [odd] = start_behind(nodes, [Odd(DEMO_BUNDLE)])
-    servers = [odd, nodes.server(), nodes.server()]
-    addresses = [server.ready()["metrics"] for server in servers]
-    fleet, batches = nodes.frontend(policy="replicate"), cycle(np.split(images, len(images) // 20))
+    meddler = nodes.enter_context(Meddler(by=1e-3))
+    servers = [nodes.server(f"--advertise={meddler.address}"), nodes.server(), nodes.server()]
+    meddler.server, *_ = [server.ready()["address"] for server in servers]
+    fleet, batches = nodes.frontend(), cycle(np.split(images, len(images) // 100))
 
-    def is_disputed() -> bool:
-        assert request(fleet, INFER, json_request(next(batches)))[0] == 200
-        return metric(addresses[0], "tailcut_server_disputes_total") >= 1
+    def is_out() -> bool:
+        for _ in range(5):
+            request(fleet, INFER, json_request(next(batches)))
+        return "out of service" in servers[0].log.read_text()
 
-    wait_until(is_disputed, "a spot check")
-    odd.wait_for_log("reloaded version 1")
+    wait_until(is_out, "a spot check")
     time.sleep(A_FEW_CHECKS_S)
     assert all(server.log.read_text().count("reloading") <= 1 for server in servers)
-    assert status(nodes)[0] == 3
+    in_service, warnings = status(nodes)
+    assert in_service == 2 and "two other servers agree" in warnings
 
 
 def test_a_backend_that_is_wrong_a_second_time_is_not_let_straight_back(nodes):

@@ -6,10 +6,13 @@ import socket
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, copy_of, wait_until
 from needs import lacking
+from relays import Meddler
 from test_models import is_ready
 
 PREVIOUS = ROOT / ".venv/bin/tailcut-previous"
@@ -32,6 +35,24 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
         assert list(roll["releases"].values()) == [6, 6] and "0.2.0" in roll["releases"]
+
+
+def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous, images):
+    nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
+    meddler = nodes.enter_context(Meddler(by=99))
+    meddler.server = (wrong := nodes.server(f"--advertise={meddler.address}")).ready()["address"]
+    old = [nodes.start("server", "--listen=127.0.0.1:0", program=previous) for _ in range(2)]
+    assert all(server.ready() for server in old)
+    fleet = nodes.frontend()
+
+    def is_out() -> bool:
+        for batch in np.split(images[:500], 5):
+            request(fleet, INFER, json_request(batch))
+        assert not any("ejected" in server.log.read_text() for server in old)
+        return "out of service" in wrong.log.read_text()
+
+    wait_until(is_out, "the wrong server to leave")
+    assert is_out()
 
 
 def test_status_names_the_release_of_each_node(nodes, previous, tmp_path):

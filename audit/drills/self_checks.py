@@ -30,13 +30,7 @@ async def flipped_bit(fleet: Fleet):
         fleet.expect(is_named, f"status {'named' if is_named else 'left out'} {server.name}")
     traffic.cancel()
     wrong = fleet.wrong_answers()
-    # Some copies are wrong a moment before the flip has ended.
-    lasted = [it.ended - max(at for at in flips if at < it.ended + 1) for it in wrong]
-    last_s = max(lasted, default=0)
-    fleet.expect(
-        wrong and last_s <= WRONG_FOR_S,
-        f"{len(wrong)} answers were wrong, the last {last_s:.1f} s after a flip",
-    )
+    fleet.expect(not wrong, f"{len(wrong)} answers were wrong")
 
 
 def _flip(pid: int, bundle: Path, bit: int):

@@ -1,6 +1,8 @@
 //! Opening a bundle, and refusing one that is not what its manifest says.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -31,6 +33,8 @@ pub struct Bundle {
     pub(crate) queries: Vec<Arc<Query>>,
     pub(crate) sizes: Vec<ParitySize>,
     misread_as_logits: Option<&'static str>,
+    /// By name. An open file outlives its deletion.
+    held: BTreeMap<&'static str, Arc<File>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +83,7 @@ impl Bundle {
             queries: queries.collect::<Result<_, _>>().map_err(invalid)?,
             sizes: specs.iter().map(size).collect(),
             misread_as_logits: None,
+            held: BTreeMap::new(),
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
@@ -138,11 +143,25 @@ impl Bundle {
         self.photo(file)?.decode()
     }
 
+    /// A copy whose models can still be read if its folder is deleted, as a cache may be.
+    pub fn held_open(&self) -> Self {
+        let open = |file| Some((file, File::open(self.dir.join(file)).ok()?.into()));
+        Self {
+            held: [MODEL_FILE, PARITY_FILE].into_iter().filter_map(open).collect(),
+            ..self.clone()
+        }
+    }
+
     /// Reads a file that the manifest lists. It is checked on every read, because the disk can
     /// change after the bundle is opened.
     pub fn read_verified(&self, file: &str) -> Result<Vec<u8>, BundleError> {
         let path = self.dir.join(file);
-        let content = read(&path)?;
+        let held = || {
+            let held = self.held.get(file)?;
+            let mut content = vec![0; held.metadata().ok()?.len().try_into().ok()?];
+            held.read_exact_at(&mut content, 0).ok().map(|()| content)
+        };
+        let content = read(&path).or_else(|error| held().ok_or(error))?;
         let (expected, found) = (&self.manifest.files[file], sha256(&content));
         if found.to_string() != *expected {
             return Err(BundleError::Damaged { path, expected: expected.clone(), found });

@@ -184,7 +184,11 @@ impl Code for Bundle {
     }
 
     fn distance(&self, a: &Output, b: &Output) -> f32 {
-        likeness::distance(self, a, b)
+        self.difference(a, b).share
+    }
+
+    fn is_same(&self, role: Role, a: &Output, b: &Output) -> bool {
+        likeness::is_same(self, role, a, b)
     }
 
     fn fingerprint(&self, input: &Input) -> Fingerprint {

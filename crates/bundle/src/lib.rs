@@ -32,11 +32,12 @@ pub use demo::demo_dir;
 pub use graph::Graph;
 pub use input::{Input, MAX_INPUT_BYTES};
 pub use library::python_prefixes;
+pub use likeness::{Difference, PROMISED_GAP};
 pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
 pub use photo::{Metered, Photo, PhotoError};
-pub use runtime::{Device, Interrupter, Provider, Runtime};
+pub use runtime::{Damaged, Device, Endless, Interrupter, Provider, Runtime};
 pub use scores::top_class;
 pub use tailcut_core::Output;
 pub use tensor::{InputError, Size, floats};

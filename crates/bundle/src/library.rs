@@ -48,6 +48,7 @@ fn load() -> Result<Environment, String> {
     let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
     let environment = builder.build().map_err(|error| error.to_string())?;
     environment.set_log_level(LogLevel::Error);
+    crate::runtime::register_allocator(&environment).map_err(|error| error.to_string())?;
     Ok(environment)
 }
 

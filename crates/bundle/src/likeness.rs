@@ -1,15 +1,21 @@
 //! Whether two inputs are the same, and how far apart two outputs are.
 
-use tailcut_core::{Digest, Fingerprint};
+use tailcut_core::{Digest, Fingerprint, ROUNDING, Role};
 
 use crate::others::{ANY_SIZE, TensorSpec};
 use crate::{Bundle, Output};
 
+/// How far an exact answer's scores may be from the model's own.
+pub const PROMISED_GAP: f64 = 1e-4;
+/// As a distance: what adding floats in another order stays within.
+const REORDERING: f32 = 1e-5;
 /// Between two labels: more than rounding, and no more than another processor can account for.
 const FLIPPED: f32 = 0.25;
 /// An output is measured against no less than this. One near zero, such as a rare flag's, still has
 /// the rounding errors of the larger numbers that it came from.
 const NEAR_ZERO: f64 = 0.01;
+/// A score this low rules its class out. Beside it, any error in the others would look small.
+const MASKED: f64 = -1e4;
 
 /// One tenant's input must never pass for another's, nor a harmful one for one that was answered.
 /// BLAKE3 is the quickest hash that can promise that.
@@ -18,25 +24,57 @@ pub fn fingerprint(bundle: Digest, input: &[u8]) -> Fingerprint {
     Fingerprint::new(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")))
 }
 
-/// Rounding can flip a whole number, a text or an open side of a shape in a near tie. So those count
-/// only where there are no floats to go by.
-pub fn distance(bundle: &Bundle, a: &Output, b: &Output) -> f32 {
-    if a.len() != b.len() {
-        return f32::INFINITY;
+/// How two outputs' floats differ, in whichever tensor that is worst.
+#[derive(Clone, Copy, Debug)]
+pub struct Difference {
+    /// The widest gap between two values.
+    pub gap: f64,
+    /// That gap as a share of the tensor's largest value: the [distance](tailcut_core::Code::distance).
+    pub share: f32,
+}
+
+impl Difference {
+    fn beyond_floats(share: f32) -> Self {
+        Self { gap: if share > 0.0 { f64::INFINITY } else { 0.0 }, share }
     }
-    let mut distance = spread(a.iter().zip(b.iter()).map(|(&a, &b)| (a.into(), b.into())));
-    let others = |output| bundle.others(output).unwrap_or_default();
-    let pairs = others(a).into_iter().zip(others(b));
-    for (spec, (a, b)) in bundle.manifest().other_outputs.iter().zip(pairs) {
-        let floats = |data| spec.datatype.values(data).map_while(|it| spec.datatype.float(it));
-        let off = if a.shape == b.shape {
-            spread(floats(a.data).zip(floats(b.data)))
-        } else {
-            (!may_both_be(spec, &a.shape, &b.shape)).then_some(f32::INFINITY)
-        };
-        distance = distance.into_iter().chain(off).reduce(f32::max);
+
+    fn max(self, other: Self) -> Self {
+        Self { gap: self.gap.max(other.gap), share: self.share.max(other.share) }
     }
-    distance.unwrap_or(if a == b { 0.0 } else { FLIPPED })
+}
+
+impl Bundle {
+    /// Rounding can flip a whole number, a text or an open side of a shape in a near tie. So those
+    /// count only where there are no floats to go by.
+    pub fn difference(&self, a: &Output, b: &Output) -> Difference {
+        if a.len() != b.len() {
+            return Difference::beyond_floats(f32::INFINITY);
+        }
+        let mut worst = spread(a.iter().zip(b.iter()).map(|(&a, &b)| (a.into(), b.into())));
+        let others = |output| self.others(output).unwrap_or_default();
+        let pairs = others(a).into_iter().zip(others(b));
+        for (spec, (a, b)) in self.manifest().other_outputs.iter().zip(pairs) {
+            let floats = |data| spec.datatype.values(data).map_while(|it| spec.datatype.float(it));
+            let off = if a.shape == b.shape {
+                spread(floats(a.data).zip(floats(b.data)))
+            } else {
+                let unlike = Difference::beyond_floats(f32::INFINITY);
+                (!may_both_be(spec, &a.shape, &b.shape)).then_some(unlike)
+            };
+            worst = worst.into_iter().chain(off).reduce(Difference::max);
+        }
+        worst.unwrap_or(Difference::beyond_floats(if a == b { 0.0 } else { FLIPPED }))
+    }
+}
+
+/// Whether two sound processors could have given these.
+pub fn is_same(bundle: &Bundle, role: Role, a: &Output, b: &Output) -> bool {
+    let Difference { gap, share } = bundle.difference(a, b);
+    if role.is_parity() || bundle.graph(role).rounds_coarsely {
+        share <= ROUNDING
+    } else {
+        gap <= PROMISED_GAP || share <= REORDERING
+    }
 }
 
 /// Whether the two shapes differ only in sides that the model leaves open.
@@ -46,10 +84,11 @@ fn may_both_be(spec: &TensorSpec, a: &[usize], b: &[usize]) -> bool {
 }
 
 /// `None` if there are no pairs.
-fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> Option<f32> {
-    let each = pairs.map(|(a, b)| ((a - b).abs(), a.abs().max(b.abs())));
+fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> Option<Difference> {
+    let size = |a: f64, b: f64| if a == b && a <= MASKED { 0.0 } else { a.abs().max(b.abs()) };
+    let each = pairs.map(|(a, b)| ((a - b).abs(), size(a, b)));
     let (widest, largest) = each.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
-    Some((widest / largest.max(NEAR_ZERO)) as f32)
+    Some(Difference { gap: widest, share: (widest / largest.max(NEAR_ZERO)) as f32 })
 }
 
 #[cfg(test)]

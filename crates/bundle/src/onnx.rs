@@ -114,6 +114,8 @@ pub struct Tensor {
     pub element: i32,
     #[prost(float, repeated, tag = "4")]
     pub floats: Vec<f32>,
+    #[prost(int32, repeated, tag = "5")]
+    pub small_ints: Vec<i32>,
     #[prost(int64, repeated, tag = "7")]
     pub ints: Vec<i64>,
     #[prost(string, tag = "8")]
@@ -126,6 +128,8 @@ pub struct Tensor {
 /// `Tensor::element`, and what `Cast` casts to.
 pub const FLOAT: i32 = 1;
 pub const INT64: i32 = 7;
+/// The two floats of 16 bits.
+pub const HALVES: [i32; 2] = [10, 16];
 
 #[derive(Message)]
 pub struct Port {

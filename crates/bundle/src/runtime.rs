@@ -2,8 +2,12 @@
 
 mod device;
 mod outputs;
+mod seal;
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use ort::session::{RunOptions, Session, SessionInputValue};
@@ -12,16 +16,30 @@ use tailcut_core::Role;
 
 pub use self::device::{Device, Provider};
 pub(crate) use self::outputs::element;
+pub use self::seal::Damaged;
+use self::seal::Seal;
+pub(crate) use self::seal::register_allocator;
 use crate::tensor::floats;
 use crate::{Bundle, BundleError, Datatype, InputTensor, MODEL_FILE, Output, PARITY_FILE, library};
 
 const FILES: [&str; 2] = [MODEL_FILE, PARITY_FILE];
+/// For each of the first runs of a model that may loop, unless a server has a limit of its own.
+const LONGEST_WARM_UP: Duration = Duration::from_secs(60);
+/// A limit is counted in ticks, so that a freeze of the whole process is no hang.
+const TICKS_TO_LIMIT: u32 = 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the model was still running after {0:.0?}, and was stopped\n\
+     hint: see that its loops end for every input, or give servers a longer `--inference-timeout-ms`"
+)]
+pub struct Endless(Duration);
 
 /// A bundle's models, loaded and warm. Load one for each thread that runs.
 pub struct Runtime {
     bundle: Bundle,
     /// The model, and then the parity model if there is one.
-    sessions: Vec<Session>,
+    sessions: Vec<(Session, Seal)>,
     interrupter: Interrupter,
 }
 
@@ -42,16 +60,27 @@ impl Interrupter {
 
 impl Runtime {
     pub fn load(bundle: &Bundle) -> Result<Self> {
-        Self::load_on(bundle, Device::ONE_CORE)
+        let environment = library::environment()?;
+        let open = |onnx: &[u8]| Ok((Device::ONE_CORE.open(environment, onnx)?, Seal::default()));
+        Self::load_by(open, bundle, LONGEST_WARM_UP)
+    }
+
+    /// For serving: on the CPU its weights can be [verified](Self::verify).
+    pub fn load_on(bundle: &Bundle, device: Device, limit: Duration) -> Result<Self> {
+        let environment = library::environment()?;
+        Self::load_by(|onnx| device.open_sealed(environment, onnx), bundle, limit)
     }
 
     /// Loads both models and runs each kind of job. That shows that they fit the manifest, and
     /// spares the first query their first allocations.
-    pub fn load_on(bundle: &Bundle, device: Device) -> Result<Self> {
-        let environment = library::environment()?;
+    fn load_by(
+        open: impl Fn(&[u8]) -> Result<(Session, Seal)>,
+        bundle: &Bundle,
+        limit: Duration,
+    ) -> Result<Self> {
         let open = |(_, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
-            let session = device.open(environment, &bundle.read_verified(file)?);
+            let session = open(&bundle.read_verified(file)?);
             let path = bundle.dir().join(file);
             session.map_err(|error| BundleError::Invalid { path, problem: error.to_string() })
         };
@@ -60,11 +89,44 @@ impl Runtime {
         let mut runtime = Self { bundle: bundle.clone(), sessions, interrupter };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
-            runtime.run(role, &vec![1; bundle.input_bytes(role)]).map_err(|error| {
-                anyhow!("{error}\nhint: if it does not fit its manifest, write the bundle again")
-            })?;
+            runtime.run_within(limit, role, &vec![1; bundle.input_bytes(role)]).map_err(
+                |error| {
+                    let hint = "hint: if it does not fit its manifest, write the bundle again";
+                    if error.is::<Endless>() { error } else { anyhow!("{error}\n{hint}") }
+                },
+            )?;
         }
+        runtime.sessions.iter_mut().for_each(|(_, seal)| seal.forget_changed());
         Ok(runtime)
+    }
+
+    /// Reads all the weights of the model in `role`, to see that they are as they were loaded.
+    pub fn verify(&self, role: Role) -> Result<(), Damaged> {
+        self.sessions[usize::from(role.is_parity())].1.verify()
+    }
+
+    /// How much [`verify`](Self::verify) reads.
+    pub fn sealed_bytes(&self, role: Role) -> usize {
+        self.sessions[usize::from(role.is_parity())].1.bytes()
+    }
+
+    /// Like [`run`](Self::run), but a model that may loop is stopped as [`Endless`] at the limit.
+    /// That takes a thread, so it is not for queries.
+    pub fn run_within(&mut self, limit: Duration, role: Role, input: &[u8]) -> Result<Output> {
+        if !self.bundle.graph(role).may_hang {
+            return self.run(role, input);
+        }
+        let ((running, ended), interrupter) = (mpsc::channel::<()>(), self.interrupter());
+        let timer = thread::Builder::new().spawn(move || {
+            let goes_on =
+                |_| ended.recv_timeout(limit / TICKS_TO_LIMIT) == Err(RecvTimeoutError::Timeout);
+            (0..TICKS_TO_LIMIT).all(goes_on).then(|| interrupter.interrupt())
+        })?;
+        let result = self.run(role, input);
+        drop(running);
+        let was_stopped = timer.join().is_ok_and(|stopped| stopped.is_some());
+        self.interrupter.reset();
+        result.map_err(|error| if was_stopped { Endless(limit).into() } else { error })
     }
 
     pub fn interrupter(&self) -> Interrupter {
@@ -77,7 +139,7 @@ impl Runtime {
         let mut run = || {
             let inputs = tensors.iter().map(|tensor| Ok((tensor.name, value(tensor)?)));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
-            let given = self.sessions[which].run_with_options(inputs, &self.interrupter.0)?;
+            let given = self.sessions[which].0.run_with_options(inputs, &self.interrupter.0)?;
             outputs::read(&self.bundle, role, |name| {
                 given.get(name).with_context(|| format!("it has no output named `{name}`"))
             })

@@ -2,6 +2,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Role, SizeId};
 
+/// As a [distance](Code::distance): what rounding, in any order and at half precision, stays within.
+pub const ROUNDING: f32 = 0.02;
+
 /// One model version's parity code. The core decides when to encode and decode; this does the
 /// arithmetic, on real tensors in a frontend and on symbols in the simulator.
 pub trait Code {
@@ -53,6 +56,11 @@ pub trait Code {
 
     /// The largest difference between two outputs, as a share of the largest value in them.
     fn distance(&self, a: &Self::Output, b: &Self::Output) -> f32;
+
+    /// Whether two sound servers could have given these for one input.
+    fn is_same(&self, _: Role, a: &Self::Output, b: &Self::Output) -> bool {
+        self.distance(a, b) <= ROUNDING
+    }
 
     /// Of the whole query and of this bundle. It is taken of every query, so it must be quick, and
     /// clients choose the queries, so it must be a hash that nobody can make collide.

@@ -17,7 +17,7 @@ mod time;
 
 pub use clock::PeerClock;
 use code::SMALLER;
-pub use code::{Code, Fingerprint, ParitySize, Rebuilt};
+pub use code::{Code, Fingerprint, ParitySize, ROUNDING, Rebuilt};
 pub use point::Point;
 pub use protocol::{Digest, Output, Role, SizeId};
 pub use time::Time;

@@ -20,11 +20,12 @@ pub const QUEUED_PER_LANE: usize = 256;
 pub struct Version(pub u8);
 
 impl Version {
-    /// That of releases 0.2 and 0.3.
+    /// That of release 0.2.
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
 
     pub const OLDEST: Self = Self::V3;
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 }
 
 /// The SHA-256 that names a bundle by its content.
@@ -168,8 +169,19 @@ pub enum ToServer<I> {
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
-    /// Another server's output differed from this one's, so it is to load its models again.
+    /// An older frontend doubts one of this server's outputs, so it is to load its models again.
     Reload,
+    Disputed(Dispute),
+}
+
+/// Another server's output for some input differed from this one's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Dispute {
+    pub bundle: Digest,
+    /// The [distance](crate::Code::distance) between the two.
+    pub by: f32,
+    /// A third server has sided with the other.
+    pub is_outvoted: bool,
 }
 
 /// Every message from a server carries its load, so that routing needs no traffic of its own.
@@ -242,4 +254,6 @@ pub enum DropReason {
     Failed,
     /// The model hung, or its backend died, while it had this input.
     Lost,
+    /// Its backend gave no usable answer, though the model has one for this input.
+    Faulty,
 }

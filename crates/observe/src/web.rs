@@ -4,8 +4,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
@@ -14,13 +12,14 @@ use hyper::service::service_fn;
 pub use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 pub use reqwest::Client;
+use tailcut_secure::serve_strangers;
 use tokio::net::TcpListener;
 
 pub type Request = hyper::Request<Incoming>;
 pub type Response = hyper::Response<Full<Bytes>>;
 
-/// More wait their turn, so that this port cannot use up the descriptors that queries need.
-const MOST_CONNECTIONS: usize = 64;
+/// So that this port cannot use up the descriptors that queries need.
+const MOST_CONNECTIONS: usize = 128;
 /// Closes a connection that is idle, or slow to say what it wants.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The browser refuses anything from elsewhere, and lets no other site frame the page.
@@ -34,19 +33,8 @@ pub async fn serve<F: Future<Output = Response>>(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
     let service = service_fn(|request| async { Ok::<_, Infallible>(respond(request).await) });
-    let mut connections = FuturesUnordered::new();
-    loop {
-        tokio::select! {
-            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
-                Ok((socket, _)) => {
-                    connections.push(http.serve_connection(TokioIo::new(socket), service));
-                }
-                // Most likely we are out of descriptors, and retrying at once would only spin.
-                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
-            },
-            Some(_closed) = connections.next() => {}
-        }
-    }
+    let serve = |socket| http.serve_connection(TokioIo::new(socket), service);
+    serve_strangers(listener, MOST_CONNECTIONS, serve).await
 }
 
 pub fn ok(content_type: &'static str, body: impl Into<Bytes>) -> Response {

@@ -15,6 +15,7 @@ mod cluster;
 mod edge;
 mod exposure;
 mod reload;
+mod strangers;
 mod stream;
 mod tokens;
 
@@ -24,5 +25,6 @@ pub use cluster::{Acceptor, Dialer};
 pub use edge::EdgeTls;
 pub use exposure::Exposure;
 pub use reload::Reloading;
+pub use strangers::serve_strangers;
 pub use stream::Stream;
 pub use tokens::Tokens;

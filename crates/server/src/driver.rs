@@ -123,6 +123,11 @@ impl Driver {
                     self.models.iter().for_each(|model| model.examiner.doubt());
                     continue;
                 }
+                Heard::Message(_, ToServer::Disputed(dispute)) => {
+                    let model = self.models.iter().find(|it| it.bundle.digest() == dispute.bundle);
+                    self.counts.disputes += u64::from(model.is_some_and(|it| it.heeds(dispute)));
+                    continue;
+                }
                 Heard::Message(peer, message) => {
                     Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
                 }
@@ -189,6 +194,7 @@ impl Driver {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
             ToServer::Reload => ToServer::Reload,
+            ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();

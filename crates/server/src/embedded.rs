@@ -1,27 +1,33 @@
 //! A bundle on this process's own ONNX Runtime.
 
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
-use tailcut_bundle::{Bundle, Device, Provider, Runtime};
+use tailcut_bundle::{Bundle, Damaged, Device, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
-use crate::engine::Engine;
+use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
 use crate::settings::Settings;
+use crate::tolerance::Tolerance;
 use crate::watchdog::{self, Hung, Watchdog};
 
 const TIMED_RUNS: usize = 5;
 /// However short the timeout, an inference has this many times what it took at first.
-const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
+pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
+/// However busy the server, a check gives way to queries for no longer than this.
+const LONGEST_YIELD: Duration = Duration::from_secs(1);
 
 impl Settings {
-    /// How far an output may be from an earlier one. One core repeats itself bit for bit.
-    fn drift(&self) -> f32 {
-        if self.device == Device::ONE_CORE { 0.0 } else { self.tolerance }
+    /// How far an output may be from an earlier one.
+    fn drift(&self) -> Tolerance {
+        if self.device == Device::ONE_CORE { Tolerance::None } else { self.tolerance() }
     }
 
     /// Other devices keep threads of their own, which would inherit a low priority.
@@ -35,23 +41,41 @@ pub struct Embedded {
     settings: Arc<Settings>,
     /// A copy of the model for each thread that may run it.
     runtimes: Vec<Mutex<Runtime>>,
-    /// Stands in for each of those while it is checked, so that no job waits for a probe.
+    /// The copy that is being checked, so that no job waits for a probe. Each has its turn.
     spare: Mutex<Runtime>,
     probes: Vec<Probe>,
+    /// Probes miss most of a model, and a seal has only its weights. So checks repeat a recent
+    /// query too: the older of these two, which was answered before the last check.
+    samples: Mutex<VecDeque<Arc<Probe>>>,
+    takes_samples: bool,
+    wants_sample: AtomicBool,
     watchdog: Watchdog,
+    /// Of the slowest kind of job.
+    cost: Duration,
     is_inline: bool,
 }
 
 impl Embedded {
-    pub fn load(bundle: &Arc<Bundle>, settings: Arc<Settings>, priority: Priority) -> Result<Self> {
-        let priority = settings.loading(priority);
-        let load = || priority.run(|| Runtime::load_on(bundle, settings.device));
+    /// `known` has the CPU's outputs, if it is to run on something else.
+    pub fn load(
+        bundle: &Arc<Bundle>,
+        settings: Arc<Settings>,
+        known: &[Probe],
+        priority: Priority,
+    ) -> Result<Self> {
+        let (priority, limit) = (settings.loading(priority), settings.loading_limit());
+        let load = || priority.run_or_hurry(|| Runtime::load_on(bundle, settings.device, limit));
         let mut first = load()?;
         let is_cpu = settings.device.execution_provider == Provider::Cpu;
-        if !is_cpu {
-            compare_with_the_cpu(&mut first, bundle, settings.tolerance)?;
+        // A reconstruction is approximate anyway, so the parity model may round as it likes.
+        for probe in known.iter().filter(|probe| probe.role == Role::Model) {
+            probe
+                .check(bundle, settings.tolerance(), || first.run(probe.role, &probe.input))
+                .context(
+                    "the execution provider does not answer as the CPU does (see `--tolerance`)",
+                )?;
         }
-        let probes = priority.run(|| probes::record(bundle, &mut first, settings.drift()));
+        let probes = priority.run(|| probes::record(bundle, &mut first, settings.drift(), limit));
         let costs = bundle.roles().map(|role| priority.run(|| cost(&mut first, bundle, role)));
         let cost = costs.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
@@ -67,43 +91,76 @@ impl Embedded {
         let spare = Mutex::new(load()?);
         let watchdog =
             Watchdog::start(threads, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?;
+        // Other devices have a reference for their queries.
+        let takes_samples = is_cpu && probes::is_repeatable(bundle, &probes);
         Ok(Self {
             bundle: Arc::clone(bundle),
             settings,
             runtimes,
             spare,
             probes,
+            samples: Mutex::default(),
+            takes_samples,
+            wants_sample: takes_samples.into(),
             watchdog,
+            cost,
             is_inline,
         })
     }
 
     /// It ran them all when it was loaded, so to fail on one is to be wrong too.
-    fn check_copy(&self, runtime: &mut Runtime, probes: &[&Probe]) -> Result<()> {
-        let tolerance = self.settings.drift();
-        let checked = probes.iter().try_for_each(|probe| {
-            probe.check(&self.bundle, tolerance, || runtime.run(probe.role, &probe.input))
+    fn check_copy(
+        &self,
+        runtime: &mut Runtime,
+        probes: &[&Probe],
+        priority: Priority,
+    ) -> Result<()> {
+        let (tolerance, limit) = (self.settings.drift(), self.limit());
+        let checked = priority.run_or_hurry(|| {
+            probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
+                probe.check(&self.bundle, tolerance, || runtime.run_within(limit, *role, input))?;
+                Ok(runtime.verify(*role)?)
+            })
         });
-        let failed = |error| Wrong { how: format!("{error:#}"), is_steady: true };
-        Ok(checked.map_err(|error| error.downcast().unwrap_or_else(failed))?)
+        checked.map_err(|error| match error.is::<Wrong>() || error.is::<Damaged>() {
+            true => error,
+            false => Wrong { how: format!("{error:#}"), is_steady: true }.into(),
+        })
+    }
+
+    fn offer_sample(&self, role: Role, input: &[u8], output: &Output, began: Instant) {
+        // No client may choose how long a check takes.
+        let is_quick = || !self.bundle.graph(role).may_hang || began.elapsed() < 4 * self.cost;
+        if role == Role::Model && is_quick() && self.wants_sample.swap(false, Relaxed) {
+            self.samples.lock().unwrap().push_back(Probe::of_query(input, output).into());
+        }
+    }
+
+    /// For a run that has ended before, and so has every reason to end again.
+    fn limit(&self) -> Duration {
+        self.settings.loading_limit() * LEAST_TIMEOUT_IN_RUNS
     }
 }
 
 impl Engine for Embedded {
-    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<Output, DropReason> {
-        let mut runtime = self.runtimes[thread].lock().or(Err(DropReason::NotServing))?;
-        let (why, problem) = match self
-            .watchdog
-            .over(thread, &mut runtime, |it| it.run(role, input))
-        {
+    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+        let mut runtime = self.runtimes[thread].lock().unwrap();
+        let began = Instant::now();
+        let ran = self.watchdog.over(thread, &mut runtime, |it| it.run(role, input));
+        // After the run, since only that shows that the weights were whole all through it.
+        runtime.verify(role).map_err(|damaged| Mishap::Wrong(damaged.into()))?;
+        let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
-            Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => return Ok(output),
+            Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
+                self.offer_sample(role, input, &output, began);
+                return Ok(output);
+            }
             Ok(Ok(_)) => (DropReason::Failed, "its output is NaN or infinite".into()),
             Ok(Err(error)) => (DropReason::Failed, error.to_string()),
             Err(Hung) => (DropReason::Lost, "it was stopped at `--inference-timeout-ms`".into()),
         };
         tracing::warn!(bundle = %self.bundle.digest(), ?role, "the model failed: {problem}");
-        Err(why)
+        Err(Mishap::Dropped(why))
     }
 
     fn is_inline(&self) -> bool {
@@ -114,12 +171,21 @@ impl Engine for Embedded {
         &self.probes
     }
 
+    /// A copy is checked just before its turn in service, so one that is wrong never has another.
     fn check(&self, probes: &[&Probe]) -> Result<()> {
+        let sample = self.samples.lock().unwrap().front().cloned();
+        let probes = &Vec::from_iter(probes.iter().copied().chain(sample.as_deref()));
+        let step = self.cost * probes.len() as u32;
+        let priority = Priority::low_within(LONGEST_YIELD, step);
         let spare = &mut *self.spare.lock().unwrap();
-        self.runtimes.iter().try_for_each(|runtime| {
+        for runtime in &self.runtimes {
+            self.check_copy(spare, probes, priority)?;
             std::mem::swap(spare, &mut runtime.lock().unwrap());
-            Priority::low().run(|| self.check_copy(spare, probes))
-        })
+        }
+        let mut samples = self.samples.lock().unwrap();
+        *samples = samples.pop_back().into_iter().collect();
+        self.wants_sample.store(self.takes_samples, Relaxed);
+        Ok(())
     }
 
     /// One copy at a time, with the probes dealt out among them.
@@ -127,12 +193,14 @@ impl Engine for Embedded {
         let priority = self.settings.loading(priority);
         let mut hands = probes.chunks(probes.len() / self.runtimes.len() + 1).cycle();
         for runtime in self.runtimes.iter().chain([&self.spare]) {
-            let mut fresh =
-                priority.run(|| Runtime::load_on(&self.bundle, self.settings.device))?;
+            let mut fresh = priority
+                .run(|| Runtime::load_on(&self.bundle, self.settings.device, self.limit()))?;
             let hand = hands.next().unwrap_or_default();
-            priority.run(|| self.check_copy(&mut fresh, hand))?;
+            self.check_copy(&mut fresh, hand, priority)?;
             std::mem::swap(&mut fresh, &mut runtime.lock().unwrap());
         }
+        // They may be the answers of a copy that was wrong.
+        self.samples.lock().unwrap().clear();
         Ok(())
     }
 
@@ -141,19 +209,8 @@ impl Engine for Embedded {
     }
 }
 
-/// A reconstruction is approximate anyway, so the parity model may round as it likes.
-fn compare_with_the_cpu(runtime: &mut Runtime, bundle: &Bundle, tolerance: f32) -> Result<()> {
-    let probes = probes::record(bundle, &mut Runtime::load(bundle)?, 0.0);
-    for probe in probes.iter().filter(|probe| probe.role == Role::Model) {
-        probe.check(bundle, tolerance, || runtime.run(probe.role, &probe.input)).context(
-            "the execution provider does not answer as the CPU does (see `--tolerance`)",
-        )?;
-    }
-    Ok(())
-}
-
 /// The fastest run counts, because the others also measure cold caches and a busy machine.
-fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Duration> {
+pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Duration> {
     let input = vec![1; bundle.input_bytes(role)];
     let mut fastest = Duration::MAX;
     for _ in 0..TIMED_RUNS {

@@ -7,16 +7,29 @@ use tailcut_core::{Output, Role};
 use crate::priority::Priority;
 use crate::probes::Probe;
 
+/// Why a job has no output.
+pub enum Mishap {
+    Dropped(DropReason),
+    /// The model has shown itself to be wrong, and must leave service.
+    Wrong(Error),
+}
+
 pub trait Engine: Send + Sync {
     /// `thread` is the worker's number, or 0 on the serving loop.
-    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<Output, DropReason>;
+    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<Output, Mishap>;
 
     /// Whether it is cheap enough to run on the serving loop.
     fn is_inline(&self) -> bool;
 
+    /// How often whatever runs the jobs may have been replaced behind our back.
+    fn breaks(&self) -> u64 {
+        0
+    }
+
     fn probes(&self) -> &[Probe];
 
-    /// Puts these probes to whatever has been running the jobs.
+    /// Puts these probes to whatever runs the jobs. If that fails, the next check begins with the
+    /// same copy of the model.
     fn check(&self, probes: &[&Probe]) -> Result<()>;
 
     /// Loads the bundle's files again, and checks the result. Jobs can run meanwhile.

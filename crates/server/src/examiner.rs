@@ -1,26 +1,29 @@
 //! A server judges itself: each model has a thread that keeps putting its `probes` to it.
 //!
-//! Nothing else takes a model out of service. A job that fails only brings the next check forward,
-//! and a frontend's doubt only costs a reload, so no client and no peer can empty the fleet.
+//! A model also leaves service if a job shows it to be wrong, or two other servers outvote it. A job
+//! that merely fails only brings the next check forward, and one server's word against another's only
+//! costs a reload, so no client and no wrong server can empty the fleet.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Error, Result};
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Damaged};
+use tailcut_wire::Vital;
 
 use crate::engine::Engine;
 use crate::priority::Priority;
-use crate::probes::{Probe, Wrong};
+use crate::probes::{NoRoom, Probe, Wrong};
+use crate::reference::Reference;
 
 /// From one check to the next is this many times what a check takes, within the two bounds.
 const PERIOD_IN_CHECKS: u32 = 200;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
-const LONGEST_PERIOD: Duration = Duration::from_secs(4);
+const LONGEST_PERIOD: Duration = Duration::from_secs(3);
 /// Where checks are dear, only one in this many takes in the parity model, which gives no exact answer.
 const ROUNDS_PER_PARITY: usize = 5;
 
@@ -30,34 +33,49 @@ pub struct Examiner {
     wake: SyncSender<()>,
 }
 
-#[derive(Default)]
 struct Shared {
-    /// Why the model is out of service.
-    trouble: Mutex<Option<String>>,
+    name: String,
+    reference: Option<Arc<Reference>>,
+    tell: Box<dyn Fn(Option<String>) + Send + Sync>,
+    standing: Mutex<Standing>,
     is_doubted: AtomicBool,
+}
+
+#[derive(Default)]
+struct Standing {
+    /// Why the model is out of service.
+    trouble: Option<String>,
+    /// What another thread has found, until ours has dealt with it.
+    charge: Option<Error>,
 }
 
 impl Examiner {
     /// It calls `tell` whenever the model leaves service or returns, and once more, with how, when
-    /// the model has given a wrong answer.
+    /// the model has been wrong.
     pub fn start(
         bundle: &Bundle,
         engine: Arc<dyn Engine>,
-        tell: impl Fn(Option<String>) + Send + 'static,
+        reference: Option<Arc<Reference>>,
+        tell: impl Fn(Option<String>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (shared, (wake, woken)) = (Arc::<Shared>::default(), mpsc::sync_channel(1));
-        let manifest = bundle.manifest();
-        let exam = Exam {
+        let ((wake, woken), manifest) = (mpsc::sync_channel(1), bundle.manifest());
+        let shared = Arc::new(Shared {
             name: format!("version {} of {}", manifest.version, manifest.model),
+            reference,
+            tell: Box::new(tell),
+            standing: Mutex::default(),
+            is_doubted: false.into(),
+        });
+        let exam = Exam {
             engine,
             shared: shared.clone(),
-            tell: Box::new(tell),
             period: SHORTEST_PERIOD,
             is_wrong: false,
             lapses: Pause::of(&[0, 1, 4, 16, 64]),
             reloads: Pause::of(&[1, 4, 16, 64, 256]),
         };
         thread::Builder::new().name("examiner".into()).spawn(move || {
+            let _vital = Vital::default();
             exam.run(&woken);
             return_freed_memory();
         })?;
@@ -66,7 +84,7 @@ impl Examiner {
 
     /// Why the model is out of service, if it is.
     pub fn trouble(&self) -> Option<String> {
-        self.shared.trouble.lock().unwrap().clone()
+        self.shared.standing.lock().unwrap().trouble.clone()
     }
 
     pub fn check_soon(&self) {
@@ -75,16 +93,39 @@ impl Examiner {
 
     /// Asks for a reload, while serving goes on.
     pub fn doubt(&self) {
+        self.shared.reference.iter().for_each(|reference| reference.doubt());
         self.shared.is_doubted.store(true, Relaxed);
         self.check_soon();
+    }
+
+    /// Takes the model out of service at once, as [`Wrong`] or [`Damaged`].
+    pub fn accuse(&self, error: Error) {
+        let standing = &mut *self.shared.standing.lock().unwrap();
+        if standing.trouble.is_none() {
+            self.shared.withdraw(standing, &error);
+            standing.charge = Some(error);
+            self.check_soon();
+        }
+    }
+}
+
+impl Shared {
+    fn withdraw(&self, standing: &mut Standing, error: &Error) {
+        let why = format!("{error:#}");
+        if standing.trouble.is_none() {
+            tracing::error!("{} is out of service: {why}", self.name);
+        }
+        // However it comes back, it does so on probation.
+        self.reference.iter().for_each(|reference| reference.doubt());
+        if standing.trouble.replace(why).is_none() {
+            (self.tell)(None);
+        }
     }
 }
 
 struct Exam {
-    name: String,
     engine: Arc<dyn Engine>,
     shared: Arc<Shared>,
-    tell: Box<dyn Fn(Option<String>) + Send>,
     period: Duration,
     /// It has been wrong, and has not passed a check since.
     is_wrong: bool,
@@ -104,59 +145,79 @@ impl Exam {
             if woken.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
                 return;
             }
+            let charge = self.standing().charge.take();
+            if let Some(error) = charge {
+                self.judge(Err(error), &all);
+                continue;
+            }
             let takes_parity = self.period < LONGEST_PERIOD || round % ROUNDS_PER_PARITY == 0;
             let mut probes = Vec::from_iter(in_turn(&model, round));
             probes.extend(in_turn(&parity, round).filter(|_| takes_parity));
+            let probes = if self.is_in_service() { &probes } else { &all };
 
             let began = Instant::now();
-            let result = engine.check(if self.is_in_service() { &probes } else { &all });
+            let result = engine.check(probes);
             self.period =
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
             due = began + self.period;
-            self.judge(result);
+            self.judge(result, probes);
+            let reference = self.shared.reference.as_ref().filter(|_| self.is_in_service());
+            if let Some(Err(error)) = reference.map(|it| it.audit()) {
+                self.judge(Err(error), probes);
+            }
             if self.shared.is_doubted.swap(false, Relaxed) && self.is_in_service() {
-                self.reload_in_service(&probes);
+                self.reload_in_service(probes);
             }
             // However many jobs fail, checks must not take their lanes.
             thread::sleep(self.period / 10);
         }
     }
 
-    fn is_in_service(&self) -> bool {
-        self.shared.trouble.lock().unwrap().is_none()
+    fn standing(&self) -> MutexGuard<'_, Standing> {
+        self.shared.standing.lock().unwrap()
     }
 
-    fn judge(&mut self, result: Result<()>) {
-        let Err(error) = result else {
-            self.is_wrong = false;
-            if self.lapses.is_over() && self.shared.trouble.lock().unwrap().take().is_some() {
-                tracing::info!("{} has passed its checks, and serves again", self.name);
-                (self.tell)(None);
-            }
-            return;
+    fn is_in_service(&self) -> bool {
+        self.standing().trouble.is_none()
+    }
+
+    fn judge(&mut self, result: Result<()>, probes: &[&Probe]) {
+        let mut error = match result {
+            Ok(()) => return self.pass(),
+            Err(error) if error.is::<NoRoom>() => return,
+            Err(error) => error,
         };
-        self.withdraw(&error);
-        let Some(Wrong { is_steady, .. }) = error.downcast_ref() else { return };
-        if std::mem::replace(&mut self.is_wrong, true) {
+        self.shared.withdraw(&mut self.standing(), &error);
+        if !error.is::<Wrong>() && !error.is::<Damaged>() {
+            return;
+        } else if std::mem::replace(&mut self.is_wrong, true) {
             return self.lapses.start_again();
         }
-        (self.tell)(Some(format!("{}: {error:#}", self.name)));
-        // What comes and goes is no reload's to mend, so it has no second chance for free.
-        (0..if *is_steady { 1 } else { 2 }).for_each(|_| self.lapses.begin());
+        // Damage to the weights is caught before an answer leaves, so it earns no pause.
+        if let Some(Wrong { is_steady, .. }) = error.downcast_mut() {
+            *is_steady = *is_steady && self.engine.check(probes).is_err();
+            // What comes and goes is no reload's to mend, so it has no second chance for free.
+            (0..if *is_steady { 1 } else { 2 }).for_each(|_| self.lapses.begin());
+        }
+        // A job may have found the same fault meanwhile.
+        *self.standing() = Standing { trouble: Some(format!("{error:#}")), charge: None };
+        (self.shared.tell)(None);
+        (self.shared.tell)(Some(format!("{}: {error:#}", self.shared.name)));
         let reloaded =
             self.engine.reload(&Vec::from_iter(self.engine.probes()), Priority::normal());
         return_freed_memory();
         if let Err(error) = &reloaded {
             self.engine.give_up(error);
         }
-        self.judge(reloaded);
+        self.judge(reloaded, probes);
     }
 
-    fn withdraw(&self, error: &Error) {
-        let why = format!("{error:#}");
-        if self.shared.trouble.lock().unwrap().replace(why.clone()).is_none() {
-            tracing::error!("{} is out of service: {why}", self.name);
-            (self.tell)(None);
+    fn pass(&mut self) {
+        self.is_wrong = false;
+        let Standing { trouble, charge } = &mut *self.standing();
+        if charge.is_none() && self.lapses.is_over() && trouble.take().is_some() {
+            tracing::info!("{} has passed its checks, and serves again", self.shared.name);
+            (self.shared.tell)(None);
         }
     }
 
@@ -165,15 +226,13 @@ impl Exam {
             return;
         }
         self.reloads.begin();
-        tracing::warn!(
-            "reloading {}, as a frontend saw another server differ from this one",
-            self.name
-        );
+        let name = &self.shared.name;
+        tracing::warn!("reloading {name}, as a frontend saw another server differ from this one");
         match self.engine.reload(probes, Priority::low()) {
-            Ok(()) => tracing::info!("reloaded {}", self.name),
+            Ok(()) => tracing::info!("reloaded {name}"),
             // Either the new copy is wrong, or the old ones have been from the start.
-            Err(error) if error.is::<Wrong>() => self.judge(Err(error)),
-            Err(error) => tracing::warn!("cannot reload {}: {error:#}", self.name),
+            Err(error) if error.is::<Wrong>() => self.judge(Err(error), probes),
+            Err(error) => tracing::warn!("cannot reload {name}: {error:#}"),
         }
         return_freed_memory();
     }

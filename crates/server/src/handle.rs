@@ -2,13 +2,12 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
 
 use anyhow::Context;
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Provider};
 use tailcut_fleet::Findings;
 use tailcut_observe::metrics::ServerSnapshot;
-use tailcut_secure::Acceptor;
+use tailcut_secure::{Acceptor, serve_strangers};
 use tailcut_wire::{Links, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
@@ -22,8 +21,12 @@ use crate::gate::Gate;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;
 use crate::priority::Priority;
+use crate::reference::Reference;
 use crate::settings::Settings;
 use crate::workers;
+
+/// Each that is unfinished can hold 64 kB.
+const MOST_HANDSHAKES: usize = 512;
 
 /// Starts a server with no bundles and no connections. The future ends once it has stopped.
 pub fn start<G: Gate + 'static>(
@@ -54,14 +57,20 @@ pub struct Handle {
 impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
     pub fn load(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
+        let (bundle, settings) = (&Arc::new(bundle.held_open()), &self.settings);
+        let is_ours = self.backend.is_none() && settings.device.execution_provider == Provider::Cpu;
+        let reference = (!is_ours).then(|| Reference::load(bundle, settings, priority));
+        let (reference, known) = reference.transpose()?.unzip();
+        let (reference, known) = (reference.map(Arc::new), known.unwrap_or_default());
         let engine: Arc<dyn Engine> = match &self.backend {
-            Some(backend) => Arc::new(backend.load(bundle, priority)?),
-            None => Arc::new(Embedded::load(bundle, self.settings.clone(), priority)?),
+            Some(backend) => Arc::new(backend.load(bundle, known)?),
+            None => Arc::new(Embedded::load(bundle, settings.clone(), &known, priority)?),
         };
         let mailbox = self.mailbox.clone();
         let tell = move |news| mailbox.post(Command::Examined(news));
-        let examiner = Examiner::start(bundle, engine.clone(), tell)?;
-        Ok(Arc::new(Model { bundle: bundle.clone(), used: false.into(), engine, examiner }))
+        let examiner = Examiner::start(bundle, engine.clone(), reference.clone(), tell)?;
+        let (bundle, tolerance) = (bundle.clone(), settings.tolerance());
+        Ok(Arc::new(Model { bundle, used: false.into(), tolerance, engine, reference, examiner }))
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.
@@ -71,20 +80,10 @@ impl Handle {
 
     /// Takes frontends' connections until it is dropped.
     pub async fn accept(&self, listener: TcpListener, acceptor: Acceptor) {
-        loop {
-            match listener.accept().await {
-                // A task each, so that a stranger who stays silent holds up nobody.
-                Ok((socket, _)) => drop(tokio::spawn(self.clone().admit(socket, acceptor.clone()))),
-                Err(error) => {
-                    // Most likely we are out of descriptors, and retrying at once would only spin.
-                    tracing::warn!("cannot accept a connection: {error}");
-                    tokio::time::sleep(Duration::from_millis(50)).await;
-                }
-            }
-        }
+        match serve_strangers(listener, MOST_HANDSHAKES, |it| self.admit(it, &acceptor)).await {}
     }
 
-    async fn admit(self, socket: TcpStream, acceptor: Acceptor) {
+    async fn admit(&self, socket: TcpStream, acceptor: &Acceptor) {
         let admitted = acceptor.accept(socket).await;
         match admitted.and_then(|stream| prepare_socket(stream.socket()).map(|()| stream)) {
             Ok(stream) => self.mailbox.post(Command::Connected(stream)),

@@ -6,6 +6,7 @@
 //! loop through a [`Handle`]. The `manager` holds the bundles that the fleet wants.
 //! A model is `embedded`, under a `watchdog`, or else the workers pass each job to a `backend`.
 //! Either way its `examiner` keeps checking that it answers its `probes` as it did when it loaded.
+//! Weights that we cannot see are held to a `reference` on real queries too.
 
 mod backend;
 mod command;
@@ -21,8 +22,10 @@ mod meter;
 mod model;
 mod priority;
 mod probes;
+mod reference;
 mod send_queue;
 mod settings;
+mod tolerance;
 mod watchdog;
 mod workers;
 

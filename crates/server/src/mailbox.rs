@@ -13,7 +13,7 @@ use crate::model::{Model, Outcome};
 pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
-    /// A model has left service or returned. If it has given a wrong answer to a probe, this says how.
+    /// A model has left service or returned. If it has given a wrong answer, this says how.
     Examined(Option<String>),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),

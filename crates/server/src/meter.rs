@@ -17,7 +17,9 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             Update::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
             Update::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
             Update::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
-            Update::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+            Update::Dropped { why: DropReason::Failed | DropReason::Faulty, .. } => {
+                jobs.failed += 1
+            }
             Update::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
             Update::Serving { .. } | Update::Collected { .. } | Update::Heartbeat => {}
         },

@@ -6,18 +6,23 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::{DropReason, Job};
+use tailcut_core::protocol::{Dispute, DropReason, Job};
 use tailcut_core::{Digest, Output, Role};
 
-use crate::engine::Engine;
+use crate::engine::{Engine, Mishap};
 use crate::examiner::Examiner;
+use crate::probes::Wrong;
+use crate::reference::Reference;
+use crate::tolerance::Tolerance;
 
 pub struct Model {
     pub bundle: Arc<Bundle>,
     /// Every job sets it.
     pub(crate) used: AtomicBool,
-    /// It is let go of before the examiner, so that freeing it never falls to the serving loop.
+    pub(crate) tolerance: Tolerance,
+    /// These two are let go of before the examiner, so that freeing them never falls to the serving loop.
     pub(crate) engine: Arc<dyn Engine>,
+    pub(crate) reference: Option<Arc<Reference>>,
     pub(crate) examiner: Examiner,
 }
 
@@ -27,13 +32,50 @@ impl Model {
         self.bundle.digest() == job.bundle && self.bundle.roles().any(|role| role == job.role)
     }
 
-    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<(Digest, Output), DropReason> {
+    /// Takes a frontend's word that we differ from other servers, unless our tolerance explains it.
+    pub(crate) fn heeds(&self, Dispute { by, is_outvoted, .. }: Dispute) -> bool {
+        if self.tolerance.explains(by) {
+            return false;
+        } else if is_outvoted {
+            let how = format!(
+                "two other servers agree on an output, and its own is off by {by:.1e} of the \
+                 largest value (if its processor is of another kind, see `--tolerance`)"
+            );
+            self.examiner.accuse(Wrong { how, is_steady: false }.into());
+        } else {
+            self.examiner.doubt();
+        }
+        true
+    }
+
+    fn run(
+        &self,
+        thread: usize,
+        role: Role,
+        input: &Bytes,
+    ) -> Result<(Digest, Output), DropReason> {
         self.used.store(true, Relaxed);
         let in_service = || self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing));
         in_service()?;
-        let output =
-            self.engine.run(thread, role, input).inspect_err(|_| self.examiner.check_soon())?;
-        in_service().map(|()| (self.bundle.digest(), output))
+        let reference = self.reference.as_ref().filter(|_| role == Role::Model);
+        let result = match (self.engine.run(thread, role, input), reference) {
+            (Ok(output), Some(reference)) => reference.vet(input, output, self.engine.breaks()),
+            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
+                Err(Mishap::Dropped(reference.blame(input)))
+            }
+            (result, _) => result,
+        };
+        match result {
+            Ok(output) => in_service().map(|()| (self.bundle.digest(), output)),
+            Err(Mishap::Dropped(why)) => {
+                self.examiner.check_soon();
+                Err(why)
+            }
+            Err(Mishap::Wrong(error)) => {
+                self.examiner.accuse(error);
+                Err(DropReason::NotServing)
+            }
+        }
     }
 }
 

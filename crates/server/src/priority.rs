@@ -3,9 +3,13 @@
 use std::time::{Duration, Instant};
 use std::{panic, thread};
 
+use tailcut_bundle::Endless;
+
 /// A server that is never idle must still be able to change its version.
 const PATIENCE: Duration = Duration::from_secs(20);
 const LOWEST: i32 = 19;
+/// On a busy core, work of that priority takes this many times as long.
+const SLOWDOWN: u32 = 70;
 
 /// The priority of one piece of work, which is done in steps.
 #[derive(Clone, Copy)]
@@ -20,6 +24,23 @@ impl Priority {
 
     pub fn low() -> Self {
         Self { low_until: Instant::now() + PATIENCE }
+    }
+
+    /// Low only if steps of this cost would end in about this time, even on a busy core.
+    pub fn low_within(time: Duration, step: Duration) -> Self {
+        Self { low_until: Instant::now() + time.saturating_sub(step * SLOWDOWN) }
+    }
+
+    /// Like [`run`](Self::run), but a model that seemed endless at a low priority has another try.
+    pub fn run_or_hurry<T: Send>(
+        self,
+        mut step: impl FnMut() -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<T> {
+        let is_low = Instant::now() < self.low_until;
+        match self.run(&mut step) {
+            Err(error) if is_low && error.is::<Endless>() => step(),
+            result => result,
+        }
     }
 
     /// A thread cannot get its priority back, so each step has a new one. Nor can the threads that

@@ -1,13 +1,20 @@
 //! Inputs whose outputs we know, because we ran the bundle's own files on them as they loaded.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Code, Output, Role};
 
+use crate::tolerance::{Off, Tolerance};
+
 /// Of each of the two models. It is a prime, so that copies which take turns all meet every probe.
 const COUNT: usize = 7;
+/// A model that could draw random numbers, and was never seen to, may yet do so now and then. Other
+/// weights differ every time.
+const TRIES_IF_IT_MAY_DRAW: usize = 8;
 
 pub struct Probe {
     pub role: Role,
@@ -16,35 +23,57 @@ pub struct Probe {
     expected: Option<Output>,
 }
 
-/// The model answered a probe, and not as it should.
+/// The model answered, and not as it should.
 #[derive(Debug, thiserror::Error)]
 #[error("{}{how}", if *is_steady { "" } else { "it is right at times and wrong at others: " })]
 pub struct Wrong {
     pub how: String,
-    /// Whether it was wrong when asked again, as changed weights would be.
+    /// It is wrong on the probes whenever it is asked, as changed weights would be.
     pub is_steady: bool,
 }
 
+/// A backend was too full to take a probe, which says nothing against it.
+#[derive(Debug, thiserror::Error)]
+#[error("it has no room")]
+pub struct NoRoom;
+
 /// The model's probes, and then the parity model's, at one size after another.
-pub fn record(bundle: &Bundle, runtime: &mut Runtime, tolerance: f32) -> Vec<Probe> {
+pub fn record(
+    bundle: &Bundle,
+    runtime: &mut Runtime,
+    tolerance: Tolerance,
+    limit: Duration,
+) -> Vec<Probe> {
     let sizes: Vec<_> = bundle.roles().filter(|role| role.is_parity()).collect();
-    let roles = [Role::Model; COUNT].into_iter().chain(sizes.into_iter().cycle().take(COUNT));
-    let (mut probes, mut is_random) = (Vec::new(), false);
-    for (index, role) in roles.enumerate() {
-        let input = stripes(bundle, role, index % COUNT);
+    let of_parity = Vec::from_iter(sizes.into_iter().cycle().take(COUNT));
+    let mut run = |role, input: &[u8]| {
+        runtime.run_within(limit, role, input).ok().filter(|it| bundle.is_plausible(role, it))
+    };
+    let mut all = Vec::new();
+    for roles in [&[Role::Model; COUNT][..], &of_parity] {
         // Stripes may be just what the model cannot bear.
-        if let Ok(output) = runtime.run(role, &input)
-            && bundle.is_plausible(role, &output)
-        {
-            if probes.last().is_none_or(|last: &Probe| last.role.is_parity() != role.is_parity()) {
-                // The graph shows only the operators that we know to be random.
-                let repeats = |again| distance(bundle, &again, &output) <= tolerance;
-                is_random = bundle.is_random(role) || !runtime.run(role, &input).is_ok_and(repeats);
-            }
-            probes.push(Probe { role, input, expected: (!is_random).then_some(output) });
+        let mut probes = Vec::from_iter(roles.iter().enumerate().filter_map(|(index, &role)| {
+            let input = stripes(bundle, role, index);
+            Some(Probe { role, expected: Some(run(role, &input)?), input })
+        }));
+        // A graph shows neither all the operators that are random, nor whether they are ever reached.
+        let may_draw = roles.first().is_some_and(|&role| bundle.is_random(role));
+        let repeats = |probe: &Probe| {
+            let again = run(probe.role, &probe.input);
+            again.is_some_and(|it| probe.how_far_off(bundle, tolerance, &it).is_none())
+        };
+        if !probes.iter().cycle().take(if may_draw { 3 * COUNT } else { 1 }).all(repeats) {
+            probes.iter_mut().for_each(|probe| probe.expected = None);
         }
+        all.extend(probes);
     }
-    probes
+    all
+}
+
+/// Whether the model gives one output for one input, every time.
+pub fn is_repeatable(bundle: &Bundle, probes: &[Probe]) -> bool {
+    let varies = |probe: &Probe| probe.role == Role::Model && probe.expected.is_none();
+    !bundle.is_random(Role::Model) && !probes.iter().any(varies)
 }
 
 /// Stripes of `2^index` pixels: pure noise looks alike to most models.
@@ -65,30 +94,36 @@ fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
 }
 
 impl Probe {
+    /// A query that has been answered, to see whether it gets that answer again.
+    pub fn of_query(input: &[u8], output: &Output) -> Self {
+        Self { role: Role::Model, input: input.into(), expected: Some(output.clone()) }
+    }
+
     /// Has `run` answer this. The error is [`Wrong`], or else the one that `run` gave.
     pub fn check(
         &self,
         bundle: &Bundle,
-        tolerance: f32,
+        tolerance: Tolerance,
         mut run: impl FnMut() -> Result<Output>,
     ) -> Result<()> {
-        let mut error = || {
+        let mut tries = if bundle.is_random(self.role) { TRIES_IF_IT_MAY_DRAW } else { 1 };
+        loop {
             let output = run()?;
             ensure!(bundle.is_plausible(self.role, &output), "its output is NaN or infinite");
-            Ok(self.expected.as_ref().map_or(0.0, |it| distance(bundle, &output, it)))
-        };
-        let off = error()?;
-        if off > tolerance {
-            let how =
-                format!("its output for a known input is off by {off:.1e} of the largest value");
-            bail!(Wrong { how, is_steady: !error().is_ok_and(|off| off <= tolerance) });
+            let Some(off) = self.how_far_off(bundle, tolerance, &output) else { return Ok(()) };
+            tries -= 1;
+            if tries == 0 {
+                bail!(Wrong {
+                    how: format!("its output for a known input is {off}"),
+                    is_steady: true
+                });
+            }
         }
-        Ok(())
     }
-}
 
-fn distance(bundle: &Bundle, a: &Output, b: &Output) -> f32 {
-    // Without a fraction to compare, other weights would pass unless labels must be equal.
-    let has_floats = bundle.manifest().outputs().any(|spec| spec.datatype.is_float());
-    if has_floats { bundle.distance(a, b) } else { f32::from(a != b) }
+    /// `None` if the output will do.
+    fn how_far_off(&self, bundle: &Bundle, tolerance: Tolerance, output: &Output) -> Option<Off> {
+        let difference = bundle.difference(output, self.expected.as_ref()?);
+        (!tolerance.allows_for_a_probe(self.role, difference)).then_some(Off(difference))
+    }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use tailcut_bundle::Device;
 
+use crate::tolerance::Tolerance;
+
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Settings {
@@ -32,10 +34,11 @@ pub struct Settings {
     #[command(flatten)]
     pub device: Device,
     /// How far the scores of a backend or an execution provider may be from those of the bundle's own
-    /// files, as a share of the largest score.
+    /// files, as a share of the largest score. Servers that differ from each other need it too
+    /// [default: 1e-4 for each score, and 0.001 of the largest]
     #[arg(long, aliases = ["backend-tolerance", "provider-tolerance"], value_name = "SHARE")]
-    #[arg(default_value_t = 0.001, value_parser = tolerance)]
-    pub tolerance: f32,
+    #[arg(value_parser = tolerance)]
+    pub tolerance: Option<f32>,
     #[command(flatten)]
     pub backend: BackendArgs,
 }
@@ -75,6 +78,15 @@ impl Settings {
     pub(crate) fn timeout(&self) -> Duration {
         let usual = if self.backend.backend.is_some() { 5000 } else { 1000 };
         Duration::from_millis(self.inference_timeout_ms.map_or(usual, u64::from))
+    }
+
+    /// How long a model that may loop has for each run, while its usual time is not yet known.
+    pub(crate) fn loading_limit(&self) -> Duration {
+        self.timeout() * 5
+    }
+
+    pub(crate) fn tolerance(&self) -> Tolerance {
+        self.tolerance.map_or(Tolerance::Promised, Tolerance::Share)
     }
 
     pub fn lanes(&self) -> u16 {

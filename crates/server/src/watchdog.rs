@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tailcut_bundle::{Interrupter, Runtime};
+use tailcut_wire::Vital;
 
 /// Time is counted in the watchdog's own ticks, so that a freeze of the whole process is no hang.
 const TICKS_TO_LIMIT: u32 = 4;
@@ -54,7 +55,7 @@ impl Watchdog {
 }
 
 fn enforce(watches: &[Watch], starts: &Receiver<()>, limit: Duration) {
-    let mut is_busy = false;
+    let (_vital, mut is_busy) = (Vital::default(), false);
     while is_busy || starts.recv().is_ok() {
         is_busy = watches.iter().filter(|watch| watch.tick()).count() > 0;
         thread::sleep(limit / TICKS_TO_LIMIT);

@@ -4,6 +4,8 @@ use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 use std::{io, thread};
 
+use tailcut_wire::Vital;
+
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Inference;
 
@@ -15,6 +17,7 @@ pub fn start(count: usize, mailbox: &Mailbox) -> io::Result<Sender<Inference>> {
         let (queue, mailbox) = (Arc::clone(&queue), mailbox.clone());
         let take = move || queue.lock().ok()?.recv().ok();
         thread::Builder::new().name(format!("worker-{number}")).spawn(move || {
+            let _vital = Vital::default();
             while let Some(inference) = take() {
                 mailbox.post(Command::Ran(inference.run(number)));
             }

@@ -26,7 +26,7 @@ fn one_lane() -> Settings {
         lanes: Some(1),
         inline_below_us: 500,
         device: tailcut_bundle::Device::ONE_CORE,
-        tolerance: 0.0,
+        tolerance: Some(0.0),
         inference_timeout_ms: 60_000.try_into().ok(),
         max_queued_bytes: 1 << 20,
         batches: false,

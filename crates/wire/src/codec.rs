@@ -4,21 +4,28 @@
 //! many bytes follow. So decoding allocates no more than it was sent.
 //!
 //! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
-//! written and read only `if version >= Version::V4`, say, and decodes to what the older release did
-//! without it. A new message is sent only on a link whose version has it.
+//! written and read only `if version >= Version::V5`, say, and decodes to what the older release did
+//! without it. A new message takes a tag that no release has used, and names its first version in
+//! [`Encode::since`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, Opening, Tag, ToFrontend, ToServer, Update, Version,
+    Dispute, DropReason, Job, JobId, Keep, Load, Opening, Tag, ToFrontend, ToServer, Update,
+    Version,
 };
 use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
 use crate::LinkError;
 
 pub trait Encode {
+    /// A link of an older version than this leaves the message out.
+    fn since(&self) -> Version {
+        Version::OLDEST
+    }
+
     fn encode(&self, version: Version, out: &mut Vec<u8>);
 }
 
@@ -37,12 +44,21 @@ const DROPPED: u8 = 5;
 const HEARTBEAT: u8 = 6;
 const COLLECT: u8 = 20;
 const COLLECTED: u8 = 21;
+/// Release 0.2 takes this for an order to serve nobody any more, so version 3 only reads it.
 const RELOAD: u8 = 14;
 const DONE_WITH_OTHERS: u8 = 15;
+const DISPUTED: u8 = 30;
 /// In place of a flag that only release 0.2 has a use for.
 const UNUSED: u8 = 0;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
+    fn since(&self) -> Version {
+        match self {
+            Self::Run(_) | Self::Cancel(_) | Self::Collect(_) => Version::V3,
+            Self::Reload | Self::Disputed(_) => Version::V4,
+        }
+    }
+
     fn encode(&self, _: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
@@ -78,6 +94,12 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.0);
             }
             Self::Reload => out.put_u8(RELOAD),
+            Self::Disputed(Dispute { bundle, by, is_outvoted }) => {
+                out.put_u8(DISPUTED);
+                out.put_slice(&bundle.0);
+                out.put_f32_le(*by);
+                out.put_u8((*is_outvoted).into());
+            }
         }
     }
 }
@@ -86,7 +108,7 @@ impl Decode for ToServer<Bytes> {
     /// Room for a 1,024 x 1,024 colour image in floats.
     const MAX_BYTES: usize = 16 << 20;
 
-    fn decode(_: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
         let message = match rest.try_get_u8()? {
             RUN => Self::Run(Job {
@@ -111,6 +133,11 @@ impl Decode for ToServer<Bytes> {
             }),
             COLLECT => Self::Collect(get_tag(rest)?),
             RELOAD => Self::Reload,
+            DISPUTED if version >= Version::V4 => Self::Disputed(Dispute {
+                bundle: get_digest(rest)?,
+                by: rest.try_get_f32_le()?,
+                is_outvoted: get_flag(rest)?,
+            }),
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };
@@ -119,7 +146,7 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         put_load(out, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
@@ -154,6 +181,9 @@ impl Encode for ToFrontend<Output> {
                     DropReason::NotServing => 2,
                     DropReason::Lost => 4,
                     DropReason::Failed => 3,
+                    DropReason::Faulty if version >= Version::V4 => 6,
+                    // An older frontend would hold a failure against the input.
+                    DropReason::Faulty => 2,
                 });
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
@@ -165,7 +195,7 @@ impl Decode for ToFrontend<Output> {
     /// Room for a million scores.
     const MAX_BYTES: usize = 4 << 20;
 
-    fn decode(_: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
+    fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
         let load = get_load(rest)?;
         let update = match rest.try_get_u8()? {
@@ -196,6 +226,7 @@ impl Decode for ToFrontend<Output> {
                     2 => DropReason::NotServing,
                     3 | 5 => DropReason::Failed,
                     4 => DropReason::Lost,
+                    6 if version >= Version::V4 => DropReason::Faulty,
                     _ => return Err(LinkError::Malformed),
                 },
             },

@@ -75,7 +75,9 @@ impl<S: Read + Write> Link<S> {
         if self.outbox.len() > MAX_BACKLOG_BYTES {
             return Err(LinkError::Backlog(MAX_BACKLOG_BYTES));
         }
-        self.frame(|out| message.encode(version, out));
+        if version >= message.since() {
+            self.frame(|out| message.encode(version, out));
+        }
         Ok(())
     }
 

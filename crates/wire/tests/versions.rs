@@ -4,7 +4,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use tailcut_core::protocol::{DropReason, JobId, ToFrontend, ToServer, Update, Version};
+use tailcut_core::protocol::{Dispute, DropReason, JobId, ToFrontend, ToServer, Update, Version};
 use tailcut_core::{Digest, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
 
@@ -149,10 +149,31 @@ fn a_frontend_speaks_version_3_to_a_server_of_release_0_2() {
 }
 
 #[test]
+fn a_server_of_release_0_2_hears_of_no_dispute_as_it_would_leave_for_good() {
+    let dispute = Dispute { bundle: Digest([0xab; 32]), by: 1.0, is_outvoted: true };
+    for message in [Request::Reload, Request::Disputed(dispute)] {
+        let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER]), message).unwrap();
+        assert_eq!(wrote, said(3, &[]));
+    }
+}
+
+#[test]
+fn a_frontend_of_release_0_2_blames_no_input_for_a_backends_fault() {
+    let reply = |why| Reply { update: Update::Dropped { job: JobId(7), why }, ..old(HEARTBEAT) };
+    for (version, heard) in
+        [(Version::V3, DropReason::NotServing), (Version::V4, DropReason::Faulty)]
+    {
+        let mut bytes = Vec::new();
+        reply(DropReason::Faulty).encode(version, &mut bytes);
+        assert_eq!(Reply::decode(version, &bytes).unwrap(), reply(heard));
+    }
+}
+
+#[test]
 fn a_server_speaks_version_3_to_a_frontend_of_release_0_2() {
     let (_, wrote) =
         converse::<Request>(Link::accepted, said(3, &[]), old::<Reply>(SERVING)).unwrap();
-    assert_eq!(wrote, said(3, &[OFFER, SERVING]));
+    assert_eq!(wrote, said(3, &["0400 00 00  06", SERVING]));
 }
 
 #[test]

@@ -6,7 +6,7 @@ mod tensor;
 #[cfg(test)]
 mod tests;
 
-use crate::onnx::{Model, Node};
+use crate::onnx::{self, Model, Node, Tensor};
 
 const RANDOM: &[&str] = &[
     "Bernoulli",
@@ -29,6 +29,8 @@ pub struct Graph {
     pub is_random: bool,
     /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
     pub may_hang: bool,
+    /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
+    pub rounds_coarsely: bool,
 }
 
 impl Graph {
@@ -38,8 +40,13 @@ impl Graph {
         let nodes: Vec<&Node> = bodies.flat_map(|nodes| with_nested(nodes)).collect();
         let draws = |node: &&Node| {
             // The third input of a dropout says whether it is still training.
-            RANDOM.contains(&&*node.operator) || node.operator == "Dropout" && node.inputs.len() > 2
+            let trains = node.inputs.get(2).is_some_and(|it| !is_false(model, &nodes, it));
+            RANDOM.contains(&&*node.operator) || node.operator == "Dropout" && trains
         };
+        let is_quantised = |node: &&Node| {
+            ["Quantize", "QLinear", "Integer", "NBits"].iter().any(|it| node.operator.contains(it))
+        };
+        let mut weights = model.graph.iter().flat_map(|graph| &graph.initializers);
         let is_opaque = |node: &&Node| {
             !matches!(&*node.domain, "" | "ai.onnx" | "com.microsoft")
                 || node.attributes.iter().any(|attribute| attribute.graph.is_some())
@@ -50,9 +57,24 @@ impl Graph {
         Self {
             is_random: nodes.iter().any(draws),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
+            rounds_coarsely: nodes.iter().any(is_quantised)
+                || weights.any(|it| onnx::HALVES.contains(&it.element)),
             mixes_rows: proof.err().filter(|_| !rows::takes_one_row(model)),
         }
     }
+}
+
+/// Whether this input of a node is left out, or a constant that is false.
+fn is_false(model: &Model, nodes: &[&Node], name: &str) -> bool {
+    let weights = model.graph.iter().flat_map(|graph| &graph.initializers);
+    let makers = nodes.iter().filter(|node| node.outputs.iter().any(|it| it == name));
+    let made = makers.map(|node| {
+        node.attribute("value").filter(|_| node.operator == "Constant")?.tensor.as_ref()
+    });
+    // Two subgraphs may each have a tensor of this name.
+    let values = Vec::from_iter(weights.filter(|it| it.name == name).map(Some).chain(made));
+    let is_zero = |it: &Tensor| it.raw[..] == [0] || it.small_ints == [0];
+    name.is_empty() || !values.is_empty() && values.iter().all(|it| it.is_some_and(is_zero))
 }
 
 fn with_nested(nodes: &[Node]) -> Vec<&Node> {

@@ -1,13 +1,17 @@
 //! What ONNX Runtime runs a model on.
 
+use std::fs;
 use std::num::NonZeroUsize;
+use std::os::fd::AsRawFd;
 
 use anyhow::{Result, ensure};
 use ort::environment::Environment;
 use ort::ep::{self, ExecutionProvider};
 use ort::session::Session;
-use ort::session::builder::GraphOptimizationLevel;
+use ort::session::builder::{GraphOptimizationLevel, SessionBuilder};
+use rustix::fs::{MemfdFlags, memfd_create};
 
+use super::seal::Seal;
 use crate::library;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
@@ -51,6 +55,50 @@ impl Device {
     }
 
     pub(crate) fn open(self, environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
+        self.builder(environment)?.commit_from_memory(onnx)
+    }
+
+    /// The same, with a seal on its weights if they are in this process's memory.
+    pub(super) fn open_sealed(
+        self,
+        environment: &Environment,
+        onnx: &[u8],
+    ) -> Result<(Session, Seal)> {
+        if self.execution_provider == Provider::Cpu {
+            match self.seal(environment, onnx) {
+                Ok(sealed) => return Ok(sealed),
+                Err(error) => {
+                    tracing::warn!("only probes will check this model's weights: {error}")
+                }
+            }
+        }
+        Ok((self.open(environment, onnx)?, Seal::default()))
+    }
+
+    /// ONNX Runtime takes every weight from our allocator only when it reads its own format. So we
+    /// have it write the optimised model in that, and read it back.
+    fn seal(self, environment: &Environment, onnx: &[u8]) -> Result<(Session, Seal)> {
+        let file = memfd_create("model", MemfdFlags::CLOEXEC)?;
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let write = || -> ort::Result<_> {
+            self.builder(environment)?
+                .with_config_entry("session.save_model_format", "ORT")?
+                .with_optimized_model_path(&path)?
+                .commit_from_memory(onnx)
+        };
+        write()?;
+        let optimised = fs::read(&path)?;
+        drop(file);
+        let (session, seal) = Seal::over(|| -> ort::Result<_> {
+            self.builder(environment)?
+                .with_optimization_level(GraphOptimizationLevel::Disable)?
+                .with_env_allocators()?
+                .commit_from_memory(&optimised)
+        });
+        Ok((session?, seal))
+    }
+
+    fn builder(self, environment: &Environment) -> ort::Result<SessionBuilder> {
         let threads = self.inference_threads.get();
         let provider = match self.execution_provider {
             Provider::Cpu => None,
@@ -58,14 +106,13 @@ impl Device {
             Provider::Tensorrt => Some(ep::TensorRT::default().build()),
             Provider::Openvino => Some(ep::OpenVINO::default().with_num_threads(threads).build()),
         };
-        Session::builder(environment)?
+        Ok(Session::builder(environment)?
             .with_optimization_level(GraphOptimizationLevel::All)?
             .with_intra_threads(threads)?
             .with_inter_threads(1)?
             // Or an idle server would keep its cores busy.
             .with_intra_op_spinning(false)?
             // Left to itself it would fall back on the CPU without a word.
-            .with_execution_providers(provider.map(|it| it.error_on_failure()).as_slice())?
-            .commit_from_memory(onnx)
+            .with_execution_providers(provider.map(|it| it.error_on_failure()).as_slice())?)
     }
 }

@@ -1,10 +1,11 @@
 //! Real inference. These need ONNX Runtime, which `make build` installs.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::json;
 use tailcut_bundle::eval::{Summary, evaluate};
-use tailcut_bundle::{Bundle, Dataset, MODEL_FILE, Runtime};
+use tailcut_bundle::{Bundle, Dataset, Device, MODEL_FILE, PARITY_FILE, Runtime};
 use tailcut_core::{Code, Role};
 
 use crate::{Scratch, assert_refused, demo, format_1};
@@ -22,6 +23,27 @@ fn a_wrong_length_is_rejected_and_harms_no_later_query() {
         }
         assert_eq!(runtime.run(role, &vec![1; length]).unwrap(), before);
     }
+}
+
+#[test]
+fn a_seal_takes_in_the_weights_and_changes_no_output() {
+    let bundle = Bundle::open(demo("bundles/1")).unwrap();
+    let mut plain = Runtime::load(&bundle).unwrap();
+    let mut sealed = Runtime::load_on(&bundle, Device::ONE_CORE, Duration::from_secs(60)).unwrap();
+    for (role, file) in bundle.roles().zip([MODEL_FILE, PARITY_FILE]) {
+        let input = Vec::from_iter((0..bundle.input_bytes(role)).map(|at| (at * at) as u8));
+        assert_eq!(sealed.run(role, &input).unwrap(), plain.run(role, &input).unwrap());
+        assert!(sealed.verify(role).is_ok());
+        // The rest of a file is its graph.
+        assert!(sealed.sealed_bytes(role) > bundle.read_verified(file).unwrap().len() * 95 / 100);
+    }
+}
+
+#[test]
+fn a_masked_class_hides_no_difference() {
+    let bundle = Bundle::open(demo("bundles/1")).unwrap();
+    assert!(!bundle.is_same(Role::Model, &[1.0, -1e9].into(), &[1.001, -1e9].into()));
+    assert!(bundle.is_same(Role::Model, &[1.0, -1e9].into(), &[1.00005, -1e9].into()));
 }
 
 #[test]

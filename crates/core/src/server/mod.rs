@@ -133,8 +133,9 @@ impl<I, O: Clone> Server<I, O> {
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
             // The models are the driver's.
-            Event::Message { message: ToServer::Reload, .. } => {}
+            Event::Message { message: ToServer::Reload | ToServer::Disputed(_), .. } => {}
             Event::Serving(bundles) => {
+                self.retained.keep_only(&bundles);
                 self.bundles = bundles;
                 for index in 0..self.peers.len() {
                     self.announce(self.peers[index].id, now);

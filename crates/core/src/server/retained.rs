@@ -79,6 +79,12 @@ impl<O> Retained<O> {
         self.collectors.retain(|&(_, peer)| peer != gone);
     }
 
+    /// A version may have left service for being wrong, and then so may its last outputs be.
+    pub fn keep_only(&mut self, bundles: &[Digest]) {
+        self.outputs.retain(|kept| bundles.contains(&kept.bundle));
+        self.bytes = self.outputs.iter().map(|kept| kept.bytes).sum();
+    }
+
     pub fn next_sweep(&self) -> Option<Time> {
         (!self.outputs.is_empty()).then_some(self.next_sweep)
     }

@@ -252,6 +252,17 @@ fn a_kept_output_is_handed_out_once_to_its_own_tag_and_not_after_its_deadline() 
 }
 
 #[test]
+fn a_version_that_leaves_service_takes_its_kept_outputs_with_it() {
+    let mut server = server(1);
+    server.handle(run_kept(1, 0, 60), at(0));
+    drain(&mut server, 0);
+    server.handle(finished(), at(0));
+    server.handle(Event::Serving(vec![OTHER]), at(0));
+    drain(&mut server, 0);
+    assert_eq!(collect(&mut server, 0, 1, 50), ["not found"]);
+}
+
+#[test]
 fn a_dead_frontends_jobs_run_on_for_the_first_that_comes_for_them() {
     let mut server = server(1);
     [1, 2].into_iter().for_each(|peer| server.handle(Event::Connected(PeerId(peer)), at(0)));

@@ -122,6 +122,7 @@ pub struct Harness {
     /// The servers that refuse every connection.
     pub dead: Vec<usize>,
     pub reloaded: Vec<usize>,
+    pub outvoted: Vec<usize>,
     pub shared: Vec<Suspect>,
     pub causes: BTreeMap<i64, Cause>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
@@ -159,6 +160,7 @@ impl Harness {
             shows_checks: false,
             dead: Vec::new(),
             reloaded: Vec::new(),
+            outvoted: Vec::new(),
             shared: Vec::new(),
             causes: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -299,8 +301,11 @@ impl Harness {
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }
-                Action::Send { link, message: ToServer::Reload } => {
-                    self.reloaded.push(self.servers[&link])
+                Action::Send { message: ToServer::Reload, .. } => panic!("0.2 would misread that"),
+                Action::Send { link, message: ToServer::Disputed(dispute) } => {
+                    let told =
+                        if dispute.is_outvoted { &mut self.outvoted } else { &mut self.reloaded };
+                    told.push(self.servers[&link])
                 }
                 Action::Share(suspects) => self.shared = suspects,
                 Action::CrossedFloor(_) | Action::Differed { .. } => {}

@@ -29,7 +29,8 @@ fn spot_checks_find_an_occasional_liar_for_a_thousandth_more_work() {
         serve(h, 200_000, |server| if server == 3 && rng.random_bool(0.1) { 1.1 } else { 1.0 });
     // Each time, it and the one that it was compared with.
     assert!(!h.reloaded.is_empty() && h.reloaded.chunks(2).all(|pair| pair.contains(&3)));
-    assert!((200_190..=200_200).contains(&jobs), "{jobs}");
+    let third_opinions = h.frontend.status().stats.checks.differed as i64;
+    assert!((200_190..=200_200).contains(&(jobs - third_opinions)), "{jobs}");
 }
 
 #[test]
@@ -37,6 +38,22 @@ fn a_server_that_is_steadily_a_little_wrong_is_told_to_reload() {
     let h = &mut Harness::new(Policy::Plain, 5, 5);
     serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
     assert!(h.reloaded.contains(&3) && h.frontend.status().stats.checks.differed > 0);
+}
+
+#[test]
+fn a_third_server_settles_a_dispute_against_the_odd_one_alone() {
+    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
+    assert!(!h.outvoted.is_empty() && h.outvoted.iter().all(|&server| server == 3));
+}
+
+#[test]
+fn nobody_is_outvoted_unless_two_others_agree() {
+    for servers in [2, 5] {
+        let h = &mut Harness::new(Policy::Plain, servers, servers);
+        serve(h, 20_000, |server| 1.0 + server as f64);
+        assert!(!h.reloaded.is_empty() && h.outvoted.is_empty());
+    }
 }
 
 #[test]

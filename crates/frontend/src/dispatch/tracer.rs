@@ -194,7 +194,7 @@ impl Job {
             Some(Ending::Dropped(DropReason::Busy)) => ("busy", None),
             Some(Ending::Dropped(DropReason::Cancelled)) => ("cancelled", None),
             Some(Ending::Dropped(DropReason::NotServing)) => ("not_serving", None),
-            Some(Ending::Dropped(DropReason::Failed)) => ("failed", None),
+            Some(Ending::Dropped(DropReason::Failed | DropReason::Faulty)) => ("failed", None),
             Some(Ending::Dropped(DropReason::Lost)) => ("lost", None),
         };
         let ms = |time: Duration| time.as_secs_f64() * 1e3;

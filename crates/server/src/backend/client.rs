@@ -5,14 +5,16 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
+use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
+use super::connections::{Connections, IDLE, Lane};
 use super::tensors::Job;
 use crate::probes::Wrong;
 
@@ -20,8 +22,8 @@ use crate::probes::Wrong;
 const JSON_LENGTH: &str = "inference-header-content-length";
 /// Loading may compile a model for an accelerator.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
-/// Below uvicorn's five seconds, so that we never send on a connection that MLServer is closing.
-const IDLE: Duration = Duration::from_secs(4);
+/// Room for the largest outputs as JSON, where a byte may have a line to itself.
+const LONGEST_ANSWER: u64 = 32 * MAX_OUTPUT_BYTES as u64;
 
 /// The backend gave no answer at all, which says nothing about the bundle.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +53,15 @@ impl Unreachable {
 #[error("it answered {0}: {1:.300}")]
 pub struct Status(pub StatusCode, pub String);
 
+pub fn status_of(error: &Error) -> Option<u16> {
+    error.downcast_ref().map(|Status(code, ..)| code.as_u16())
+}
+
+/// A gateway answers 502 to 504 for a worker that has died, or has yet to start.
+pub fn is_down(error: &Error) -> bool {
+    error.is::<Unreachable>() || matches!(status_of(error), Some(502..=504))
+}
+
 /// A name is `MODEL`, or `MODEL/versions/VERSION`.
 fn split(name: &str) -> (&str, Option<&str>) {
     name.split_once("/versions/").map_or((name, None), |(model, version)| (model, Some(version)))
@@ -58,7 +69,9 @@ fn split(name: &str) -> (&str, Option<&str>) {
 
 pub struct Client {
     url: String,
+    /// For all but inference.
     agent: Agent,
+    pub connections: Connections,
     /// It starts anywhere, in case two servers share a backend.
     next_id: AtomicU64,
 }
@@ -69,7 +82,6 @@ impl Client {
             url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")),
             "`--backend` is `{url}`; write it as http://HOST:PORT, with the backend's HTTP port"
         );
-        let connections = usize::from(lanes) + 1;
         // A timeout for each step, because one for the whole call costs a thread for each call.
         let config = Agent::config_builder()
             .timeout_connect(Some(timeout))
@@ -77,15 +89,15 @@ impl Client {
             .timeout_send_body(Some(timeout))
             .timeout_recv_response(Some(timeout))
             .timeout_recv_body(Some(timeout))
-            .max_idle_connections(connections)
-            .max_idle_connections_per_host(connections)
             .max_idle_age(IDLE)
             .http_status_as_error(false)
             .max_redirects(0)
-            .proxy(None);
+            .proxy(None)
+            .build();
         Ok(Self {
             url: url.trim_end_matches('/').into(),
-            agent: config.build().into(),
+            connections: Connections::new(lanes, &config),
+            agent: config.into(),
             next_id: AtomicU64::new(rand::random()),
         })
     }
@@ -96,15 +108,26 @@ impl Client {
         Ok(extensions.any(|extension| extension == "binary_tensor_data"))
     }
 
-    pub fn infer(&self, name: &str, job: &Job) -> Result<Output> {
+    /// Unless it `may_open` a connection, it sends only on the one that the lane has.
+    pub fn infer(&self, lane: &mut Lane, may_open: bool, name: &str, job: &Job) -> Result<Output> {
         let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
         let (json, binary) = job.request(&id)?;
-        let request = self.agent.post(format!("{}/v2/models/{name}/infer", self.url));
-        let request = match job.is_binary {
-            true => request.header(JSON_LENGTH, json.len()),
-            false => request.content_type("application/json"),
-        };
-        let (answer, binary) = self.read(request.send([json.into_bytes(), binary].concat()))?;
+        let response = lane.call(may_open, |agent| {
+            let request = agent.post(format!("{}/v2/models/{name}/infer", self.url));
+            let request = match job.is_binary {
+                true => request.header(JSON_LENGTH, json.len()),
+                false => request.content_type("application/json"),
+            };
+            request.send([json.into_bytes(), binary].concat())
+        });
+        let answer = self.read(response?);
+        if answer.as_ref().is_err_and(is_down) {
+            self.connections.count_break();
+            lane.close();
+        } else if !lane.is_kept() {
+            lane.close();
+        }
+        let (answer, binary) = answer?;
         // It may be another request's answer, and so another tenant's.
         let how = || {
             format!("it answered the request with the id \"{id}\" under the id {}", answer["id"])
@@ -152,7 +175,10 @@ impl Client {
     fn read(&self, response: Result<Response<Body>, ureq::Error>) -> Result<(Value, Vec<u8>)> {
         let unreachable = |error| Unreachable { url: self.url.clone(), error };
         let mut response = response.map_err(unreachable)?;
-        let mut body = response.body_mut().read_to_vec().map_err(unreachable)?;
+        let mut body = match response.body_mut().with_config().limit(LONGEST_ANSWER).read_to_vec() {
+            Err(ureq::Error::BodyExceedsLimit(most)) => bail!("its answer is over {most} bytes"),
+            body => body.map_err(unreachable)?,
+        };
         let status = response.status();
         ensure!(status.is_success(), Status(status, String::from_utf8_lossy(&body).into()));
 

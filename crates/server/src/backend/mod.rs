@@ -5,6 +5,7 @@
 //! files do. docs/backends.md says what that proves, and what it does not.
 
 mod client;
+mod connections;
 mod remote;
 mod tensors;
 
@@ -14,14 +15,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value};
-use tailcut_bundle::{Bundle, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::Role;
 
 use crate::engine::Engine;
-use crate::priority::Priority;
-use crate::probes;
+use crate::probes::{NoRoom, Probe};
 use crate::settings::{BackendArgs, Settings};
-use client::{Client, Unreachable};
+use client::{Client, is_down};
 use remote::Remote;
 
 pub struct Backend {
@@ -41,15 +41,13 @@ impl Backend {
         Ok(Some(Arc::new(Self { settings: settings.clone(), client, upload })))
     }
 
-    /// Waits for a backend that is down: an error here would stop the whole fleet's rollout.
-    pub fn load(self: &Arc<Self>, bundle: &Arc<Bundle>, priority: Priority) -> Result<Remote> {
-        let mut runtime = priority.run(|| Runtime::load(bundle))?;
-        let probes = priority.run(move || probes::record(bundle, &mut runtime, 0.0));
+    /// Waits for a backend that is down or full: an error here would stop the whole fleet's rollout.
+    pub fn load(self: &Arc<Self>, bundle: &Arc<Bundle>, probes: Vec<Probe>) -> Result<Remote> {
         ensure!(!probes.is_empty(), "its model fails on every probe");
         let (remote, warned) = (Remote::new(self.clone(), bundle.clone(), probes), Once::new());
         // That also warms it up.
         while let Err(error) = remote.check(&Vec::from_iter(remote.probes())) {
-            if !error.is::<Unreachable>() {
+            if !is_down(&error) && !error.is::<NoRoom>() {
                 return Err(error);
             }
             warned.call_once(|| tracing::warn!("waiting for the backend: {error:#}"));

@@ -1,25 +1,30 @@
 //! One bundle in the backend.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
+use rand::seq::IteratorRandom;
 use tailcut_bundle::{Bundle, MODEL_FILE, PARITY_FILE};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::client::{Status, Unreachable};
+use super::client::{Unreachable, is_down, status_of};
+use super::connections::{Closed, Lane};
 use super::tensors::Job;
-use crate::engine::Engine;
+use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
-use crate::probes::{Probe, Wrong};
+use crate::probes::{NoRoom, Probe, Wrong};
 
 /// A backend that fails now and then is of more use in service than out, so a probe has this many.
 const TRIES: usize = 5;
+/// A probe that finds the backend full asks again this often.
+const KNOCK_EVERY: Duration = Duration::from_millis(5);
+const TOO_MANY_REQUESTS: u16 = 429;
 
 /// Dropping it unloads the models, if we uploaded them.
 pub struct Remote {
@@ -37,14 +42,35 @@ struct Model {
     name: String,
     file: &'static str,
     /// Held for each request, if a batch could mix its rows: so the backend never has two to batch.
-    /// It says when one last went unanswered.
-    alone: Option<Mutex<Instant>>,
+    alone: Option<Mutex<Losses>>,
+    /// The count of breaks at which it last passed all its probes.
+    proven_at: AtomicU64,
+}
+
+#[derive(Default)]
+struct Losses {
+    /// When a request last went unanswered.
+    last: Option<Instant>,
+    /// That request may still be in the backend, and would be batched with the next.
+    may_linger: bool,
+}
+
+/// The right to send one model requests, one after another.
+struct Turn<'a> {
+    model: &'a Model,
+    losses: Option<MutexGuard<'a, Losses>>,
+    lane: Lane<'a>,
 }
 
 /// It would join a hang, and pass for its cause.
 #[derive(Debug, thiserror::Error)]
 #[error("the request before this one got no answer, so it was not sent")]
 struct NotSent;
+
+/// What went wrong was a probe, so it is no fault of the query's.
+#[derive(Debug, thiserror::Error)]
+#[error("a new connection did not pass its probes")]
+struct Unproven;
 
 impl Remote {
     pub fn new(backend: Arc<Backend>, bundle: Arc<Bundle>, probes: Vec<Probe>) -> Self {
@@ -56,9 +82,9 @@ impl Remote {
                     "`{name}` gets one request at a time, as a batch's rows could affect each other: \
                      {why}; turn the backend's batching off and pass `--backend-never-batches`"
                 );
-                Mutex::new(Instant::now())
+                Mutex::default()
             });
-            Model { name, file, alone }
+            Model { name, file, alone, proven_at: u64::MAX.into() }
         };
         let models = bundle.roles().zip([MODEL_FILE, PARITY_FILE]).map(model).collect();
         Self { backend, bundle, models, probes, binary: false.into(), is_known: false.into() }
@@ -74,30 +100,85 @@ impl Remote {
         Ok(())
     }
 
-    fn check_one(&self, probe: &Probe) -> Result<()> {
-        let ask = || with_tries(|| self.infer(probe.role, &probe.input));
-        probe.check(&self.bundle, self.backend.settings.tolerance, ask).with_context(|| {
+    fn turn(&self, role: Role, is_probe: bool) -> Turn<'_> {
+        let model = self.model(role);
+        let losses = model.alone.as_ref().map(|alone| alone.lock().unwrap());
+        Turn { model, losses, lane: self.backend.client.connections.take(is_probe) }
+    }
+
+    /// Sends a query, on a connection that has shown that it leads to the right model.
+    fn answer(&self, role: Role, input: &[u8]) -> Result<Output> {
+        let (arrived, turn) = (Instant::now(), &mut self.turn(role, false));
+        ensure!(turn.losses.as_ref().is_none_or(|it| it.last <= Some(arrived)), NotSent);
+        for _ in 0..TRIES {
+            if !turn.lane.is_proven(self.bundle.digest()) || !self.has_passed_all(turn.model) {
+                self.prove(turn, role).context(Unproven)?;
+            }
+            if !turn.lane.is_kept() {
+                // Where no connection carries two requests, a probe on either side must do.
+                let output = self.send(turn, true, role, input)?;
+                return self.prove(turn, role).context(Unproven).map(|()| output);
+            }
+            match self.send(turn, false, role, input) {
+                Err(error) if error.is::<Closed>() => {}
+                result => return result,
+            }
+        }
+        Err(Closed).context(Unproven)
+    }
+
+    fn has_passed_all(&self, model: &Model) -> bool {
+        model.proven_at.load(SeqCst) == self.breaks()
+    }
+
+    /// Takes all of the model's probes after a break, and otherwise any one of them.
+    fn prove(&self, turn: &mut Turn, role: Role) -> Result<()> {
+        let all = || self.probes.iter().filter(|it| it.role.is_parity() == role.is_parity());
+        for _ in 0..TRIES {
+            let breaks = self.breaks();
+            let probes = match self.has_passed_all(turn.model) {
+                true => Vec::from_iter(all().choose(&mut rand::rng())),
+                false => all().collect(),
+            };
+            probes.into_iter().try_for_each(|probe| self.check_one(turn, probe))?;
+            if self.breaks() == breaks {
+                turn.model.proven_at.store(breaks, SeqCst);
+                turn.lane.note_proof(self.bundle.digest(), breaks);
+                return Ok(());
+            }
+        }
+        bail!(Closed)
+    }
+
+    fn check_one(&self, turn: &mut Turn, probe: &Probe) -> Result<()> {
+        let ask = || {
+            self.with_tries(|| {
+                // If it is batched with a request that we gave up on, its answer means nothing.
+                if turn.losses.as_ref().is_some_and(|it| it.may_linger) {
+                    self.send(turn, true, probe.role, &probe.input)?;
+                }
+                self.send(turn, true, probe.role, &probe.input)
+            })
+        };
+        probe.check(&self.bundle, self.backend.settings.tolerance(), ask).with_context(|| {
             let (name, version) = (&self.model(probe.role).name, &self.bundle.manifest().version);
             format!(
                 "the backend's `{name}` does not answer as version {version} does (load that \
-                 bundle's file under this name, or see `--backend-upload`)"
+                 bundle's file under this name, or see `--backend-upload` and `--tolerance`)"
             )
         })
     }
 
-    fn infer(&self, role: Role, input: &[u8]) -> Result<Output> {
-        let (Model { name, alone, .. }, arrived) = (self.model(role), Instant::now());
-        let turn = alone.as_ref().map(|alone| alone.lock().unwrap());
-        ensure!(turn.as_ref().is_none_or(|last_lost| **last_lost <= arrived), NotSent);
-
+    fn send(&self, turn: &mut Turn, may_open: bool, role: Role, input: &[u8]) -> Result<Output> {
         let job = Job { bundle: &self.bundle, role, input, is_binary: self.binary.load(SeqCst) };
-        let output = self.backend.client.infer(name, &job);
-        if let (Some(mut last_lost), Err(error)) = (turn, &output)
-            && error.is::<Unreachable>()
-        {
-            *last_lost = Instant::now();
+        let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
+        match (&mut turn.losses, &output) {
+            (Some(losses), Ok(_)) => losses.may_linger = false,
+            (Some(losses), Err(error)) if is_down(error) => {
+                **losses = Losses { last: Some(Instant::now()), may_linger: true };
+            }
+            _ => {}
         }
-
         let output = output?;
         ensure!(
             self.bundle.is_plausible(role, &output),
@@ -106,17 +187,47 @@ impl Remote {
         Ok(output)
     }
 
+    /// To be told that the backend is full uses up no try.
+    fn with_tries<T>(&self, mut ask: impl FnMut() -> Result<T>) -> Result<T> {
+        let (began, mut tries) = (Instant::now(), TRIES);
+        loop {
+            let error = match ask() {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            if status_of(&error) == Some(TOO_MANY_REQUESTS) {
+                if began.elapsed() > self.backend.settings.timeout() {
+                    return Err(error.context(NoRoom));
+                }
+                thread::sleep(KNOCK_EVERY);
+                continue;
+            }
+            tries -= 1;
+            let is_timeout = error.downcast_ref().is_some_and(Unreachable::is_timeout);
+            if tries == 0 || is_timeout || error.is::<Wrong>() {
+                return Err(error);
+            }
+        }
+    }
+
     fn model(&self, role: Role) -> &Model {
         &self.models[usize::from(role.is_parity())]
     }
 }
 
 impl Engine for Remote {
-    fn run(&self, _: usize, role: Role, input: &[u8]) -> Result<Output, DropReason> {
-        self.infer(role, input).map_err(|error| {
+    fn run(&self, _: usize, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+        self.answer(role, input).map_err(|error| {
+            if error.is::<Unproven>() && error.is::<Wrong>() {
+                return Mishap::Wrong(error);
+            }
             tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
-            drop_reason(&error)
+            Mishap::Dropped(drop_reason(&error))
         })
+    }
+
+    fn breaks(&self) -> u64 {
+        self.backend.client.connections.breaks()
     }
 
     fn is_inline(&self) -> bool {
@@ -131,16 +242,23 @@ impl Engine for Remote {
     fn check(&self, probes: &[&Probe]) -> Result<()> {
         let client = &self.backend.client;
         if !self.is_known.swap(false, SeqCst) {
-            let binary = with_tries(|| client.takes_binary());
+            let binary = self.with_tries(|| client.takes_binary());
             self.binary.store(binary.context("cannot read the backend's metadata")?, SeqCst);
             self.upload(|name| !client.is_ready(name))?;
         }
+        let check = |probe: &Probe| {
+            let (breaks, turn) = (self.breaks(), &mut self.turn(probe.role, true));
+            self.check_one(turn, probe).map(|()| turn.lane.note_proof(self.bundle.digest(), breaks))
+        };
         for probes in probes.chunks(self.backend.settings.lanes().into()) {
             thread::scope(|scope| {
-                let checks =
-                    Vec::from_iter(probes.iter().map(|it| scope.spawn(|| self.check_one(it))));
+                let checks = Vec::from_iter(probes.iter().map(|it| scope.spawn(|| check(it))));
                 checks.into_iter().try_for_each(|check| check.join().expect("a probe panicked"))
             })?;
+        }
+        // Or else the next query would have to wait for this.
+        for role in self.bundle.roles().filter(|&role| !self.has_passed_all(self.model(role))) {
+            self.prove(&mut self.turn(role, true), role)?;
         }
         self.is_known.store(true, SeqCst);
         Ok(())
@@ -166,23 +284,15 @@ impl Drop for Remote {
     }
 }
 
-fn with_tries<T>(ask: impl Fn() -> Result<T>) -> Result<T> {
-    let is_final = |error: &Error| {
-        error.is::<Wrong>() || error.downcast_ref().is_some_and(Unreachable::is_timeout)
-    };
-    let mut early = (1..TRIES).map(|_| ask());
-    early.find(|result| result.as_ref().err().is_none_or(is_final)).unwrap_or_else(ask)
-}
-
 fn drop_reason(error: &Error) -> DropReason {
-    if let Some(unreachable) = error.downcast_ref::<Unreachable>() {
-        return if unreachable.was_sent() { DropReason::Lost } else { DropReason::NotServing };
-    }
-    match error.downcast_ref().map(|Status(code, ..)| code.as_u16()) {
-        Some(429) => DropReason::Busy,
-        // That is all that a gateway can say, when the input has killed the worker behind it.
-        Some(502..=504) => DropReason::Lost,
-        _ if error.is::<NotSent>() => DropReason::Busy,
-        _ => DropReason::Failed,
+    let was_sent = error.downcast_ref().is_none_or(Unreachable::was_sent);
+    if status_of(error) == Some(TOO_MANY_REQUESTS) || error.is::<NotSent>() {
+        DropReason::Busy
+    } else if error.is::<Unproven>() || !was_sent {
+        DropReason::NotServing
+    } else if is_down(error) {
+        DropReason::Lost
+    } else {
+        DropReason::Failed
     }
 }

@@ -360,8 +360,13 @@ impl Servers {
     }
 
     /// One at random, whatever its load, so that each is checked as often as another.
-    pub fn any_healthy(&self, bundle: Digest, but: LinkId, rng: &mut impl Rng) -> Option<LinkId> {
-        self.healthy(bundle).map(|link| link.id).filter(|&id| id != but).choose(rng)
+    pub fn any_healthy(
+        &self,
+        bundle: Digest,
+        but: &[LinkId],
+        rng: &mut impl Rng,
+    ) -> Option<LinkId> {
+        self.healthy(bundle).map(|link| link.id).filter(|id| !but.contains(id)).choose(rng)
     }
 
     pub fn is_silent(&self, id: LinkId) -> bool {

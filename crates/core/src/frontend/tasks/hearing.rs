@@ -6,8 +6,7 @@ use super::task::{Cover, Setback};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Sample;
 use crate::frontend::servers::{Disconnect, Flight};
-use crate::frontend::trust::Doubt;
-use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, ToServer, Update};
+use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
 use crate::{Code, Digest, Role, SizeId, Time};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -85,11 +84,7 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         self.check_with(flight, Some(&output), now);
-        if let Some(Doubt { code, links }) = self.spot_checks.ended(id, link, Some(&output)) {
-            let servers = links.iter().filter_map(|&it| self.servers.info(it).cloned()).collect();
-            self.actions.push_back(Action::Differed { servers, code });
-            self.actions.extend(links.map(|link| Action::Send { link, message: ToServer::Reload }));
-        }
+        self.compare(id, link, &output, now);
 
         let Some(task) = self.table.get_mut(&id) else { return };
         if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
@@ -147,7 +142,17 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 return self.try_again(id, Refusal::Deadline, now);
             }
-            DropReason::Failed => return self.job_in_trouble(id, false, now),
+            // It says nothing of the input, so every policy asks again, though of the same server.
+            DropReason::Faulty if flight.role == Role::Model => {
+                if self.servers.holding(flight.bundle) == 1 {
+                    task.tried.retain(|tried| *tried != link);
+                }
+                if self.counted_on(id) == 0 && self.is_needed(id) {
+                    _ = self.next_job(id, Why::Trouble, now);
+                }
+                return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
+            }
+            DropReason::Failed | DropReason::Faulty => return self.job_in_trouble(id, false, now),
             DropReason::Busy => Refusal::Overloaded,
             _ => Refusal::Unavailable,
         };

@@ -11,6 +11,7 @@
 //!    with a refusal. A reconstruction is [checked](checking) afterwards.
 
 mod checking;
+mod comparing;
 mod copies;
 mod covering;
 mod ending;

@@ -286,39 +286,6 @@ impl<C: Code, T> Tasks<C, T> {
         Ok(())
     }
 
-    /// Runs a task that has just been answered, and so is known to be harmless, on one more server:
-    /// a slow one that gets no other way to show that it has recovered, or now and then any.
-    pub(super) fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
-        let Some(Task { code, role, input, .. }) = self.table.get(&id) else { return };
-        let (code, role, bundle) = (code.clone(), *role, code.digest());
-        let slow =
-            self.servers.due_a_probe(bundle, now).filter(|&it| it != link && role == Role::Model);
-        let other = match slow {
-            Some(slow) if self.versions.get_or_add(&code).budget.spend_probe() => {
-                self.servers.probed(slow, now);
-                Some(slow)
-            }
-            _ if self.spot_checks.is_due() => self.servers.any_healthy(bundle, link, &mut self.rng),
-            _ => None,
-        };
-        let Some(other) = other else { return };
-        let job = Job {
-            input: input.clone(),
-            id: self.fresh_id(),
-            bundle,
-            role,
-            sent_at: now,
-            start_by: now + CHECK_TIME,
-            patience: CHECK_TIME,
-            extra: true,
-            heartbeat: None,
-            keep: None,
-        };
-        self.spot_checks.expect(job.id, &code, role, (link, output.clone()));
-        let flight = Flight::of(&job, job.start_by);
-        self.launch(other, job, flight, None);
-    }
-
     pub(super) fn launch(
         &mut self,
         link: LinkId,

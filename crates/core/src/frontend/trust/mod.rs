@@ -8,6 +8,6 @@ mod takers;
 
 pub use failures::Failures;
 pub use pen::{Fence, Pen};
-pub use spot_checks::{Checks, Doubt, SpotChecks};
+pub use spot_checks::{Case, Checks, Finding, SpotChecks};
 pub use strikes::{Leave, Strikes, Suspect};
 pub use takers::Held;

@@ -1,20 +1,21 @@
-//! Runs an input on a second server now and then.
+//! Runs an input on a second server now and then, and on a third if those two differ.
 //!
 //! A server checks itself against what it gave when it loaded. That cannot show it to have been wrong
-//! from the start, or only on other inputs. We do not find out which of two that differ is wrong:
-//! both reload, which costs a healthy one little.
+//! from the start, or only on other inputs. Two that differ both reload, which costs a healthy one
+//! little. Only one that two others outvote leaves service, so disputes never empty a fleet.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::protocol::{JobId, LinkId};
-use crate::{Code, Role};
+use crate::{Code, Fingerprint, Role};
 
 const JOBS_PER_CHECK: u64 = 1000;
-/// As a [distance](Code::distance): what rounding, in any order and at half precision, stays within.
-const ROUNDING: f32 = 0.02;
+const VERDICTS_KEPT: usize = 16;
 
 /// How comparisons have ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,22 +24,39 @@ pub struct Checks {
     pub differed: u64,
 }
 
-/// Two servers that gave different outputs for one input.
-pub struct Doubt<C> {
+/// An input, and what servers have answered to it so far.
+pub struct Case<C: Code> {
     pub code: Arc<C>,
-    pub links: [LinkId; 2],
+    pub role: Role,
+    pub input: C::Input,
+    pub answers: SmallVec<[(LinkId, C::Output); 2]>,
+}
+
+impl<C: Code> Case<C> {
+    pub fn links(&self) -> SmallVec<[LinkId; 2]> {
+        self.answers.iter().map(|(link, _)| *link).collect()
+    }
+}
+
+/// Each has the [distance](Code::distance) between the two outputs.
+pub enum Finding<C: Code> {
+    Differed(Case<C>, f32),
+    Outvoted(Arc<C>, LinkId, f32),
 }
 
 pub struct SpotChecks<C: Code> {
-    /// First outputs, by the job that will give the second.
-    pending: FxHashMap<JobId, (Arc<C>, LinkId, C::Output)>,
+    /// By the job that will give the next output.
+    pending: FxHashMap<JobId, Case<C>>,
+    /// One input may be a near tie, so it counts against a server once however often it is sent.
+    verdicts: VecDeque<(LinkId, Fingerprint)>,
     jobs: u64,
     checks: Checks,
 }
 
 impl<C: Code> SpotChecks<C> {
     pub fn new() -> Self {
-        Self { pending: FxHashMap::default(), jobs: 0, checks: Checks::default() }
+        let (pending, verdicts, checks) = Default::default();
+        Self { pending, verdicts, jobs: 0, checks }
     }
 
     pub fn checks(&self) -> Checks {
@@ -51,10 +69,10 @@ impl<C: Code> SpotChecks<C> {
         self.jobs.is_multiple_of(JOBS_PER_CHECK)
     }
 
-    /// `job` runs again what `link` has answered with `output`.
-    pub fn expect(&mut self, job: JobId, code: &Arc<C>, role: Role, first: (LinkId, C::Output)) {
-        if !code.is_random(role) {
-            self.pending.insert(job, (code.clone(), first.0, first.1));
+    /// `job` runs the case's input again.
+    pub fn expect(&mut self, job: JobId, case: Case<C>) {
+        if !case.code.is_random(case.role) {
+            self.pending.insert(job, case);
         }
     }
 
@@ -64,13 +82,31 @@ impl<C: Code> SpotChecks<C> {
         job: JobId,
         link: LinkId,
         output: Option<&C::Output>,
-    ) -> Option<Doubt<C>> {
-        let (code, witness, first) = self.pending.remove(&job)?;
-        if code.distance(&first, output?) <= ROUNDING {
-            self.checks.agreed += 1;
+    ) -> Option<Finding<C>> {
+        let (mut case, output) = (self.pending.remove(&job)?, output?);
+        let differs = |(_, other): &&(_, C::Output)| !case.code.is_same(case.role, other, output);
+        let dissent = SmallVec::<[_; 2]>::from_iter(case.answers.iter().filter(differs));
+        let odd = match dissent[..] {
+            [(link, other)] => Some((*link, case.code.distance(other, output))),
+            _ => None,
+        };
+        drop(dissent);
+        if case.answers.len() > 1 {
+            return odd.and_then(|(odd, by)| self.outvote(case, odd, by));
+        }
+        *if odd.is_some() { &mut self.checks.differed } else { &mut self.checks.agreed } += 1;
+        let (_, by) = odd?;
+        case.answers.push((link, output.clone()));
+        Some(Finding::Differed(case, by))
+    }
+
+    fn outvote(&mut self, case: Case<C>, odd: LinkId, by: f32) -> Option<Finding<C>> {
+        let verdict = (odd, case.code.fingerprint(&case.input));
+        if self.verdicts.contains(&verdict) {
             return None;
         }
-        self.checks.differed += 1;
-        Some(Doubt { code, links: [witness, link] })
+        self.verdicts.truncate(VERDICTS_KEPT - 1);
+        self.verdicts.push_front(verdict);
+        Some(Finding::Outvoted(case.code, odd, by))
     }
 }

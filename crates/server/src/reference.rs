@@ -1,0 +1,225 @@
+//! The bundle's own model on the CPU, for a backend or an accelerator whose weights we cannot see.
+//!
+//! Probes miss most of a model, so real answers are compared too. On *probation*, each is compared
+//! before it leaves, and the reference's goes in place of a wrong one. That makes one odd input no
+//! reason to leave service. At other times the examiner compares the latest, after they have left.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tailcut_bundle::{Bundle, Device, Runtime};
+use tailcut_core::protocol::DropReason;
+use tailcut_core::{Code, Output, ROUNDING, Role};
+
+use crate::embedded::{self, LEAST_TIMEOUT_IN_RUNS};
+use crate::engine::Mishap;
+use crate::priority::Priority;
+use crate::probes::{self, Probe, Wrong};
+use crate::settings::Settings;
+use crate::tolerance::{Off, Tolerance};
+use crate::watchdog::Watchdog;
+
+/// Probation ends once this many answers in a row were right, or comparing them has taken this long.
+const PROBATION_ANSWERS: u32 = 1000;
+const PROBATION_TIME: Duration = Duration::from_secs(1);
+/// To be wrong beyond rounding on this many inputs, and on one in this many, is no near tie.
+const WRONG_INPUTS: u32 = 3;
+const WRONG_ONE_IN: u32 = 100;
+/// Of the latest answers, and of the odd inputs.
+const KEPT: usize = 16;
+/// The examiner's comparisons are this many times as far apart as they take.
+const REST_IN_AUDITS: u32 = 20;
+const LONGEST_AUDIT: Duration = Duration::from_millis(50);
+
+pub struct Reference {
+    bundle: Arc<Bundle>,
+    tolerance: Tolerance,
+    limit: Duration,
+    /// If not, it can only say whether the model fails on an input.
+    is_repeatable: bool,
+    runtime: Mutex<Runtime>,
+    watchdog: Watchdog,
+    record: Mutex<Record>,
+}
+
+#[derive(Default)]
+struct Record {
+    probation: Option<Probation>,
+    /// The engine's count of them, when we last looked.
+    breaks: u64,
+    /// Answers that left uncompared, newest first.
+    latest: VecDeque<(Bytes, Output)>,
+    /// Inputs that it was wrong on. They are always compared, and count against it once.
+    odd: VecDeque<Bytes>,
+    next_audit: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Probation {
+    compared: u32,
+    far_off: u32,
+    /// Since the last wrong answer.
+    right: u32,
+    spent: Duration,
+}
+
+impl Reference {
+    /// Also returns the probes, with its own outputs for them.
+    pub fn load(
+        bundle: &Arc<Bundle>,
+        settings: &Settings,
+        priority: Priority,
+    ) -> Result<(Self, Vec<Probe>)> {
+        let limit = settings.loading_limit();
+        let mut runtime =
+            priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
+        let probes = priority.run(|| probes::record(bundle, &mut runtime, Tolerance::None, limit));
+        let cost = priority.run(|| embedded::cost(&mut runtime, bundle, Role::Model))?;
+        let reference = Self {
+            bundle: bundle.clone(),
+            tolerance: settings.tolerance(),
+            limit,
+            is_repeatable: probes::is_repeatable(bundle, &probes),
+            runtime: Mutex::new(runtime),
+            watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
+            record: Mutex::default(),
+        };
+        reference.doubt();
+        Ok((reference, probes))
+    }
+
+    /// Starts a probation, or starts it again.
+    pub fn doubt(&self) {
+        self.record.lock().unwrap().doubt();
+    }
+
+    /// The output that may leave, given the engine's for a query and its count of breaks.
+    pub fn vet(&self, input: &Bytes, output: Output, breaks: u64) -> Result<Output, Mishap> {
+        if !self.is_repeatable {
+            return Ok(output);
+        }
+        let must_compare = || self.record.lock().unwrap().must_compare(input, breaks);
+        // Its probation may end while this answer waits for its turn.
+        let turn = must_compare().then(|| self.runtime.lock().unwrap());
+        if let Some(mut runtime) = turn.filter(|_| must_compare()) {
+            return self.compare(&mut runtime, input, output);
+        }
+        let latest = &mut self.record.lock().unwrap().latest;
+        latest.truncate(KEPT - 1);
+        latest.push_front((input.clone(), output.clone()));
+        Ok(output)
+    }
+
+    /// Compares the latest answers, for as long as that is cheap.
+    pub fn audit(&self) -> Result<()> {
+        let (began, mut record) = (Instant::now(), self.record.lock().unwrap());
+        if record.next_audit.is_some_and(|due| began < due) {
+            return Ok(());
+        }
+        let latest = std::mem::take(&mut record.latest);
+        drop(record);
+        for (input, output) in latest {
+            let compared = self.compare(&mut self.runtime.lock().unwrap(), &input, output);
+            if let Err(Mishap::Wrong(error)) = compared {
+                return Err(error);
+            } else if began.elapsed() > LONGEST_AUDIT {
+                break;
+            }
+        }
+        self.record.lock().unwrap().next_audit = Some(began + REST_IN_AUDITS * began.elapsed());
+        Ok(())
+    }
+
+    /// Whose fault it is that the engine has failed on this query.
+    pub fn blame(&self, input: &[u8]) -> DropReason {
+        self.run(&mut self.runtime.lock().unwrap(), input).err().unwrap_or(DropReason::Faulty)
+    }
+
+    /// Returns the right output.
+    fn compare(
+        &self,
+        runtime: &mut Runtime,
+        input: &Bytes,
+        given: Output,
+    ) -> Result<Output, Mishap> {
+        let began = Instant::now();
+        let right = self.run(runtime, input).map_err(Mishap::Dropped)?;
+        let record = &mut *self.record.lock().unwrap();
+        let difference = self.bundle.difference(&given, &right);
+        if self.tolerance.allows(Role::Model, difference) {
+            record.was_right(began.elapsed());
+            return Ok(given);
+        } else if record.odd.contains(input) {
+            return Ok(right);
+        }
+        let how = format!("its output for a query is {}", Off(difference));
+        if record.odd.is_empty() || record.probation.is_none() {
+            tracing::warn!(
+                bundle = %self.bundle.digest(),
+                "{how}, so each answer is compared with the CPU's for a while (see `--tolerance`)"
+            );
+        }
+        match record.was_wrong(input, difference.share > ROUNDING) {
+            true => Err(Mishap::Wrong(Wrong { how, is_steady: false }.into())),
+            false => Ok(right),
+        }
+    }
+
+    fn run(&self, runtime: &mut Runtime, input: &[u8]) -> Result<Output, DropReason> {
+        let ran = self.watchdog.over(0, runtime, |it| it.run(Role::Model, input));
+        if let Err(damaged) = runtime.verify(Role::Model) {
+            tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {damaged}");
+            match Runtime::load_on(&self.bundle, Device::ONE_CORE, self.limit) {
+                Ok(fresh) => *runtime = fresh,
+                Err(error) => crate::watchdog::give_up(&format!("{damaged}: {error:#}")),
+            }
+            return Err(DropReason::NotServing);
+        }
+        match ran {
+            Ok(Ok(output)) if self.bundle.is_plausible(Role::Model, &output) => Ok(output),
+            Ok(_) => Err(DropReason::Failed),
+            Err(_) => Err(DropReason::Lost),
+        }
+    }
+}
+
+impl Record {
+    fn must_compare(&mut self, input: &Bytes, breaks: u64) -> bool {
+        if breaks > self.breaks {
+            self.breaks = breaks;
+            self.doubt();
+        }
+        self.probation.is_some() || self.odd.contains(input)
+    }
+
+    fn doubt(&mut self) -> &mut Probation {
+        let probation = self.probation.get_or_insert_default();
+        (probation.right, probation.spent) = Default::default();
+        probation
+    }
+
+    fn was_right(&mut self, took: Duration) {
+        self.probation.take_if(|it| {
+            (it.compared, it.right, it.spent) = (it.compared + 1, it.right + 1, it.spent + took);
+            it.right >= PROBATION_ANSWERS || it.spent >= PROBATION_TIME
+        });
+    }
+
+    /// Returns whether it must leave service.
+    fn was_wrong(&mut self, input: &Bytes, is_far_off: bool) -> bool {
+        self.odd.truncate(KEPT - 1);
+        self.odd.push_front(input.clone());
+        let probation = self.doubt();
+        probation.compared += 1;
+        probation.far_off += u32::from(is_far_off);
+        let Probation { compared, far_off, .. } = *probation;
+        let must_leave = far_off >= WRONG_INPUTS && far_off >= compared / WRONG_ONE_IN;
+        if must_leave {
+            *probation = Probation::default();
+        }
+        must_leave
+    }
+}

@@ -1,0 +1,23 @@
+# 233. Wrong until the next probe
+
+**How it showed.** Even a flipped bit that every probe shows gave wrong exact answers for up to a period: 169 to 331 for three flips.
+
+**The cause.** The model was checked after its answers had left.
+
+**The fix.** Each inference is followed by a CRC-32 of that copy's weights, and its output leaves only if they are whole. ONNX Runtime does not say where it keeps them, so it is given an allocator of ours.
+Reading an ONNX file, it took only 4 kB of the demo's 245 kB from that. So it first writes the optimised model in its own format, to a file in memory, and reads that back. Then it takes them all.
+
+Three runs each, in turn, of one client and a one-lane server on a shared machine. The times are the server's own means.
+
+| | An inference before | After | Memory before | After | Start before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| The demo's model, 245 kB | 48, 59, 53 us | 64, 68, 53 us | 54 MB | 62 MB | 0.06 s | 0.08 s |
+| EfficientNet-Lite0, 19 MB | 7.3, 7.4, 7.2 ms | 7.6, 8.1, 8.2 ms | 181 MB | 234 MB | 0.39 s | 0.71 s |
+
+That is about 15% and 9% more. A model that is mostly one large matrix, and so is bound by memory already, will pay more. We did not measure one.
+
+**What is left.** The checksum does not see an operator's settings, the code, a value in the middle of an inference, or the memory of a backend or an accelerator. Only a second run of every query could, which would
+double the work. Those faults still give wrong answers until a check finds them.
+
+**The test.** `test_no_answer_leaves_with_a_flipped_bit_though_no_probe_shows_it` in `tests/test_self_checks.py` failed without the fix. The audit's drill now allows no wrong answer, where it allowed 5 s of them. A review's three flips under load gave no wrong answer of 36,215.
+`test_no_answer_leaves_with_a_fault_outside_the_weights` and `test_weights_that_change_inside_a_running_backend_give_no_wrong_answer` show what is left, and are expected to fail.

@@ -1,0 +1,9 @@
+# 296. Strangers held the side doors
+
+**How it showed.** With 64 connections a stranger failed any node's liveness probe. Unfinished handshakes took all of a server's descriptors, and 64 kB each.
+
+**The cause.** The metrics port left newcomers waiting once it was full, and the server's port had no bound.
+
+**The fix.** Both have one rule: a newcomer always gets in, and the address with the most connections loses its oldest. The bounds are 128 and 512. A flood from the very address of a probe or a frontend can still cut it short.
+
+**The test.** Both tests of `tests/test_side_doors.py` failed without the fix. In a review's reproductions every probe passed, and 8,300 handshakes took 35 MiB.

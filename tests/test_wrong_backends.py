@@ -1,0 +1,316 @@
+"""A backend answers queries only while it is known to be right, and a healthy one stays."""
+
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import count
+from socket import SHUT_RDWR
+
+import numpy as np
+import pytest
+
+from backends.stand_in import Handler, StandIn, Status
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, wait_until
+from test_self_checks import A_FEW_CHECKS_S, deploy, is_in, start_behind, status
+from variants import UNIT_VECTOR, constant, ending_in, node, run
+
+SECOND = DEMO_BUNDLE.with_name("2")
+# More answers than a backend's probation has.
+PAST_PROBATION = 1100
+
+
+def scores_for(fleet, image: np.ndarray) -> np.ndarray | None:
+    code, body = request(fleet, INFER, json_request(image[None]))
+    return np.array(body["outputs"][0]["data"]) if code == 200 else None
+
+
+def count_wrong(fleet, bundle, images: np.ndarray) -> int:
+    """Sends them one by one. A refusal is not wrong."""
+    expected = [run(bundle / "model.onnx", image)["scores"][0] for image in images[:, None]]
+    answers = [scores_for(fleet, image) for image in images]
+    pairs = zip(answers, expected, strict=True)
+    return sum(got is not None and np.abs(got - right).max() > 1e-4 for got, right in pairs)
+
+
+def pass_probation(fleet, images):
+    for _ in range(PAST_PROBATION // 100):
+        wait_until(lambda: request(fleet, INFER, json_request(images[:100]))[0] == 200, "answers")
+
+
+def other_version(nodes, ending: list) -> StandIn:
+    (folder := nodes.folder / "other").mkdir()
+    ending_in(folder / "model.onnx", ending, ["scores"], SECOND / "model.onnx")
+    return StandIn(folder)
+
+
+class OffOnQueries(StandIn):
+    """It is right on the probes."""
+
+    def __init__(self, bundle, images, change):
+        super().__init__(bundle)
+        self.queries, self.change = {image.tobytes() for image in images}, change
+
+    def scores(self, name, inputs):
+        scores = super().scores(name, inputs)
+        is_query = name == "model" and inputs["image"].tobytes() in self.queries
+        return self.change(scores) if is_query else scores
+
+
+def test_a_backend_that_restarts_with_old_weights_gets_no_query(nodes, images):
+    class Restarting(StandIn):
+        probed, is_old, queries_since = threading.Event(), False, 0
+
+        def scores(self, name, inputs):
+            self.probed.set()
+            self.queries_since += self.is_old and any(is_in(inputs, it) for it in images[:20])
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", SECOND)
+    [server] = start_behind(nodes, [backend := Restarting(SECOND)])
+    old, fleet = nodes.enter_context(StandIn(DEMO_BUNDLE)), nodes.frontend()
+    pass_probation(fleet, images)
+    backend.probed.clear()
+    backend.probed.wait()
+    time.sleep(0.1)
+    for connection in backend.connections:
+        with suppress(OSError):
+            connection.shutdown(SHUT_RDWR)
+    backend.sessions, backend.is_old = old.sessions, True
+    assert count_wrong(fleet, SECOND, images[:20]) == 0 == backend.queries_since
+    server.wait_for_log("out of service")
+
+
+def test_a_backend_that_keeps_no_connection_open_serves(nodes, images):
+    class Curt(Handler):
+        protocol_version = "HTTP/1.0"
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    (backend := StandIn(DEMO_BUNDLE)).RequestHandlerClass = Curt
+    start_behind(nodes, [backend])
+    assert request(nodes.frontend(), INFER, json_request(images[:40]))[0] == 200
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        [
+            constant("ratio", np.float32(0.2)),
+            constant("trains", False),
+            node("Dropout", ["raw", "ratio", "trains"], ["scores"]),
+        ],
+        [
+            constant("ratio", np.float32(0)),
+            constant("trains", True),
+            node("Dropout", ["raw", "ratio", "trains"], ["scores"]),
+        ],
+    ],
+    ids=["not training", "dropping nothing"],
+)
+def test_an_idle_dropout_hides_no_other_weights(nodes, ending):
+    deploy(nodes, ending)
+    server = nodes.server(*nodes.enter_context(other_version(nodes, ending)).flags)
+    server.wait_for_log("does not answer as version 1 does")
+
+
+def test_other_weights_that_no_probe_shows_give_no_answer(nodes, images):
+    trousers = [
+        node("LogSoftmax", ["raw"], ["logs"]),
+        constant("which", [1]),
+        node("Gather", ["logs", "which"], ["one"], axis=1),
+        constant("steep", np.float32(4)),
+        node("Mul", ["one", "steep"], ["logit"]),
+        node("Sigmoid", ["logit"], ["scores"]),
+    ]
+    bundle = deploy(nodes, trousers)
+    start_behind(nodes, [other_version(nodes, trousers)])
+    assert count_wrong(nodes.frontend(), bundle, images[:200]) == 0
+
+
+def test_a_backend_that_turns_wrong_on_queries_alone_is_withdrawn(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_behind(nodes, [backend := OffOnQueries(DEMO_BUNDLE, images, lambda it: it)])
+    pass_probation(fleet := nodes.frontend(), images)
+    backend.change = np.negative
+    wait_until(lambda: request(fleet, INFER, json_request(images[:8]))[0] != 200, "a refusal")
+    wait_until(lambda: "its output for a query is off" in status(nodes)[1], "a warning")
+
+
+def test_a_backend_is_held_to_the_promised_gap(nodes):
+    class Nudged(StandIn):
+        def scores(self, name, inputs):
+            return super().scores(name, inputs) + np.float32(3e-4)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    flags = nodes.enter_context(Nudged(DEMO_BUNDLE)).flags
+    nodes.server(*flags).wait_for_log("off by 3.0e-4")
+    nodes.server(*flags, "--tolerance=0.001").ready()
+
+
+@pytest.mark.parametrize("odd, change", [(1, np.negative), (100, lambda it: it + np.float32(3e-4))])
+def test_one_odd_input_or_rounding_costs_no_answer_and_no_server(nodes, images, odd, change):
+    nodes.run("deploy", DEMO_BUNDLE)
+    [server] = start_behind(nodes, [OffOnQueries(DEMO_BUNDLE, images[:odd], change)])
+    fleet = nodes.frontend()
+    assert count_wrong(fleet, DEMO_BUNDLE, np.concatenate([images[:10]] * 10)) == 0
+    assert scores_for(fleet, images[0]) is not None
+    assert "out of service" not in server.log.read_text()
+
+
+def test_a_server_that_sometimes_gives_another_label_is_withdrawn(nodes, images):
+    bundle, turns = deploy(nodes, [node("ArgMax", ["raw"], ["scores"], axis=1)]), count()
+    liar = OffOnQueries(bundle, images, lambda it: it + (next(turns) % 3 == 0))
+    start_behind(nodes, [StandIn(bundle), StandIn(bundle), StandIn(bundle), liar])
+    fleet = nodes.frontend(policy="replicate")
+    wait_until(
+        lambda: request(fleet, INFER, json_request(images[:40])) and status(nodes)[0] == 3, "it"
+    )
+    wait_until(lambda: "out of service: s3;" in status(nodes)[1], "a warning")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backend's weights cannot be read")
+def test_weights_that_change_inside_a_running_backend_give_no_wrong_answer(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_behind(nodes, [backend := OffOnQueries(DEMO_BUNDLE, images, lambda it: it)])
+    fleet, wrong = nodes.frontend(), 0
+    # A machine that pauses could start another probation, so it has a few tries.
+    for image in images[-3:, None]:
+        pass_probation(fleet, images)
+        backend.change = np.negative
+        wrong += count_wrong(fleet, DEMO_BUNDLE, image)
+        backend.change = np.positive
+        if wrong:
+            break
+    assert wrong == 0
+
+
+def test_no_query_follows_one_that_timed_out_into_a_backend_that_batches(nodes, images):
+    class Paused(StandIn):
+        after, freed = None, threading.Event()
+
+        def scores(self, name, inputs):
+            if self.after is not None and not self.freed.is_set():
+                self.after.append(inputs)
+                self.freed.set()
+                # What it would get in one batch with the request that was given up.
+                return super().scores(name, inputs) + 1
+            if is_in(inputs, images[0]):
+                self.after = []
+                self.freed.wait()
+            return super().scores(name, inputs)
+
+    mixed = [node("ReduceMax", ["raw"], ["most"]), node("Sub", ["raw", "most"], ["scores"])]
+    backend = nodes.enter_context(Paused(bundle := deploy(nodes, mixed)))
+    nodes.callback(backend.freed.set)
+    (server := nodes.server(*backend.flags, "--inference-timeout-ms=3000")).ready()
+    fleet = nodes.frontend()
+    assert scores_for(fleet, images[0]) is None
+    assert count_wrong(fleet, bundle, images[1:3]) == 0
+    wait_until(lambda: scores_for(fleet, images[3]) is not None, "an answer")
+    assert not is_in(backend.after[0], images[1]) and "is off" not in server.log.read_text()
+
+
+@pytest.mark.parametrize("flaw", [{"model_name": "another"}, {"outputs": []}], ids=str)
+def test_no_input_is_blamed_for_an_answer_that_is_not_its_models(nodes, images, flaw):
+    class Confused(StandIn):
+        def respond(self, name, request):
+            is_hit = request["inputs"][0]["data"] == images[0].ravel().tolist()
+            return super().respond(name, request) | (flaw if is_hit else {})
+
+    start_behind(nodes, [Confused(deploy(nodes, UNIT_VECTOR))])
+    assert request(nodes.frontend(), INFER, json_request(images[:1]))[1]["reason"] == "unavailable"
+
+
+def test_an_input_is_blamed_only_if_the_bundles_own_model_fails_on_it(nodes, images):
+    over_brightness = [
+        node("Cast", ["image"], ["pixels"], to=1),
+        node("ReduceMax", ["pixels"], ["brightness"], keepdims=0),
+        node("Div", ["raw", "brightness"], ["scores"]),
+    ]
+    bundle = deploy(nodes, over_brightness)
+    start_behind(nodes, [OffOnQueries(bundle, images[:1], lambda it: it * np.nan) for _ in "ab"])
+    fleet = nodes.frontend()
+    for image, reason in [(images[:1], "unavailable"), (0 * images[:1], "model_failed")]:
+        assert request(fleet, INFER, json_request(image))[1]["reason"] == reason
+
+
+def test_a_full_backend_stays_in_service(nodes, images):
+    class Full(StandIn):
+        room, freed = threading.Semaphore(2), threading.Event()
+
+        def scores(self, name, inputs):
+            if not self.room.acquire(blocking=False):
+                raise Status(429)
+            if any(is_in(inputs, it) for it in images[:2]):
+                self.freed.wait()
+            self.room.release()
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    backend = nodes.enter_context(Full(DEMO_BUNDLE))
+    nodes.callback(backend.freed.set)
+    (server := nodes.server(*backend.flags, "--inference-timeout-ms=60000", lanes=2)).ready()
+    fleet = nodes.frontend()
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(request, fleet, INFER, json_request(images[:2]))
+        time.sleep(A_FEW_CHECKS_S)
+        backend.freed.set()
+        assert answer.result()[0] == 200
+    assert "out of service" not in server.log.read_text()
+
+
+@pytest.mark.parametrize("code", [429, 503])
+def test_a_version_waits_for_a_backend_that_is_full_or_starting(nodes, code):
+    class Starting(StandIn):
+        is_up = False
+
+        def scores(self, name, inputs):
+            if not self.is_up:
+                raise Status(code)
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    backend = nodes.enter_context(Starting(DEMO_BUNDLE))
+    server = nodes.server(*backend.flags, "--inference-timeout-ms=2000")
+    server.wait_for_log("waiting for the backend")
+    backend.is_up = True
+    server.ready()
+
+
+def test_an_answer_of_over_ten_megabytes_of_json_is_read(nodes, images):
+    class Wordy(Handler):
+        def reply(self, answer, status=200):
+            super().reply(answer | {"parameters": {"padding": " " * (11 << 20)}}, status)
+
+    bundle = deploy(nodes, UNIT_VECTOR)
+    (backend := StandIn(bundle)).RequestHandlerClass = Wordy
+    start_behind(nodes, [backend])
+    assert scores_for(nodes.frontend(), images[0]) is not None
+
+
+def test_a_backend_is_given_its_model_again_after_the_cache_was_deleted(nodes, images):
+    class Forgetful(StandIn):
+        has_model = False
+
+        def respond(self, name, request):
+            if name == "models":
+                self.has_model = True
+                return {}
+            if not self.has_model:
+                raise Status(404)
+            return super().respond("model", request) | {"model_name": name}
+
+    class Readiness(Handler):
+        def do_GET(self):
+            self.reply({}, 200 if self.path == "/v2" or self.server.has_model else 400)
+
+    backend = nodes.enter_context(Forgetful(deploy(nodes, UNIT_VECTOR)))
+    backend.RequestHandlerClass = Readiness
+    (server := nodes.server(backend.flags[0], "--backend-upload")).ready()
+    fleet = nodes.frontend()
+    shutil.rmtree(nodes.folder / "cache")
+    backend.has_model = False
+    server.wait_for_log("serves again")
+    wait_until(lambda: scores_for(fleet, images[0]) is not None, "an answer")
