@@ -6,4 +6,4 @@
 
 **The fix.** A request whose version a receipt chose is left out of the trial, as a pinned one is. If the receipt is honest, the first frontend was the one to count it.
 
-**The test.** `a_request_whose_version_a_receipt_chose_is_no_part_of_a_trial` in `crates/frontend/src/catalog.rs`. A review's reproduction no longer shows the bug.
+**The test.** `a_request_whose_version_a_receipt_chose_is_no_part_of_a_trial` in `crates/frontend/src/catalog.rs`. It fails with the fix taken out. A review's reproduction no longer shows the bug.
