@@ -28,14 +28,14 @@ def statuses(connection: socket.socket) -> list[int]:
 
 def test_a_partial_batch_is_not_answered_after_a_freeze(nodes, images):
     work = nodes.folder / "work"
-    server, _ = start(nodes, "--inject-median-ms=500", "--inject-sigma=0.01", f"--work-log={work}")
+    start(nodes, "--inject-median-ms=500", "--inject-sigma=0.01", f"--work-log={work}")
     fleet = nodes.frontend()
     with connect(fleet.http) as connection:
         query = json_request(images[:4], {"timeout": 3_000_000, "allow_partial": True})
         connection.sendall(post(query))
         wait_until(lambda: work.stat().st_size, "the first job to start")
         time.sleep(1)
-        with frozen(server.process.pid, *fleet.pids("frontends")):
+        with frozen(*fleet.pids("frontends")):
             time.sleep(2.2)
             came_before_the_freeze = select.select([connection], [], [], 0)[0]
         status, body = read_response(connection)
@@ -114,17 +114,28 @@ def test_requests_in_chunks_can_be_pipelined(fleet, images):
 
 
 def test_an_answer_that_waited_behind_another_in_a_stream_is_refused(nodes, images, door_to):  # noqa: F811
-    start(nodes, "--inject-median-ms=100")
-    nodes.server("--inject-median-ms=100").ready()
-    with stream(door_to(nodes.frontend())) as (send, receive):
-        # The slow server's one lane keeps some rows waiting, and the next request finds another.
-        send(images[:200], timeout=40_000_000)
-        time.sleep(0.05)
-        sent = time.monotonic()
-        send(images[:1], timeout=400_000)
+    first, fleet = start(nodes)
+    with stream(door_to(fleet)) as (send, receive):
+        with frozen(first.process.pid):
+            send(images[:1])
+            time.sleep(0.2)
+            nodes.server().ready()
+            time.sleep(1)
+            for _ in range(4):
+                send(images[:1], timeout=500_000)
+            time.sleep(1.5)
         receive()
-        error = receive()[1]
-    assert error or time.monotonic() - sent < 0.4
+        assert all(receive()[1] for _ in range(4))
+
+
+def test_a_message_that_finds_no_memory_costs_its_stream_no_other(start_fleet, images):
+    with stream(start_fleet(policy="plain", max_buffered_mb=1)) as (send, receive):
+        send(images[:2000], request_id="large")
+        send(images[:1], request_id="small")
+        outcomes = [receive(), receive()]
+    [error] = (error for _, error in outcomes if error)
+    assert error.message().startswith("overloaded")
+    assert [result.get_response().id for result, _ in outcomes if result] == ["small"]
 
 
 def test_a_compressed_message_with_an_id_waits_for_no_other(start_fleet, images, door_to):  # noqa: F811

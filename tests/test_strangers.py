@@ -11,7 +11,7 @@ import pytest
 
 from bare_grpc import INFERENCE, WATCH, BareGrpc
 from clients import INFER, json_request, request
-from fleets import wait_until
+from fleets import frozen, wait_until
 from proxies import Relay, counted, varint
 
 ANN, BO = "a" * 16, "b" * 16
@@ -24,15 +24,23 @@ def tokens(tmp_path):
 
 
 def reasons_for_watches(client: BareGrpc, count: int) -> list:
-    client.ending(client.call(f"{INFERENCE}/ServerLive"))
-    calls = [client.call(WATCH) for _ in range(count)]
-    return [client.head(call).get("reason") for call in calls]
+    return [client.head(client.call(WATCH)).get("reason") for _ in range(count)]
 
 
 def test_a_stranger_can_keep_only_a_few_calls_open(start_fleet, tokens):
     with BareGrpc(start_fleet(tokens=tokens).grpc) as client:
         reasons = reasons_for_watches(client, 200)
     assert reasons[0] is None and set(reasons[32:]) == {"unauthenticated"}
+
+
+def test_a_stranger_that_opens_calls_by_the_hundred_is_hung_up_on(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens)
+    with BareGrpc(fleet.grpc) as client:
+        client.ending(client.call(f"{INFERENCE}/ServerLive"))
+        with frozen(*fleet.pids("frontends")):
+            calls = [client.call(WATCH) for _ in range(400)]
+        with pytest.raises(ConnectionError):
+            client.head(calls[-1])
 
 
 def test_open_calls_are_bounded_over_all_connections_and_a_probe_still_gets_in(start_fleet):

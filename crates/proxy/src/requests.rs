@@ -122,7 +122,7 @@ impl Proxy {
         Received { framed, id, origin }: Received,
     ) -> Frame<Bytes> {
         let infers = head.uri.path().ends_with(grpc::stream::METHOD);
-        match self.call(Protocol::Grpc, &head, framed, &origin).await {
+        match async { self.call(Protocol::Grpc, &head, framed?, &origin).await }.await {
             // The frontend could not take this one. Others of the caller's may be under way.
             Ok(Response { body, trailers: Some(it), .. }) if infers && body.is_empty() => {
                 Frame::data(grpc::stream::response(id, Err(grpc::message_in(&it))))

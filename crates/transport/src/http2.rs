@@ -4,6 +4,8 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -28,9 +30,13 @@ use crate::{Io, Origin, Service, grpc};
 const STREAMS: u32 = 4096;
 /// A client that has been told to go has this long to hear of it. Later calls are refused.
 const LAST_CALLS: Duration = Duration::from_secs(1);
+/// Refusals take memory too, until they are read. So a client is hung up on if more of its calls than
+/// this are turned away in one read, which could not hold so many real requests.
+const MOST_TURNED_AWAY: usize = 32;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
     let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
+    let turned_away = AtomicUsize::new(0);
     let connection = http2::Builder::new(begun.clone())
         .auto_date_header(false)
         .max_concurrent_streams(STREAMS)
@@ -39,7 +45,7 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
         .max_pending_accept_reset_streams(STREAMS as usize)
         .serve_connection(
             TokioIo::new(socket),
-            service_fn(|request| call(service.clone(), request, line.clone())),
+            service_fn(|request| call(service.clone(), request, line.clone(), &turned_away)),
         );
     let (mut connection, mut closing) = (pin!(connection), pin!(line.closing().fuse()));
     let turns = poll_fn(|cx| {
@@ -50,7 +56,9 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
         while let Poll::Ready(Some(())) = writers.poll_next_unpin(cx) {}
         line.intake.allow_one_read();
         let ended = connection.as_mut().poll(cx);
-        if !begun.0.lock().unwrap().is_empty() {
+        if turned_away.swap(0, Relaxed) > MOST_TURNED_AWAY {
+            return Poll::Ready(());
+        } else if !begun.0.lock().unwrap().is_empty() {
             cx.waker().wake_by_ref();
         }
         ended.map(drop)
@@ -64,6 +72,7 @@ fn call<S: Service>(
     service: Arc<S>,
     request: Request<Incoming>,
     line: Arc<Line>,
+    turned_away: &AtomicUsize,
 ) -> impl Future<Output = Result<Response<Outgoing>, Infallible>> + use<S> {
     let unavailable = |advice| Error::new(Reason::Refused(Refusal::Unavailable), advice);
     line.introduce(|| service.is_welcome(request.headers()));
@@ -73,6 +82,7 @@ fn call<S: Service>(
         }
         _ => line.open_call(),
     };
+    turned_away.fetch_add(open.is_err().into(), Relaxed);
     if let (true, Err(error)) = (line.is_known(), &open) {
         service.turned_away(error);
     }

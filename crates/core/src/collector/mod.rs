@@ -154,6 +154,11 @@ impl<Q> Collector<Q> {
         dial.or_else(|| self.actions.pop_front())
     }
 
+    /// How many queries it holds.
+    pub fn held(&self) -> usize {
+        self.wanted.len()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.wanted.is_empty()
     }

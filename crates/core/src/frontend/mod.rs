@@ -167,7 +167,10 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// `None` if no healthy server holds this bundle.
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
-        self.tasks.servers.room(bundle, now)
+        // Any query that is being collected may be handed back and run. If those took no room, a
+        // tenant with made-up receipts would always find the servers idle.
+        let (room, held) = (self.tasks.servers.room(bundle, now)?, self.collector.held() as f32);
+        Some(Room { in_use: room.in_use + held / room.reached, ..room })
     }
 
     /// `None` once its output is no longer wanted.

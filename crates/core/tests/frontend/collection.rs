@@ -1,10 +1,11 @@
 //! Queries that come with another frontend's receipt.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailcut_core::frontend::{Claim, Event, Policy, Refusal, Ring, ServerId, ServerInfo};
 use tailcut_core::protocol::{Tag, Update};
-use tailcut_core::{Digest, Point};
+use tailcut_core::{Digest, Point, Time};
 
 use crate::harness::{Harness, Outcome};
 
@@ -38,6 +39,15 @@ fn a_missing_or_unsound_output_is_computed_anew_and_kept_in_turn() {
         assert_eq!(harness.outcome(10), None);
         assert_eq!(harness.jobs(10)[0].job.keep.map(|keep| keep.tag), Some(TAG));
     }
+}
+
+#[test]
+fn a_query_takes_as_much_room_with_a_receipt_as_without() {
+    let in_use = |harness: Harness| {
+        let now = Time::ZERO + Duration::from_millis(harness.now_ms());
+        harness.frontend.room(VERSION, now).unwrap().in_use
+    };
+    assert_eq!(in_use(moved(&["50"])), in_use(moved(&[])));
 }
 
 #[test]

@@ -20,9 +20,12 @@ use crate::line::Line;
 use crate::memory::{Lease, Memory, SMALL_BYTES};
 use crate::{Limits, Origin};
 
+/// What follows a message in one read may be kept even if the memory is full.
+const UNCOUNTED_BYTES: usize = 16 << 10;
+
 pub struct Received {
-    /// The message, with its prefix.
-    pub framed: Bytes,
+    /// The message with its prefix, unless there was no room for it.
+    pub framed: Result<Bytes, Error>,
     pub id: String,
     pub origin: Origin,
 }
@@ -110,11 +113,11 @@ impl<B: RequestBody> Reader<B> {
         }
         let mut origin = Origin::new(line.as_ref(), self.arrival);
         let until = Instant::now() + self.patience();
-        let framed = timeout_at(until.into(), self.message()).await.map_err(|_| {
+        let (id, framed) = timeout_at(until.into(), self.message()).await.map_err(|_| {
             Error::new(Reason::Stalled, "a message stopped arriving; send each without pausing")
         })??;
         origin.take_turn().await;
-        Ok(Some((Received { id: self.id_of(&framed), framed, origin }, self)))
+        Ok(Some((Received { id, framed, origin }, self)))
     }
 
     /// Encoders put the `id` before the tensors, so the start of a compressed message will do.
@@ -127,9 +130,10 @@ impl<B: RequestBody> Reader<B> {
         PREFIX_BYTES + self.buffer.get(1..PREFIX_BYTES).map_or(0, |mut it| it.get_u32()) as usize
     }
 
-    async fn message(&mut self) -> Result<Bytes, Error> {
+    /// The next message and its `id`. One that finds no room is skipped, and costs the others nothing.
+    async fn message(&mut self) -> Result<(String, Result<Bytes, Error>), Error> {
         let limit = self.limits.max_body_bytes();
-        loop {
+        let message = loop {
             let length = self.next_length();
             if length > limit {
                 return Err(too_large("a message is", limit));
@@ -141,14 +145,40 @@ impl<B: RequestBody> Reader<B> {
                     self.buffer = BytesMut::from(&self.buffer[..]);
                 }
                 self.lease = self.memory.lease();
-                self.lease.grow_to(self.buffer.len())?;
-                return self.memory.hold(message);
-            } else if !self.fill().await? {
-                return Err(Error::bad_input("the stream ends within a message; send all of it"));
-            } else if self.buffer.len() > SMALL_BYTES {
-                tokio::task::yield_now().await;
+                break (self.id_of(&message), self.memory.hold(message));
+            } else if let Err(no_room) = self.count_buffer() {
+                let start = std::mem::take(&mut self.buffer).freeze();
+                let (id, left) = (self.id_of(&start), length - start.len());
+                drop(start);
+                self.lease = self.memory.lease();
+                self.skip(left).await?;
+                break (id, Err(no_room));
             }
+            self.fill_within_message().await?;
+        };
+        self.count_buffer().map(|()| message)
+    }
+
+    fn count_buffer(&mut self) -> Result<(), Error> {
+        let counted = self.lease.grow_to(self.buffer.len());
+        if self.buffer.len() <= UNCOUNTED_BYTES { Ok(()) } else { counted }
+    }
+
+    async fn skip(&mut self, mut bytes: usize) -> Result<(), Error> {
+        while bytes > self.buffer.len() {
+            bytes -= std::mem::take(&mut self.buffer).len();
+            self.fill_within_message().await?;
         }
+        self.buffer = BytesMut::from(&self.buffer[bytes..]);
+        Ok(())
+    }
+
+    async fn fill_within_message(&mut self) -> Result<(), Error> {
+        if self.buffer.len() > SMALL_BYTES {
+            tokio::task::yield_now().await;
+        }
+        let cut_short = || Error::bad_input("the stream ends within a message; send all of it");
+        self.fill().await?.then_some(()).ok_or_else(cut_short)
     }
 
     /// Takes all that has come, and returns whether there was anything.
@@ -176,7 +206,6 @@ impl<B: RequestBody> Reader<B> {
             let earliest = first_rung.unwrap_or(self.arrival.earliest);
             self.arrival = Arrival { earliest, ..line.intake.last() };
         }
-        self.lease.grow_to(self.buffer.len())?;
         Ok(self.buffer.len() > before)
     }
 }

@@ -113,7 +113,7 @@ async fn answer_message(
         let tenant = edge.access.tenant(&headers)?;
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
         let caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
-        let message = unpack(&edge, &headers, framed, &caller).await?;
+        let message = unpack(&edge, &headers, framed?, &caller).await?;
         id = peek(&message).id;
         let encode = |it| stream::response(String::new(), Ok::<_, Error>(it));
         infer::answer(&edge, message, caller, move |reply| infer::response(reply, encode)).await
