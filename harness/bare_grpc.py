@@ -1,5 +1,7 @@
 """A gRPC client on a bare socket, for what a library would never do, such as not reading."""
 
+import contextlib
+import socket
 import struct
 
 import numpy as np
@@ -11,6 +13,14 @@ from clients import connect
 
 INFERENCE = "/inference.GRPCInferenceService"
 WATCH = "/grpc.health.v1.Health/Watch"
+UNKNOWN_FRAME = b"\0\0\0\x77\0\0\0\0\0"
+
+
+def pour(connection: socket.socket, frame: bytes):
+    """Sends it again and again, until the connection is closed."""
+    with contextlib.suppress(OSError):
+        while True:
+            connection.sendall(frame * 10_000)
 
 
 def infer_message(batch: np.ndarray, request_id="", **parameters) -> bytes:

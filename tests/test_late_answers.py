@@ -1,16 +1,18 @@
 """No answer leaves after its deadline, and each request gets one response, whatever brought it."""
 
+import contextlib
 import json
 import os
 import re
 import select
 import signal
 import socket
+import threading
 import time
 
 import pytest
 
-from bare_grpc import INFERENCE, BareGrpc, infer_message
+from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
 from clients import connect, is_out_of_time, json_request, read_response
 from fleets import PATIENCE_S, frozen, wait_until
 from proxies import running_proxy
@@ -26,10 +28,19 @@ def statuses(connection: socket.socket) -> list[int]:
         return [int(status) for status in re.findall(rb"HTTP/1.1 (\d+) ", received.read())]
 
 
+@contextlib.contextmanager
+def kept_busy(fleet):
+    with BareGrpc(fleet.grpc) as client:
+        threading.Thread(target=pour, args=[client.socket, UNKNOWN_FRAME], daemon=True).start()
+        yield
+
+
 def test_a_partial_batch_is_not_answered_after_a_freeze(nodes, images):
     work = nodes.folder / "work"
     start(nodes, "--inject-median-ms=500", "--inject-sigma=0.01", f"--work-log={work}")
     fleet = nodes.frontend()
+    # Only a frontend that is at work when it freezes hears from its servers before its timers.
+    nodes.enter_context(kept_busy(fleet))
     with connect(fleet.http) as connection:
         query = json_request(images[:4], {"timeout": 3_000_000, "allow_partial": True})
         connection.sendall(post(query))

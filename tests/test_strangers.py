@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 import struct
 import threading
 import time
@@ -9,11 +10,13 @@ from pathlib import Path
 
 import pytest
 
-from bare_grpc import INFERENCE, WATCH, BareGrpc
-from clients import INFER, json_request, request
+from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, pour
+from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import frozen, wait_until
-from proxies import Relay, counted, varint
+from proxies import Relay, counted, running_proxy, varint
+from test_overload import memory_kb
 
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 ANN, BO = "a" * 16, "b" * 16
 
 
@@ -41,6 +44,24 @@ def test_a_stranger_that_opens_calls_by_the_hundred_is_hung_up_on(start_fleet, t
             calls = [client.call(WATCH) for _ in range(400)]
         with pytest.raises(ConnectionError):
             client.head(calls[-1])
+
+
+def test_those_who_were_hung_up_on_leave_nothing_behind(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens)
+    [pid] = fleet.pids("frontends")
+    with BareGrpc(fleet.grpc) as client:
+        client.flush = lambda: None
+        for _ in range(1000):
+            client.call(WATCH)
+        calls = PREFACE + client.h2.data_to_send()
+    before = memory_kb(pid)
+    for _ in range(200):
+        with connect(fleet.grpc) as connection, contextlib.suppress(ConnectionError):
+            connection.sendall(calls)
+            connection.shutdown(socket.SHUT_WR)
+            while connection.recv(1 << 16):
+                pass
+    assert memory_kb(pid) - before < 50_000
 
 
 def test_open_calls_are_bounded_over_all_connections_and_a_probe_still_gets_in(start_fleet):
@@ -80,12 +101,8 @@ def test_frames_that_are_no_requests_get_little_of_the_thread(start_fleet, token
     fleet = start_fleet(tokens=tokens)
     [pid] = fleet.pids("frontends")
     stranger = Relay(fleet.http) if port == "http" else BareGrpc(fleet.grpc)
-    cancel, unknown = struct.pack("<II", 2, 0) + b"\1\0", b"\0\0\0\x77\0\0\0\0\0"
-
-    def pour():
-        with contextlib.suppress(OSError):
-            while True:
-                stranger.socket.sendall((cancel if port == "http" else unknown) * 10_000)
+    cancel = struct.pack("<II", 2, 0) + b"\1\0"
+    frame = cancel if port == "http" else UNKNOWN_FRAME
 
     def cpu_s() -> float:
         fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().split()
@@ -93,7 +110,7 @@ def test_frames_that_are_no_requests_get_little_of_the_thread(start_fleet, token
 
     with stranger:
         began, before = time.monotonic(), cpu_s()
-        threading.Thread(target=pour, daemon=True).start()
+        threading.Thread(target=pour, args=[stranger.socket, frame], daemon=True).start()
         time.sleep(2)
         assert cpu_s() - before < (time.monotonic() - began) / 2
 
@@ -104,3 +121,13 @@ def test_a_revoked_token_ends_its_streams(start_fleet, tokens):
         assert "reason" not in client.head(stream)
         tokens.write_text(f"ann {ANN}\n")
         assert client.ending(stream)["reason"] == "unauthenticated"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a proxy has no tokens, so it reads a body first"
+)
+def test_a_proxy_refuses_a_stranger_before_it_reads_the_body(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens)
+    with running_proxy([fleet.http], "--read-timeout-ms=1000") as proxy, connect(proxy.http) as it:
+        it.sendall(post_head(10 << 20) + bytes(1 << 10))
+        assert read_response(it)[0] == 401

@@ -12,7 +12,7 @@ use tailcut_fleet::{Findings, Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
-use tailcut_transport::{Listener, runtime};
+use tailcut_transport::{Reserved, runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -111,14 +111,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
-    let listen = |address, flag| {
+    let taken =
+        |address, flag| format!("cannot listen on {address}; pass another address to `{flag}`");
+    let reserve = |address, flag| {
         args.exposure.check(address, &args.guards())?;
-        Listener::tcp(address).with_context(|| {
-            format!("cannot listen on {address}; pass another address to `{flag}`")
-        })
+        Reserved::tcp(address).with_context(|| taken(address, flag))
     };
-    let (http, address) = listen(args.http, "--http")?;
-    let (grpc, grpc_address) = listen(args.grpc, "--grpc")?;
+    let (http, address) = reserve(args.http, "--http")?;
+    let (grpc, grpc_address) = reserve(args.grpc, "--grpc")?;
     let metrics = MetricsPort::open(&args.metrics, &args.exposure).await?;
     let ready = serde_json::json!({
         "http": address,
@@ -145,6 +145,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         Member::frontend(&name, &args.advertise.unwrap_or_else(|| address.to_string()));
     member.metrics = Some(metrics.advertised(&member.address));
     let node = Node::start(&args.node, member, view.clone())?;
+    let http = http.listen().with_context(|| taken(address, "--http"))?;
+    let grpc = grpc.listen().with_context(|| taken(grpc_address, "--grpc"))?;
 
     // Until the node has caught up, the catalog is empty and the edge refuses every query.
     let announce = async {

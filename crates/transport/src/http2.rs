@@ -52,13 +52,14 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
         if closing.as_mut().poll(cx).is_ready() {
             connection.as_mut().graceful_shutdown();
         }
-        writers.extend(begun.0.lock().unwrap().drain(..));
         while let Poll::Ready(Some(())) = writers.poll_next_unpin(cx) {}
         line.intake.allow_one_read();
         let ended = connection.as_mut().poll(cx);
+        let new = std::mem::take(&mut *begun.0.lock().unwrap());
         if turned_away.swap(0, Relaxed) > MOST_TURNED_AWAY {
             return Poll::Ready(());
-        } else if !begun.0.lock().unwrap().is_empty() {
+        } else if !new.is_empty() {
+            writers.extend(new);
             cx.waker().wake_by_ref();
         }
         ended.map(drop)
@@ -110,7 +111,8 @@ fn call<S: Service>(
     }
 }
 
-/// Hyper's futures for new calls, each of which waits for a response and passes it on.
+/// Hyper's futures for new calls, each of which waits for a response and passes it on. Each also
+/// holds this, so any that were left here would never be freed.
 #[derive(Clone, Default)]
 struct Begun(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>);
 

@@ -39,7 +39,7 @@ pub use due::Due;
 pub use limits::{Limits, MAX_TIMEOUT};
 pub use line::{Line, STRANGERS_CALLS};
 pub use origin::Origin;
-pub use socket::Listener;
+pub use socket::{Listener, Reserved};
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Protocol {

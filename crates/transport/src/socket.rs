@@ -44,7 +44,10 @@ pub struct Listener {
     unseen_since: Mutex<Option<Instant>>,
 }
 
-impl Listener {
+/// A port that is ours, but takes no connections yet.
+pub struct Reserved(TcpSocket);
+
+impl Reserved {
     /// Returns the address too, which differs if its port was 0.
     pub fn tcp(address: SocketAddr) -> io::Result<(Self, SocketAddr)> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -56,10 +59,21 @@ impl Listener {
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         socket.bind(address)?;
-        let listener = socket.listen(BACKLOG)?.into_std()?;
-        let address = listener.local_addr()?;
-        let fd = register(listener.into(), Interest::READABLE)?;
-        Ok((Self { fd, is_private: false, pulse: None, unseen_since: Mutex::default() }, address))
+        let address = socket.local_addr()?;
+        Ok((Self(socket), address))
+    }
+
+    /// Call it only when about to serve, since a request's time runs while it waits to be accepted.
+    pub fn listen(self) -> io::Result<Listener> {
+        let fd = register(self.0.listen(BACKLOG)?.into_std()?.into(), Interest::READABLE)?;
+        Ok(Listener { fd, is_private: false, pulse: None, unseen_since: Mutex::default() })
+    }
+}
+
+impl Listener {
+    pub fn tcp(address: SocketAddr) -> io::Result<(Self, SocketAddr)> {
+        let (reserved, address) = Reserved::tcp(address)?;
+        Ok((reserved.listen()?, address))
     }
 
     /// `@NAME` is an abstract socket. It has no file, whose permissions would keep other users out,

@@ -76,13 +76,24 @@ impl Workers {
         deadline: Instant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let too_late = || Error::too_late("decoded").because(Cause::Decoding);
-        let (now, end_by) = (Instant::now(), deadline - TIMER_SLACK);
-        if end_by < now + takes {
+        let end_by = deadline - TIMER_SLACK;
+        if end_by < Instant::now() + takes {
             return Err(too_late());
         }
         // A job that must wait is on a busy core, which may be half as quick.
-        let start_by = end_by - 2 * takes;
+        self.run_between(end_by - 2 * takes, end_by, work, tenant, job).await
+    }
+
+    /// Gives up at `start_by` if the job is still waiting behind others, and in any case at `end_by`.
+    pub async fn run_between<T: Send + 'static>(
+        &self,
+        start_by: Instant,
+        end_by: Instant,
+        work: Work,
+        tenant: Tenant,
+        job: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let now = Instant::now();
         let (sender, mut result) = oneshot::channel();
         let run = Box::new(move || _ = sender.send(job()));
         let job = Job { run, stale_at: now + start_by.saturating_duration_since(now) / 2 };
@@ -101,6 +112,10 @@ impl Workers {
             Error::bad_input("the body could not be decoded; encode it anew and retry")
         })?
     }
+}
+
+fn too_late() -> Error {
+    Error::too_late("decoded").because(Cause::Decoding)
 }
 
 pub fn busy() -> Error {

@@ -16,10 +16,11 @@ use tailcut_transport::Origin;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::grpc::stream::{self, Reader, Received};
 use tailcut_transport::grpc::{
-    RequestBody, Response, call_timeout, describe, framed, peek, proto, succeed, unframe,
+    Peeked, RequestBody, Response, call_timeout, describe, framed, peek, proto, succeed, unframe,
 };
 
 use self::health::Probe;
+use super::body::Allowed;
 use super::receipt::ProxyCall;
 use super::unsupported;
 use super::{Caller, Edge};
@@ -167,8 +168,16 @@ async fn unpack(
     caller: &Caller,
 ) -> Result<Bytes, Error> {
     let (message, encoding) = unframe(headers, framed)?;
-    let allowed = caller.timeout.unwrap_or_else(|| edge.settings.limits.read_timeout());
-    edge.decompress(message, encoding, caller.tenant, caller.arrived + allowed).await
+    let peek = |start: &Bytes| {
+        let Peeked { model, timeout, .. } = peek(start);
+        let usual = edge.catalog.defaults_of(&model).deadline().unwrap_or(edge.settings.deadline());
+        timeout
+            .into_iter()
+            .chain(caller.timeout)
+            .min()
+            .map_or(Allowed::Usually(usual), Allowed::Known)
+    };
+    edge.decompress(message, encoding, caller, peek).await
 }
 
 fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {

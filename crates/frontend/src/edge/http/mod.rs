@@ -24,6 +24,7 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
 
 use super::options::{check_headers, check_misplaced};
+use super::body::Allowed;
 use super::receipt::ProxyCall;
 use super::trial::Ballot;
 use super::unsupported;
@@ -153,18 +154,25 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             for (name, _) in query {
                 check_misplaced(&name, "in the URL of /infer")?;
             }
-            // Nobody can see the request's `timeout` yet.
-            let (bundle, by) = (resolve()?, caller.arrived + edge.settings.limits.read_timeout());
+            let bundle = resolve()?;
             let ballot = Ballot::for_request(&catalog, &bundle, version);
-            let body = edge.decompress(body, encoding()?, caller.tenant, by).await?;
+            let peek = |start: &Bytes| {
+                // The start may end within a number, so the last value is left out.
+                let whole = start.iter().rposition(|byte| b",}".contains(byte)).unwrap_or(0);
+                let usually = || Allowed::Usually(edge.timeout_of(&bundle));
+                peek_timeout(head, &start[..whole]).map_or_else(usually, Allowed::Known)
+            };
+            let body = edge.decompress(body, encoding()?, &caller, peek).await?;
             infer(edge, bundle, ballot, head, body, caller).await
         }
         Action::Classify => {
             let bundle = resolve()?;
             let ballot = Ballot::for_request(&catalog, &bundle, version);
-            let by =
-                caller.uploaded + peek_timeout(head, &body).unwrap_or(edge.timeout_of(&bundle));
-            let file = edge.decompress(body, encoding()?, caller.tenant, by).await?;
+            let peek = |_: &Bytes| {
+                Allowed::Known(peek_timeout(head, &body).unwrap_or(edge.timeout_of(&bundle)))
+            };
+            let file = edge.decompress(body.clone(), encoding()?, &caller, peek).await?;
+            drop(body);
             Box::pin(photo::classify(edge, bundle, ballot, head, file, caller)).await
         }
     }

@@ -1,0 +1,85 @@
+"""A refusal, too, should come by its deadline. The last tests here show where it does not."""
+
+import gzip
+import json
+import os
+import resource
+import selectors
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from clients import connect, json_request, post_head, read_response
+from fleets import PATIENCE_S, free_ports, frozen
+from test_gone_clients import post
+
+TIMEOUT_S, GRACE_S = 0.005, 0.005
+
+
+def test_a_frontend_that_is_starting_takes_no_connection_before_it_can_read_it(nodes):
+    os.mkfifo(tokens := nodes.folder / "tokens")
+    http, grpc = free_ports(2)
+    nodes.start("frontend", f"--http={http}", f"--grpc={grpc}", f"--tokens={tokens}")
+    # It is held up for as long as this is open.
+    with tokens.open("w"), pytest.raises(ConnectionRefusedError):
+        connect(http).close()
+
+
+@pytest.mark.parametrize("is_shown", [True, False], ids=["at its start", "the default"])
+def test_a_compressed_body_waits_no_longer_than_its_timeout(start_fleet, is_shown):
+    """Had it waited its turn, it would be found to be too large."""
+    settings = {"deadline_ms": 20_000 if is_shown else 1, "read_timeout_ms": PATIENCE_S * 1000}
+    fleet = start_fleet(policy="plain", decode_threads=1, **settings)
+    start = json.dumps({"parameters": {"timeout": 1000} if is_shown else {}}).encode()
+    bomb = gzip.compress(start + bytes(17 << 20))
+    with ExitStack() as stack:
+        crowd = [stack.enter_context(connect(fleet.http)) for _ in range(50)]
+        with frozen(*fleet.pids("frontends")):
+            for connection in crowd:
+                connection.sendall(post_head(len(bomb), "Content-Encoding: gzip") + bomb)
+        reasons = [read_response(connection)[1]["reason"] for connection in crowd]
+    assert {"deadline", "overloaded"} & set(reasons)
+
+
+def wait_for_responses(connections: list, each: int):
+    owed = dict.fromkeys(connections, each)
+    with selectors.DefaultSelector() as selector:
+        for connection in connections:
+            selector.register(connection, selectors.EVENT_READ)
+        while any(owed.values()) and (ready := selector.select(2)):
+            for key, _ in ready:
+                owed[key.fileobj] -= key.fileobj.recv(1 << 20).count(b"HTTP/1.1 ")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one thread reads and refuses the whole backlog"
+)
+def test_a_frontend_that_wakes_refuses_its_backlog_at_once(start_fleet, images):
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    fleet = start_fleet(policy="plain")
+    query = post(json_request(images[:1], {"timeout": int(TIMEOUT_S * 1e6)}))
+    with ExitStack() as stack:
+        crowd = [stack.enter_context(connect(fleet.http)) for _ in range(3000)]
+        with frozen(*fleet.pids("frontends")):
+            for connection in crowd:
+                connection.sendall(query)
+            time.sleep(0.1)
+            woke = time.monotonic()
+        crowd[-1].recv(1)
+        assert time.monotonic() - woke < TIMEOUT_S + GRACE_S
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="requests can come faster than they can be refused"
+)
+def test_an_overloaded_frontend_refuses_in_time(start_fleet, images):
+    fleet = start_fleet(policy="plain")
+    query = post(json_request(images[:1], {"timeout": int(TIMEOUT_S * 1e6)}))
+    with ExitStack() as stack:
+        crowd = [stack.enter_context(connect(fleet.http)) for _ in range(500)]
+        for connection in crowd:
+            connection.sendall(query * 20)
+        sent = time.monotonic()
+        wait_for_responses(crowd, 20)
+        assert time.monotonic() - sent < TIMEOUT_S + GRACE_S
