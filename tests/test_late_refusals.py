@@ -6,12 +6,12 @@ import os
 import resource
 import selectors
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
 from clients import connect, json_request, post_head, read_response
-from fleets import PATIENCE_S, free_ports, frozen
+from fleets import PATIENCE_S, free_ports, frozen, wait_until
 from test_gone_clients import post
 
 TIMEOUT_S, GRACE_S = 0.005, 0.005
@@ -19,10 +19,16 @@ TIMEOUT_S, GRACE_S = 0.005, 0.005
 
 def test_a_frontend_that_is_starting_takes_no_connection_before_it_can_read_it(nodes):
     os.mkfifo(tokens := nodes.folder / "tokens")
-    http, grpc = free_ports(2)
-    nodes.start("frontend", f"--http={http}", f"--grpc={grpc}", f"--tokens={tokens}")
+    http, grpc = (f"127.0.0.1:{port}" for port in free_ports(2))
+    node = nodes.start("frontend", f"--http={http}", f"--grpc={grpc}", f"--tokens={tokens}")
+
+    def open_tokens():
+        assert node.process.poll() is None, node.log.read_text()
+        with suppress(OSError):
+            return os.open(tokens, os.O_WRONLY | os.O_NONBLOCK)
+
     # It is held up for as long as this is open.
-    with tokens.open("w"), pytest.raises(ConnectionRefusedError):
+    with open(wait_until(open_tokens, "it to read"), "w"), pytest.raises(ConnectionRefusedError):
         connect(http).close()
 
 
@@ -49,7 +55,8 @@ def wait_for_responses(connections: list, each: int):
             selector.register(connection, selectors.EVENT_READ)
         while any(owed.values()) and (ready := selector.select(2)):
             for key, _ in ready:
-                owed[key.fileobj] -= key.fileobj.recv(1 << 20).count(b"HTTP/1.1 ")
+                received = key.fileobj.recv(1 << 20) or pytest.fail("a connection was closed")
+                owed[key.fileobj] -= received.count(b"HTTP/1.1 ")
 
 
 @pytest.mark.xfail(

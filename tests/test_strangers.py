@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, pour
+from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, pour
 from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import frozen, wait_until
 from proxies import Relay, counted, running_proxy, varint
@@ -71,6 +71,20 @@ def test_open_calls_are_bounded_over_all_connections_and_a_probe_still_gets_in(s
         reasons = [reason for it in watchers for reason in reasons_for_watches(it, 210)]
         assert (reasons[0], reasons[-1]) == (None, "overloaded")
         assert prober.ending(prober.call(f"{INFERENCE}/ServerLive"))["grpc-status"] == "0"
+
+
+def test_a_streams_requests_count_as_open_calls(start_fleet, images):
+    fleet = start_fleet(policy="plain", deadline_ms=60_000)
+    with contextlib.ExitStack() as stack, frozen(*fleet.pids("servers")):
+        for _ in range(10):
+            client = stack.enter_context(BareGrpc(fleet.grpc))
+            call = client.call(
+                f"{INFERENCE}/ModelStreamInfer", infer_message(images[:1]), is_last=False
+            )
+            # The refusals of these empty messages wait behind the first one's answer.
+            client.h2.send_data(call, bytes(5) * 1000)
+            client.flush()
+        wait_until(lambda: reasons_for_watches(client, 1) == ["overloaded"], "no room for a call")
 
 
 def test_a_relay_takes_no_call_that_would_never_end(fleet):

@@ -90,12 +90,16 @@ impl Line {
                               `authorization: Bearer TOKEN`";
                 return Err(Error::new(Reason::Unauthenticated, advice));
             }
-            (_, true) => Some(self.spare_calls.clone().try_acquire_owned().map_err(|_| {
+            (_, true) => Some(self.spare_call().ok_or_else(|| {
                 Error::overloaded("this process has too many calls open; retry later, or run more")
             })?),
         };
         self.open_calls.fetch_add(1, Relaxed);
         Ok(OpenCall { line: self.clone(), _spare: spare })
+    }
+
+    pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {
+        self.spare_calls.clone().try_acquire_owned().ok()
     }
 
     pub(crate) fn has_open_calls(&self) -> bool {

@@ -101,3 +101,20 @@ impl<O> Retained<O> {
         self.bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A server does not know whose output it keeps, so it cannot give each tenant a share.
+    #[test]
+    #[should_panic(expected = "it was pushed out")]
+    fn a_flood_of_outputs_leaves_another_tenants_in_place() {
+        let (mut retained, until) = (Retained::new(), Time::ZERO + Duration::from_secs(1));
+        retained.keep(Keep { tag: Tag([1; 16]), until }, Digest([0; 32]), ());
+        for _ in 0..MOST_BYTES / LEAST_BYTES {
+            retained.keep(Keep { tag: Tag([2; 16]), until }, Digest([0; 32]), ());
+        }
+        assert!(retained.take(Tag([1; 16]), Time::ZERO).is_some(), "it was pushed out");
+    }
+}

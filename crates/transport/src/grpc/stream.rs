@@ -9,7 +9,7 @@ use hyper::body::Frame;
 use hyper::header::HeaderValue;
 use prost::Message;
 use tailcut_core::frontend::Refusal;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 
 use super::proto::infer_parameter::Choice;
@@ -46,6 +46,7 @@ struct Finished {
     id: String,
     due: Due,
     frame: Frame<Bytes>,
+    _call: Option<OwnedSemaphorePermit>,
 }
 
 impl Finished {
@@ -90,16 +91,18 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
 ) -> Result<(), Error> {
     let (patience, mut forbidden, mut ending) = (reader.patience(), pin!(forbidden), None);
     let mut messages = pin!(stream::try_unfold(reader, Reader::next));
-    let answer = move |message: Received| {
+    let answer = move |message: Received, _call| {
         let (id, due) = (message.id.clone(), message.origin.due.clone());
-        answer(message).map(|frame| Finished { id, due, frame })
+        answer(message).map(|frame| Finished { id, due, frame, _call })
     };
     // A response with an `id` leaves at once, so that a straggler holds up nobody. A client can tell
     // the others apart only by their order, so they keep it.
     let (mut named, mut nameless) = (FuturesUnordered::new(), FuturesOrdered::new());
+    // Each request counts as an open call. If there is no room for one, the next waits for it to end.
+    let mut at_once = AT_ONCE;
 
     while ending.is_none() || named.len() + nameless.len() > 0 {
-        let is_reading = ending.is_none() && named.len() + nameless.len() < AT_ONCE;
+        let is_reading = ending.is_none() && named.len() + nameless.len() < at_once;
         let response = tokio::select! {
             biased;
             () = client.closed() => break,
@@ -111,8 +114,15 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             }
             message = messages.next(), if is_reading => {
                 match message {
-                    Some(Ok(it)) if it.id.is_empty() => nameless.push_back(answer(it)),
-                    Some(Ok(it)) => named.push(answer(it)),
+                    Some(Ok(it)) => {
+                        let call = it.origin.line.as_ref().and_then(|line| line.spare_call());
+                        at_once = if call.is_some() { AT_ONCE } else { 1 };
+                        if it.id.is_empty() {
+                            nameless.push_back(answer(it, call));
+                        } else {
+                            named.push(answer(it, call));
+                        }
+                    }
                     Some(Err(error)) => ending = Some(Err(error)),
                     None => ending = Some(Ok(())),
                 }

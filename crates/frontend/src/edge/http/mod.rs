@@ -23,8 +23,8 @@ use tailcut_transport::body::Encoding;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
 
-use super::options::{check_headers, check_misplaced};
 use super::body::Allowed;
+use super::options::{check_headers, check_misplaced};
 use super::receipt::ProxyCall;
 use super::trial::Ballot;
 use super::unsupported;
