@@ -79,6 +79,16 @@ def test_a_pipelined_request_does_not_take_the_stamp_of_the_next(fleet, images, 
         assert statuses(connection) in ([429, 200], [504, 200])
 
 
+def test_a_request_does_not_take_the_stamp_of_its_connections_end(fleet, images):
+    with connect(fleet.http) as connection:
+        with frozen(*fleet.pids("frontends")):
+            time.sleep(0.1)
+            connection.sendall(post(json_request(images[:1], {"timeout": 500_000})))
+            time.sleep(0.7)
+            connection.shutdown(socket.SHUT_WR)
+        assert statuses(connection) in ([429], [504])
+
+
 @pytest.mark.parametrize("drain_ms", [0, 60_000])
 def test_a_drain_answers_every_request_of_a_pipeline(start_fleet, images, drain_ms):
     fleet = start_fleet(policy="plain", median_ms=500, drain_ms=drain_ms)

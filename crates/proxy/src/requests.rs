@@ -19,7 +19,7 @@ use tailcut_transport::grpc::Peeked;
 use tailcut_transport::grpc::stream::{Reader, Received};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
-use tailcut_transport::{Limits, Origin, Protocol, Service, grpc, http};
+use tailcut_transport::{Due, Limits, Origin, Protocol, Service, grpc, http};
 
 use crate::driver::Driver;
 use crate::link::Response;
@@ -119,9 +119,13 @@ impl Proxy {
     async fn exchange(
         self: Arc<Self>,
         head: Arc<Parts>,
-        Received { framed, id, origin }: Received,
+        Received { framed, id, mut origin }: Received,
     ) -> Frame<Bytes> {
         let infers = head.uri.path().ends_with(grpc::stream::METHOD);
+        if !infers {
+            // The stream would put an inference's refusal in place of a late response.
+            origin.due = Due::default();
+        }
         match async { self.call(Protocol::Grpc, &head, framed?, &origin).await }.await {
             // The frontend could not take this one. Others of the caller's may be under way.
             Ok(Response { body, trailers: Some(it), .. }) if infers && body.is_empty() => {

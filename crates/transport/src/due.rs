@@ -14,7 +14,7 @@ use crate::error::{Error, Reason};
 const SLIGHT_DOUBT: Duration = Duration::from_millis(6);
 
 /// One request's deadline. Its service finds that out, and its connection holds the answer to it.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Due {
     deadline: Arc<Mutex<Option<Instant>>>,
     /// The request may have come this much later than its deadline counts from.

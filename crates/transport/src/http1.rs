@@ -111,9 +111,10 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         let is_upgraded = response.status() == StatusCode::SWITCHING_PROTOCOLS;
         // What is left of a body must not be taken for a request.
         let is_fit = self.line.body_was_read.load(Relaxed);
-        let next = if is_fit && !is_upgraded { self.next_arrival().await } else { None };
-        if next.is_some_and(|next| next.earliest < arrival.latest) {
-            // They waited together, so the stamp that we went by may have been the next one's.
+        let behind = if is_fit && !is_upgraded { self.look_behind().await } else { Poll::Pending };
+        let next = matches!(behind, Poll::Ready(Some(_))).then(|| self.line.intake.last());
+        if behind == Poll::Ready(None) || next.is_some_and(|next| next.earliest < arrival.latest) {
+            // The stamp that we went by may have been the next request's, or that of the input's end.
             due = due.sooner_by(assumed - arrival.earliest);
         }
         // A drain still serves the requests that wait behind this one, unless they came too late.
@@ -131,10 +132,9 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         if is_last && !is_upgraded { http::closing(response) } else { response }
     }
 
-    /// That of the next request, if it has begun to come.
-    async fn next_arrival(&self) -> Option<Arrival> {
+    /// The next request's first byte or the input's end, if either has come.
+    async fn look_behind(&self) -> Poll<Option<u8>> {
         let mut peek = pin!(tokio::task::unconstrained(self.socket.peek()));
-        let first_byte = poll_fn(|cx| Poll::Ready(peek.as_mut().poll(cx))).await;
-        matches!(first_byte, Poll::Ready(Some(_))).then(|| self.line.intake.last())
+        poll_fn(|cx| Poll::Ready(peek.as_mut().poll(cx))).await
     }
 }

@@ -1,0 +1,13 @@
+# 314. A proxy on a Unix socket answered late after a pause
+
+**How it showed.** Requests that expired while the proxy was paused were run, and answered 1.7 s late. The Python client's proxy is on such
+a socket.
+
+**The cause.** A Unix socket has no timestamps, so a request counted from when it was read.
+
+**The fix.** Every socket now has a ledger of when it was last known to be empty (`arrival.rs`), and a Unix listener knows when it last
+looked. With no stamp, a request that is found after a pause counts from the pause's start. So a fresh one may be [refused as
+`overloaded`](316-deadline-said-untruly.md).
+
+**The test.** `test_a_proxy_on_a_unix_socket_counts_a_pause` failed without the fix, on a new and on an open connection. In the review's
+reproduction none of ten was answered late.

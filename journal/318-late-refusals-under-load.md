@@ -1,0 +1,15 @@
+# 318. Refusals came late beside compressed bodies, at the start, and in overload
+
+**How it showed.** They were up to 0.2 s late beside compressed bodies, 0.7 s in a flood of photos and 1.8 s in overload. A frontend that
+was starting took connections 50 ms before it read them.
+
+**The cause.** A compressed body hid its `timeout`, so it waited for up to the read timeout. The ports were opened first of all. In
+overload, requests come faster than one thread can refuse them.
+
+**The fix.** **In part.** The first 2 KiB of a compressed body are read for a `timeout`. With none there, the body waits behind others for
+three quarters of the default deadline at most, so a patient request that names its `timeout` last may now be refused by a busy frontend. A
+frontend reserves its ports first, and listens once it is about to read. A proxy does neither. Overload and floods of photos are unchanged:
+nothing was tried, and the rate at which refusals begin to be late has not been measured.
+
+**The test.** The first two tests in `tests/test_late_refusals.py` failed without the fix. In the review's check of compressed bodies, on a
+busy machine, late refusals fell from 4,642 to 59. `test_an_overloaded_frontend_refuses_in_time` is expected to fail.
