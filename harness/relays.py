@@ -8,12 +8,12 @@ from contextlib import suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 
 GREETING_BYTES = 8
-# Where a message has its tag if its server's next opening is known, and the tag of an output.
-TAG_AT, DONE = 18, 4
+# Where a message has its tag if its server's next opening is known, and the tags of outputs.
+TAG_AT, SCORES, OTHER_OUTPUTS = 18, 4, 15
 
 
 class Meddler(ThreadingTCPServer):
-    """Adds `by` to the last score of each output. Set `server` to the server's own address."""
+    """Adds `by` to each last score, or changes a label. Set `server` to its own address."""
 
     daemon_threads = True
 
@@ -40,7 +40,9 @@ class Link(BaseRequestHandler):
             self.request.sendall(said.read(GREETING_BYTES))
             while header := said.read(8):
                 frame = said.read(struct.unpack("<II", header)[0])
-                if len(frame) > 100 and frame[TAG_AT] == DONE:
+                if len(frame) > 70 and frame[TAG_AT] == OTHER_OUTPUTS:
+                    frame = frame[:-8] + bytes([frame[-8] ^ 1]) + frame[-7:]
+                elif len(frame) > 100 and frame[TAG_AT] == SCORES:
                     [score] = struct.unpack("<f", frame[-4:])
                     frame = frame[:-4] + struct.pack("<f", score + self.server.by)
                 self.request.sendall(struct.pack("<II", len(frame), zlib.crc32(frame)) + frame)

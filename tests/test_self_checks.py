@@ -87,7 +87,7 @@ def test_no_answer_leaves_with_a_flipped_bit_though_no_probe_shows_it(nodes, ima
         return code == 200
 
     wait_until(is_answered, "an answer")
-    server.wait_for_log("its weights have changed in memory")
+    server.wait_for_log("out of service")
 
 
 def serve_with_a_setting_to_flip(nodes):
@@ -201,8 +201,9 @@ def test_rounding_near_zero_raises_no_alarm(nodes):
     assert in_service == 1 and "wrong" not in warnings
 
 
-def test_a_server_that_two_others_outvote_leaves_service_and_they_stay(nodes, images):
-    nodes.run("deploy", DEMO_BUNDLE)
+@pytest.mark.parametrize("last", ["Identity", "ArgMax"], ids=["scores", "only a label"])
+def test_a_server_that_two_others_outvote_leaves_service_and_they_stay(nodes, images, last):
+    deploy(nodes, [node(last, ["raw"], ["scores"], **{"axis": 1} if last == "ArgMax" else {})])
     meddler = nodes.enter_context(Meddler(by=1e-3))
     servers = [nodes.server(f"--advertise={meddler.address}"), nodes.server(), nodes.server()]
     meddler.server, *_ = [server.ready()["address"] for server in servers]
@@ -214,10 +215,11 @@ def test_a_server_that_two_others_outvote_leaves_service_and_they_stay(nodes, im
         return "out of service" in servers[0].log.read_text()
 
     wait_until(is_out, "a spot check")
+    wait_until(lambda: "two other servers agree" in status(nodes)[1], "a warning")
     time.sleep(A_FEW_CHECKS_S)
     assert all(server.log.read_text().count("reloading") <= 1 for server in servers)
-    in_service, warnings = status(nodes)
-    assert in_service == 2 and "two other servers agree" in warnings
+    assert not any("out of service" in server.log.read_text() for server in servers[1:])
+    assert status(nodes)[0] == 2
 
 
 def test_a_backend_that_is_wrong_a_second_time_is_not_let_straight_back(nodes):

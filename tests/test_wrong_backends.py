@@ -75,10 +75,10 @@ def test_a_backend_that_restarts_with_old_weights_gets_no_query(nodes, images):
     backend.probed.clear()
     backend.probed.wait()
     time.sleep(0.1)
+    backend.sessions, backend.is_old = old.sessions, True
     for connection in backend.connections:
         with suppress(OSError):
             connection.shutdown(SHUT_RDWR)
-    backend.sessions, backend.is_old = old.sessions, True
     assert count_wrong(fleet, SECOND, images[:20]) == 0 == backend.queries_since
     server.wait_for_log("out of service")
 
