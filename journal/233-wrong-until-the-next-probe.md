@@ -13,8 +13,10 @@ Three runs each, in turn, of one client and a one-lane server on a shared machin
 |---|--:|--:|--:|--:|--:|--:|
 | The demo's model, 245 kB | 48, 59, 53 us | 64, 68, 53 us | 54 MB | 62 MB | 0.06 s | 0.08 s |
 | EfficientNet-Lite0, 19 MB | 7.3, 7.4, 7.2 ms | 7.6, 8.1, 8.2 ms | 181 MB | 234 MB | 0.39 s | 0.71 s |
+| One large matrix, 36 MB | 2.4, 1.9, 1.6 ms | 3.6, 4.3, 3.5 ms | 122 MB | 131 MB | 0.55 s | 1.47 s |
 
-That is about 15% and 9% more. A model that is mostly one large matrix, and so is bound by memory already, will pay more. We did not measure one.
+That is about 15% more for the demo and 9% for the photo model. The last is the worst case: it uses each weight once, so to read them again nearly doubles its time.
+Five forms of Lite0, in floats, halves and three kinds of int8, gave the same output as before, bit for bit, on one input.
 
 **What is left.** The checksum does not see an operator's settings, the code, a value in the middle of an inference, or the memory of a backend or an accelerator. Only a second run of every query could, which would
 double the work. Those faults still give wrong answers until a check finds them.
