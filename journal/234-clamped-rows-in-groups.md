@@ -9,5 +9,6 @@ model does not, so the decoder subtracted an output that the parity never held.
 **The fix.** A request is `exact_only` unless each value rounds to a pixel of its own channel, by the encoder's own arithmetic. The cost is
 that floats from a resize that overshoots are no longer rebuilt, unless the client clips them.
 
-**The test.** `test_a_row_that_the_encoder_would_clamp_joins_no_group`. It failed without the fix, and the review's reproduction no longer
-shows the bug.
+**The test.** `test_a_row_that_the_encoder_would_clamp_joins_no_group`, which failed without the fix. The review's reproduction can no longer
+tell, since its one ordinary row is now left with no group. A copy with two more ordinary rows, under `parm`, had 13 of 17 reconstructions
+spoilt before the fix and 0 of 7 after it.

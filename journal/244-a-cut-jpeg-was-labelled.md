@@ -7,6 +7,7 @@
 **The fix.** We walk the scans to the end marker, and the decoder is strict from the first scan on. Even then it accepts an early end of a
 progressive scan, so that scan is followed by bits that are no code, which costs a copy of such files. A progressive file that ends cleanly
 between two scans is a valid photo with less detail, and is still answered.
+A WebP has no checksum, so it is refused if its own first bytes come again within its length. Other damage that still decodes cannot be seen.
 
 **The test.** `test_a_jpeg_that_was_cut_off_is_refused_whatever_follows`. It failed without the fix, and the review's reproduction no longer
 shows the bug. `test_odd_but_sound_photos_are_answered` guards the other side.

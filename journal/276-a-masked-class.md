@@ -5,7 +5,7 @@
 **The cause.** Any score beyond 1e30 counted as garbage, so that sums of scores would stay finite.
 
 **The fix.** That bound now holds only for parity outputs, and for the models of codes that add scores up as they are, such as `sum`. The
-default code works on probabilities. Any other finite score is passed on.
+default code works on probabilities. Any other finite score is passed on, and `train` refuses those codes for a model that gives such scores.
 
 **The test.** `test_a_class_may_be_masked_with_the_lowest_float`. It failed without the fix, and the review's reproduction no longer shows
 the bug.

@@ -94,10 +94,13 @@ def test_a_parameter_in_the_wrong_place_is_refused(fleet):
 
     tensor = {"name": "image", "datatype": "UINT8", "shape": BLANK.shape}
     call = ModelInferRequest(model_name="fashion", inputs=[tensor], raw_input_contents=[bytes(784)])
-    call.inputs[0].parameters["exact_only"].bool_param = True
-    with grpc.insecure_channel(fleet.grpc) as channel, pytest.raises(grpc.RpcError) as raised:
-        channel.unary_unary("/inference.GRPCInferenceService/ModelInfer")(call.SerializeToString())
-    assert "on a tensor" in raised.value.details()
+    with grpc.insecure_channel(fleet.grpc) as channel:
+        infer = channel.unary_unary("/inference.GRPCInferenceService/ModelInfer")
+        with pytest.raises(grpc.RpcError, match="in a header"):
+            infer(call.SerializeToString(), metadata=[("exact_only", "true")])
+        call.inputs[0].parameters["exact_only"].bool_param = True
+        with pytest.raises(grpc.RpcError, match="on a tensor"):
+            infer(call.SerializeToString())
 
 
 def test_a_proxy_finds_a_timeout_however_it_is_spelt(start_fleet):

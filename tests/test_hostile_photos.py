@@ -5,7 +5,7 @@ import json
 import re
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from select import select
 
@@ -116,6 +116,14 @@ def test_a_jpeg_that_was_cut_off_is_refused_whatever_follows(fleet, size, option
             assert status == 400 and "damaged" in body["error"], (len(cut), len(ending), body)
 
 
+def test_a_webp_that_was_cut_off_is_not_made_up_by_its_retry(fleet):
+    noise = np.random.default_rng(0).integers(0, 256, (99, 99, 3), np.uint8)
+    whole = saved("WEBP", Image.fromarray(noise))
+    for length in range(len(whole) // 2, len(whole), 97):
+        assert request(fleet, PATIENT, whole[:length] + whole)[0] == 400
+    assert request(fleet, PATIENT, whole + whole)[0] == 200
+
+
 def test_one_tenants_photos_leave_another_room_to_decode(start_fleet, tokens):  # noqa: F811
     fleet, bomb = start_fleet(tokens=tokens, policy="plain"), blank(7900)
     photo, as_bo = blank(2500), {"Authorization": f"Bearer {TOKENS['bo']}"}
@@ -130,8 +138,13 @@ def test_one_tenants_photos_leave_another_room_to_decode(start_fleet, tokens):  
 
 
 def test_a_batchs_headers_are_not_read_where_queries_are_served(start_fleet):
-    def ticks(stat: Path) -> int:
-        return int(stat.read_text().rpartition(")")[2].split()[11])
+    def ticks() -> dict[Path, int]:
+        """The CPU time of the process, and of each thread that it has now."""
+        found = {}
+        for folder in [process, *process.glob("task/*")]:
+            with suppress(OSError):
+                found[folder] = int((folder / "stat").read_text().rpartition(")")[2].split()[11])
+        return found
 
     fleet = start_fleet(policy="plain")
     padded = b"\xff\xd8" + b"\xff" * 9900 + saved("JPEG", picture((8, 8)))[2:]
@@ -140,22 +153,26 @@ def test_a_batchs_headers_are_not_read_where_queries_are_served(start_fleet):
     head = json.dumps({"inputs": [tensor | {"parameters": {"binary_data_size": len(raw)}}]})
     headers = {"Inference-Header-Content-Length": str(len(head)), "Content-Encoding": "gzip"}
     body, process = gzip.compress(head.encode() + raw), Path(f"/proc/{fleet.pids('frontends')[0]}")
-    lasting = [*process.glob("task/*/stat")]
-    before = np.array([sum(map(ticks, lasting)), ticks(process / "stat")])
+    before = ticks()
     for _ in range(60):
         assert "in row 255" in request(fleet, INFER, body, headers)[1]["error"]
-    serving, whole = [sum(map(ticks, lasting)), ticks(process / "stat")] - before
-    assert serving < whole / 2
+    # Workers start when they are needed, so none of them is among these threads.
+    spent = {folder: now - before[folder] for folder, now in ticks().items() if folder in before}
+    whole = spent.pop(process)
+    assert sum(spent.values()) < whole / 2
 
 
 def test_photos_are_answered_once_a_slow_model_is_quick_again(nodes):
     nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=fashion")
     service = {"lanes": 32, "median_ms": 3000, "sigma": 0}
-    slow = nodes.start("server", "--listen=127.0.0.1:0", f"--inject-service={json.dumps(service)}")
+    slow = nodes.start(
+        "server", "--listen=127.0.0.1:0", "--lanes=32", f"--inject-service={json.dumps(service)}"
+    )
     slow.ready()
     fleet = nodes.frontend()
+    shades = [saved("PNG", Image.new("L", (28, 28), shade)) for shade in range(20)]
     with ThreadPoolExecutor(20) as pool:
-        assert {*pool.map(lambda _: request(fleet, "/classify", blank(28))[0], range(20))} == {200}
+        assert {*pool.map(lambda photo: request(fleet, "/classify", photo)[0], shades)} == {200}
     slow.process.kill()
     nodes.server().ready()
     # It takes about 100 ms to decode, which leaves the model less than it used to take.

@@ -150,6 +150,11 @@ class Constant(Colours):
         return super().forward(x) * 0
 
 
+class Masked(Colours):
+    def forward(self, x):
+        return torch.where(torch.arange(3) == 1, torch.finfo(torch.float32).min, super().forward(x))
+
+
 @pytest.mark.parametrize(
     "network, shape, dtype, settings, phrase",
     [
@@ -165,6 +170,7 @@ class Constant(Colours):
         (Colours(), (3, 8, 8), np.uint8, {"labels": ["a"]}, "has 3 classes"),
         (Colours(), (3, 8, 8), np.uint8, {"version": "a/b"}, "part of a URL"),
         (Colours(), (3, 8, 8), np.uint8, {"output": "z"}, "`--output`"),
+        (Masked(), (3, 8, 8), np.uint8, {"code": "sum", "form": "logits"} | QUICK, "adds scores"),
         (Constant(), (3, 8, 8), np.uint8, {}, "the same scores for every image"),
     ],
 )

@@ -35,6 +35,9 @@ MORE_HELD_OUT = 2.5
 FAITHFUL = 0.97
 """A model in int8 that agrees with its original less often than this is worth a warning."""
 
+MOST_ADDED = 1e30
+"""Under a code that adds scores up, frontends take a larger one for a failure."""
+
 SERVE = ("original", "int8")
 WEIGHTS = ("best", "own", "new")
 
@@ -96,6 +99,11 @@ def train(
     held_out, training = hold_out(model, images, threads, seconds=3 * minutes)
     if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
         say("warning: the model gives every image the same answer; check `--mean` and `--std`")
+    if code not in ("parity", "slots") and np.abs(held_out.exact).max() > MOST_ADDED:
+        raise Unusable(
+            f"the code `{code}` adds scores up, and the model gives some too large for that",
+            "leave out `--code`",
+        )
     doubts = []
     has_folders = held_out.truth is not None and len(images.class_names or ()) == model.classes
     if labels is None and has_folders:

@@ -196,6 +196,14 @@ pub fn png_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         .take_while(|&(name, _)| name != b"IEND")
 }
 
+/// Whether an upload broke off, and its retry fills the length that it declared. A WebP has no
+/// checksum and no end marker, so its decoder would take those bytes for pixels.
+pub fn webp_begins_again(file: &[u8]) -> bool {
+    let length = bytes_at(file, 4).map_or(0, |length| 8 + u32::from_le_bytes(length) as usize);
+    let Some((start, rest)) = file.split_at_checked(12) else { return false };
+    memchr::memmem::find(rest, start).is_some_and(|at| start.len() + at < length)
+}
+
 /// Each chunk's name and content.
 pub fn webp_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let length = |rest| bytes_at(rest, 4).map(|length| u32::from_le_bytes(length) as usize);

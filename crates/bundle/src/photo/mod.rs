@@ -58,6 +58,8 @@ pub enum PhotoError {
     Damaged(String),
 }
 
+const CUT_OFF: &str = "the file ends before the image does";
+
 fn damaged(problem: impl ToString) -> PhotoError {
     PhotoError::Damaged(problem.to_string().trim().to_owned())
 }
@@ -130,6 +132,7 @@ impl<'a> Photo<'a> {
         let image = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => self.decode_jpeg(allowance)?,
             Encoding::Png => self.decode_as(ImageFormat::Png, allowance)?,
+            _ if file::webp_begins_again(self.file) => return Err(damaged(CUT_OFF)),
             Encoding::WebP | Encoding::LosslessWebP => {
                 self.decode_as(ImageFormat::WebP, allowance)?
             }
@@ -154,7 +157,7 @@ impl<'a> Photo<'a> {
         // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
         let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
         let Some(end) = file::jpeg_end(self.file).filter(|_| !is_too_short) else {
-            return Err(damaged("the file ends before the image does"));
+            return Err(damaged(CUT_OFF));
         };
         let file = match self.header.encoding {
             Encoding::ProgressiveJpeg => Cow::Owned(file::jpeg_with_tripwire(&self.file[..end])),

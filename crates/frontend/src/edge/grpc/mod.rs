@@ -21,6 +21,7 @@ use tailcut_transport::grpc::{
 
 use self::health::Probe;
 use super::body::Allowed;
+use super::options::check_headers;
 use super::receipt::ProxyCall;
 use super::unsupported;
 use super::{Caller, Edge};
@@ -65,6 +66,7 @@ async fn respond(
         return Box::pin(probe.answer(edge, request.into_body())).await;
     }
     let tenant = tenant?;
+    check_headers(request.headers())?;
     match (service, method) {
         (SERVICE, stream::METHOD) => {
             let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant).clone());
