@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -184,8 +186,66 @@ def test_a_move_does_not_strand_a_frontend_that_is_cut_off(nodes, images):
         assert {answer(fleet, images[:1]) for _ in range(20)} == {"1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the canary's runs can be foreseen")
-def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images):
+def test_a_rollout_leaves_an_open_request_its_version(nodes, images):
+    """Its job is sent again, after the servers would have let the old version go."""
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    (doomed := nodes.server("--inject-median-ms=40000")).ready()
+    fleet = nodes.frontend(policy="auto", deadline_ms=55_000)
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(request, fleet, INFER, json_request(images[:1], {"exact_only": True}))
+        nodes.server().ready()
+        rollout = nodes.start("rollout", "start", "2", "--hold-s=0")
+        ends = ["promoting", "rolled out"]
+        wait_until(lambda: any(it in nodes.run("status").stdout for it in ends), "the promotion")
+        # Twice the time for which servers keep a version that has ended.
+        time.sleep(4)
+        doomed.process.kill()
+        assert sent.result()[0] == 200
+    assert rollout.process.wait(PATIENCE_S) == 0
+
+
+def test_a_start_that_is_refused_abandons_no_rollout(nodes, tmp_path):
+    blind = copy_of(without_photos(tmp_path / "blind"), tmp_path / "third", version="3")
+    for bundle in [DEMO_BUNDLE, SECOND, blind]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--manual")
+    assert "not take photos" in nodes.run("rollout", "start", "3", "--replace", check=False).stderr
+    assert models(nodes)[0]["rollout"]
+
+
+def malformed(fleet, images):
+    request(fleet, INFER, json_request(images[:1, :, :9]))
+
+
+def no_photo(fleet, _):
+    request(fleet, "/classify", b"no photo")
+
+
+def hopeless(fleet, images):
+    request(fleet, INFER, json_request(images[:1], {"timeout": 1}))
+
+
+@pytest.mark.parametrize("send", [malformed, no_photo])
+def test_bad_requests_do_not_condemn_a_canary_that_has_all_the_traffic(nodes, images, send):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    for _ in range(150):
+        send(fleet, images)
+    nodes.run("rollout", "promote")
+
+
+FORESEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the canary's runs can be foreseen"
+)
+
+
+@pytest.mark.parametrize("send", [malformed, pytest.param(hopeless, marks=FORESEEN)])
+def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images, send):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
     nodes.server().ready()
@@ -197,5 +257,5 @@ def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images):
         last, before = answer(fleet, images[:1]), last
         if (before, last) == ("1", "2"):
             for _ in range(3):
-                request(fleet, INFER, json_request(images[:1, :, :9]))
+                send(fleet, images)
     assert nodes.run("rollout", "promote", check=False).returncode == 0

@@ -86,6 +86,9 @@ pub struct Report {
     /// A frontend's counts, for each model that has a canary or is mirrored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub trials: BTreeMap<String, Counts>,
+    /// The models being promoted for which a frontend still has requests that it took before.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub finishing: BTreeSet<String>,
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,
@@ -152,6 +155,7 @@ impl Report {
             problems,
             findings,
             trials,
+            finishing: BTreeSet::new(),
             joining: true,
             unreached: false,
             release: Release::ours(),

@@ -48,7 +48,7 @@ pub struct Tally {
 }
 
 impl Trial {
-    /// Each must be followed by [`Trial::count_request`].
+    /// Each must be followed by [`Trial::count_request`] or [`Trial::forget_request`].
     pub fn open_request(&self, is_canary: bool) {
         self.0.lock().unwrap().open += u64::from(is_canary);
     }
@@ -57,6 +57,11 @@ impl Trial {
         let counts = &mut *self.0.lock().unwrap();
         counts.open = counts.open.saturating_sub(is_canary.into());
         if is_canary { &mut counts.new } else { &mut counts.old }.count(refusal);
+    }
+
+    pub fn forget_request(&self, is_canary: bool) {
+        let counts = &mut *self.0.lock().unwrap();
+        counts.open = counts.open.saturating_sub(is_canary.into());
     }
 
     pub fn count_mirrored(&self, agrees: Result<bool, Refusal>) {
@@ -73,7 +78,14 @@ impl Trial {
 impl Counts {
     /// Whether the new version does worse than the old one, beyond doubt.
     pub fn is_worse(&self) -> bool {
-        self.misses_more() || self.answers_fewer() || self.harms_servers()
+        self.misses_more(BUNCH) || self.answers_fewer(BUNCH) || self.harms_servers()
+    }
+
+    /// The same for one frontend's counts, of a canary that gets runs of `k` requests. Among many
+    /// frontends, some will lose a whole run to a stall, however long the runs are.
+    pub fn is_worse_alone(&self, k: usize) -> bool {
+        let bunch = BUNCH.max(k as f64);
+        self.misses_more(bunch) || self.answers_fewer(bunch) || self.harms_servers()
     }
 
     /// Whether enough of the canary's requests have ended. Those that will fail often end last.
@@ -90,18 +102,18 @@ impl Counts {
     }
 
     /// Where one client's hopeless requests make both versions miss most, no ratio of misses tells.
-    fn answers_fewer(&self) -> bool {
+    fn answers_fewer(&self, bunch: f64) -> bool {
         let old_share = (self.old.all - self.old.missed) as f64 / (self.old.all + 3) as f64;
         let least = old_share * self.new.all as f64 / TOLERATED_RATIO;
         let answered = (self.new.all - self.new.missed) as f64;
-        answered < least - DEVIATIONS * (BUNCH * least).sqrt() - 2.0 * BUNCH
+        answered < least - DEVIATIONS * (bunch * least).sqrt() - 2.0 * bunch
     }
 
-    fn misses_more(&self) -> bool {
+    fn misses_more(&self, bunch: f64) -> bool {
         // A version with few requests or none is given the benefit of the doubt: up to a third.
         let old_share = (self.old.missed + 1) as f64 / (self.old.all + 3) as f64;
         let tolerated = (TOLERATED_RATIO * old_share + SLACK) * self.new.all as f64;
-        self.new.missed as f64 > tolerated + DEVIATIONS * (BUNCH * tolerated).sqrt() + 2.0 * BUNCH
+        self.new.missed as f64 > tolerated + DEVIATIONS * (bunch * tolerated).sqrt() + 2.0 * bunch
     }
 
     /// In words, once there is something to tell.

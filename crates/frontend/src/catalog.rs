@@ -148,6 +148,11 @@ impl Catalog {
         self.contents.load().models.get(model).map(|it| it.served.defaults).unwrap_or_default()
     }
 
+    /// For a request to hold until it ends, so that no rollout takes its version away before.
+    pub fn intake_of(&self, model: &str) -> Option<Arc<()>> {
+        self.contents.load().models.get(model).map(|it| it.served.intake.clone())
+    }
+
     /// The model's versions, if a canary or a mirror is comparing them, and the choice is ours.
     pub fn on_trial(&self, model: &str) -> Option<Served> {
         let contents = self.contents.load();

@@ -169,6 +169,8 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     if let Order::Start(Start { version, new_tensors, replace, .. }) = order {
         if !new_tensors {
             known = Interfaces::fetch(&target.store.address(), &before, version).await;
+            // Here too, so that an order which will be refused abandons nothing.
+            known.check(&before, version, OTHER_TENSORS)?;
         }
         if *replace {
             make_way(store, &name, version, &fleet).await?;

@@ -10,6 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
 
 use super::Served;
+use super::finishing::Intakes;
 use super::loader::Loader;
 use super::records::Records;
 use super::slots::Slots;
@@ -22,6 +23,7 @@ const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 /// Time for the loads that a change began to pin their bundles, and for those it ended to let go.
 const SWEEP_AFTER: Duration = Duration::from_secs(1);
 const COUNT_TRIALS_EVERY: Duration = Duration::from_secs(1);
+const LOOK_FOR_LAST_REQUEST_EVERY: Duration = Duration::from_millis(50);
 
 /// What the rest of the node needs to know. It is published only after the host has been told.
 #[derive(Clone, PartialEq)]
@@ -51,6 +53,7 @@ pub struct Follower {
     /// By model.
     served: BTreeMap<String, Served>,
     trials: Trials,
+    intakes: Intakes,
     joining: Joining,
     state: watch::Sender<State>,
 }
@@ -68,10 +71,10 @@ impl Follower {
         let (report, placements) = (Report::new(me.clone()), Placements::default());
         let (state, states) =
             watch::channel(State { report, read_at: None, rolling_out: false, placements });
-        let (records, slots, served, trials) = Default::default();
+        let (records, slots, served, trials, intakes) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
         let life = rand::random();
-        (Self { me, life, loader, records, slots, served, trials, joining, state }, states)
+        (Self { me, life, loader, records, slots, served, trials, intakes, joining, state }, states)
     }
 
     pub async fn run(
@@ -86,10 +89,15 @@ impl Follower {
         let mut reviews = tokio::time::interval(COUNT_TRIALS_EVERY);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            let is_finishing = !self.state.borrow().report.finishing.is_empty();
             tokio::select! {
                 Ok(()) = records.changed() => self.adopt(records.borrow_and_update().clone()),
                 () = self.loader.tried.notified() => {}
                 Some(()) = self.joining.is_overdue() => {}
+                () = sleep(LOOK_FOR_LAST_REQUEST_EVERY), if is_finishing => {
+                    self.report();
+                    continue;
+                }
                 _ = reviews.tick(), if !self.trials.is_empty() => {
                     if !self.trials.review() {
                         self.report();
@@ -117,6 +125,7 @@ impl Follower {
         let changed = self.records.models.values().filter(|it| before.get(&it.name) != Some(it));
         changed.flat_map(Model::live).for_each(|version| self.slots.drop_if_in_vain(version));
         self.trials.follow(self.records.models.values());
+        self.intakes.follow(self.records.models.values());
         self.load_live_versions();
         self.sweep_cache();
     }
@@ -175,7 +184,10 @@ impl Follower {
 
     /// Tells the host what to serve, and then the rest of the node.
     fn publish(&mut self) {
-        let chosen = |model: &Model| Some((model.name.clone(), self.choose(model)?));
+        let chosen = |model: &Model| {
+            let served = Served { intake: self.intakes.present(model), ..self.choose(model)? };
+            Some((model.name.clone(), served))
+        };
         self.served = self.models().filter(|model| self.holds(model)).filter_map(chosen).collect();
         self.joining = self.next_joining();
         if self.joining == Joining::Done {
@@ -218,12 +230,14 @@ impl Follower {
     fn report(&self) {
         let Records { models, settings, read_at } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
+        let finishing = self.models().filter(|model| self.intakes.is_finishing(model));
         let mut report = Report {
             life: Some(self.life),
             epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
             trials: self.trials.counts(),
+            finishing: finishing.map(|model| model.name.clone()).collect(),
             joining: self.joining != Joining::Done,
             ..Report::new(self.me.clone())
         };

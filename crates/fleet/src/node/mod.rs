@@ -5,6 +5,7 @@
 
 pub(crate) mod cache;
 mod contact;
+mod finishing;
 mod follower;
 mod loader;
 mod membership;
@@ -31,6 +32,7 @@ use crate::store::StoreArgs;
 use crate::{Defaults, Findings, Kind, Member};
 use cache::Cache;
 use contact::{Contact, Standing};
+use finishing::Intake;
 use follower::Follower;
 use loader::Loader;
 use registration::News;
@@ -106,13 +108,16 @@ pub struct Served {
     pub defaults: Defaults,
     /// Of the fleet's models, loaded or not. It answers the requests that name none.
     pub is_oldest: bool,
+    /// A request holds this until it ends, and a rollout waits for that.
+    pub intake: Intake,
 }
 
 impl Served {
     /// One version, with all the traffic.
     pub fn only(default: Arc<Bundle>) -> Self {
-        let (other, canary_share, mirror_share, trial, defaults) = Default::default();
-        Self { default, other, canary_share, mirror_share, trial, defaults, is_oldest: true }
+        let (other, canary_share, mirror_share, trial, defaults, intake) = Default::default();
+        let is_oldest = true;
+        Self { default, other, canary_share, mirror_share, trial, defaults, is_oldest, intake }
     }
 }
 

@@ -18,6 +18,8 @@ struct Running {
     rollout: Rollout,
     /// The model's.
     epoch: u64,
+    /// The new version's.
+    group_size: usize,
     trial: Arc<Trial>,
     reviews: u32,
     /// As last reported.
@@ -34,7 +36,7 @@ impl Trials {
             (to.clone(), *began, plan.canary_share, plan.mirror_share)
         };
         let mut before = std::mem::take(&mut self.0);
-        for Model { name, epoch, rollout, .. } in models {
+        for Model { name, epoch, rollout, versions, .. } in models {
             let Some(rollout @ Rollout { phase: Phase::Canary, plan, .. }) = rollout else {
                 continue;
             };
@@ -50,10 +52,11 @@ impl Trials {
             });
             let (trial, reviews, counts, stopped) = kept.unwrap_or_default();
             if plan.canary_share > 0.0 || plan.mirror_share > 0.0 {
+                let group_size = versions[&rollout.to].group_size;
                 let (rollout, epoch) = (rollout.clone(), *epoch);
                 self.0.insert(
                     name.clone(),
-                    Running { rollout, epoch, trial, reviews, counts, stopped },
+                    Running { rollout, epoch, group_size, trial, reviews, counts, stopped },
                 );
             }
         }
@@ -63,11 +66,11 @@ impl Trials {
     /// one. A rollback needs the store, and a right to write there that frontends may not have.
     pub fn review(&mut self) -> bool {
         let mut any = false;
-        for (model, Running { rollout, trial, reviews, counts: reported, stopped, .. }) in
-            &mut self.0
-        {
+        for (model, running) in &mut self.0 {
+            let Running { rollout, group_size, trial, reviews, counts: reported, stopped, .. } =
+                running;
             let counts = trial.counts();
-            if !*stopped && !rollout.plan.keep_if_worse && counts.is_worse() {
+            if !*stopped && !rollout.plan.keep_if_worse && counts.is_worse_alone(*group_size) {
                 let why = counts.summary().unwrap_or_default();
                 tracing::warn!(model, version = rollout.to, "stopped the canary: {why}");
                 (*stopped, any) = (true, true);

@@ -80,9 +80,11 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     // Frontends that came in the place of others need some time to count for them.
     let is_replaced = frontends.done >= rollout.witnesses.len() && impatient;
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
-    let is_settled = rollout.plan.keep_if_worse
-        || Counts::of(model, fleet).are_settled()
-        || waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
+    let all_have_expired = waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
+    let is_settled =
+        rollout.plan.keep_if_worse || Counts::of(model, fleet).are_settled() || all_have_expired;
+    let is_old_in_use =
+        fleet.iter().any(|node| node.finishing.contains(&model.name)) && !all_have_expired;
     let switched = frontends.all() || impatient;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
@@ -120,7 +122,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
         Phase::Promoting if switched && rollout.reverts => {
             end(to, Outcome::RolledBack { version: from.clone(), reason: ON_REQUEST.into() })
         }
-        Phase::Promoting if switched => {
+        Phase::Promoting if switched && !is_old_in_use => {
             end(to, Outcome::Finished { from: from.clone(), to: to.clone() })
         }
         // The last rollout stands, and so it can still be undone.
@@ -147,8 +149,10 @@ fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String>
 
 /// A frontend that condemns the canary stops counting, so its verdict would be lost in the sum.
 fn worse(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
-    let mut counts = [Counts::of(model, fleet)].into_iter().chain(Counts::each(model, fleet));
-    counts.find(Counts::is_worse).filter(|_| !rollout.plan.keep_if_worse)?.summary()
+    let k = model.versions[&rollout.to].group_size;
+    let alone = || Counts::each(model, fleet).find(|counts| counts.is_worse_alone(k));
+    let verdict = Some(Counts::of(model, fleet)).filter(Counts::is_worse).or_else(alone);
+    verdict.filter(|_| !rollout.plan.keep_if_worse)?.summary()
 }
 
 /// The lives of the frontends that act on the model's latest state.

@@ -89,6 +89,12 @@ impl Model {
     /// Abandons the rollout under way, or else undoes the one that finished last.
     pub fn roll_back(mut self, servers: usize) -> Result<Self> {
         match (&mut self.rollout, &self.outcome) {
+            // This ends on the very version that the operator wants to leave.
+            (Some(Rollout { phase: Phase::RollingBack { .. }, reverts: true, .. }), _) => bail!(
+                "going back was stopped, and version `{}` is still serving\n\
+                 hint: run this again once `tailcut status` shows no rollout",
+                self.current
+            ),
             (Some(Rollout { phase: Phase::RollingBack { .. }, .. }), _) => {}
             (Some(rollout), _) if rollout.reverts => rollout.plan.hold_s = Some(0),
             (Some(rollout), _) => rollout.phase = Phase::RollingBack { reason: ON_REQUEST.into() },

@@ -329,3 +329,37 @@ fn only_a_rollback_passes_for_the_repeat_of_one() {
         assert!(run_to_end(ended).roll_back(10).is_err());
     }
 }
+
+#[test]
+fn a_rollout_ends_only_after_the_requests_that_were_given_the_old_version() {
+    let promoting = |model: Model| stored(advance(&model, &fleet(&model), NOW).unwrap());
+    let has_ended = |model: &Model, waited| {
+        let mut fleet = fleet(model);
+        fleet[11].finishing.insert("m".into());
+        advance(model, &fleet, waited).is_some()
+    };
+    let model = promoting(closing());
+    assert!(!has_ended(&model, PATIENCE));
+    assert!(has_ended(&model, AGES), "no deadline is so long");
+    assert!(has_ended(&promoting(going_back()), NOW), "a bad version gets no more time");
+}
+
+#[test]
+fn a_rollback_is_not_confirmed_while_the_last_one_is_being_given_up() {
+    let model = going_back();
+    let giving_up = stored(advance(&model, &with_broken(&model, 10), NOW).unwrap());
+    assert_eq!(run_to_end(giving_up.clone()).current, "2");
+    assert!(giving_up.roll_back(10).is_err());
+}
+
+#[test]
+fn one_lost_run_on_one_frontend_is_no_verdict_however_long_the_runs() {
+    let mut model = closing();
+    model.versions.get_mut("2").unwrap().group_size = 16;
+    let mut fleet = fleet(&model);
+    fleet[10].trials.insert("m".into(), counted(0, 100_000));
+    fleet[11].trials.insert("m".into(), counted(16, 96));
+    assert_eq!(phase_after(&model, &fleet, NOW), Some(Phase::Promoting));
+    fleet[11].trials.insert("m".into(), counted(64, 64));
+    assert!(matches!(phase_after(&model, &fleet, NOW), Some(Phase::RollingBack { .. })));
+}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Cause, Miss};
 use tailcut_fleet::Defaults;
-use tailcut_transport::error::Error;
+use tailcut_transport::error::{Error, Reason};
 
 use super::reply::Reply;
 use super::request::Request;
@@ -31,6 +31,8 @@ impl Edge {
         mut caller: Caller,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
+        let _intake = self.catalog.intake_of(&request.bundle.manifest().model);
+        request.ballot.iter_mut().for_each(|ballot| ballot.is_valid = true);
         // A photo may take longer to upload than the whole deadline, so that does not count. But a
         // call's own deadline counts from its start, as its client counts it.
         if request.is_photos && caller.timeout.is_none() {
@@ -46,7 +48,10 @@ impl Edge {
                 let (bundle, files) = (&request.bundle, std::mem::take(&mut request.rows));
                 let exact_only = request.options.exact_only;
                 let rows = self.decode_photos(bundle, files, &caller, deadline, exact_only);
-                request.rows = Box::pin(rows).await?;
+                request.rows = Box::pin(rows).await.inspect_err(|error| {
+                    let is_valid = matches!(error.reason, Reason::Refused(_));
+                    request.ballot.iter_mut().for_each(|ballot| ballot.is_valid = is_valid);
+                })?;
             }
             self.infer(request, &caller, deadline, write).await
         };

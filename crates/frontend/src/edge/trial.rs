@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Manifest};
 use tailcut_core::Output;
 use tailcut_core::frontend::{Miss, Refusal, Tenant};
 use tailcut_fleet::Served;
@@ -21,8 +21,12 @@ type Row = Result<Prediction, Miss>;
 
 /// Goes with a request that was given its version during a trial. However that request ends, it is
 /// counted: one that is dropped before its answer, as when the version turns it away, is a miss.
+/// Only one that both versions would have turned away says nothing of either.
 pub struct Ballot {
+    /// Its version has found nothing wrong with the request.
+    pub is_valid: bool,
     trial: Arc<Trial>,
+    old: Arc<Bundle>,
     new: Arc<Bundle>,
     is_canary: bool,
     mirror_share: f64,
@@ -35,14 +39,16 @@ impl Ballot {
     /// of the other version, and would let any tenant have a canary rolled back.
     pub fn for_request(catalog: &Catalog, bundle: &Bundle, version: Option<&str>) -> Option<Self> {
         let served = catalog.on_trial(&bundle.manifest().model).filter(|_| version.is_none())?;
-        let Served { other: Some(new), trial: Some(trial), mirror_share, .. } = served else {
+        let Served { default: old, other: Some(new), trial: Some(trial), mirror_share, .. } =
+            served
+        else {
             return None;
         };
         let is_canary = bundle.digest() == new.digest();
         if mirror_share == 0.0 {
             trial.open_request(is_canary);
         }
-        Some(Self { trial, new, is_canary, mirror_share, outcome: None })
+        Some(Self { is_valid: false, trial, old, new, is_canary, mirror_share, outcome: None })
     }
 
     /// For a request that fails though its rows were answered.
@@ -53,11 +59,22 @@ impl Ballot {
 
 impl Drop for Ballot {
     fn drop(&mut self) {
-        if self.mirror_share == 0.0 {
+        if self.mirror_share > 0.0 {
+            return;
+        }
+        if !self.is_valid && take_the_same_requests(self.old.manifest(), self.new.manifest()) {
+            self.trial.forget_request(self.is_canary);
+        } else {
             let refusal = self.outcome.unwrap_or(Some(Refusal::Unavailable));
             self.trial.count_request(self.is_canary, refusal);
         }
     }
+}
+
+fn take_the_same_requests(old: &Manifest, new: &Manifest) -> bool {
+    old.input == new.input
+        && old.output.is_absent() == new.output.is_absent()
+        && old.outputs().eq(new.outputs())
 }
 
 impl Edge {
