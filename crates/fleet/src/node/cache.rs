@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 /// Unused bundles that are kept, so that a rollback needs no download.
@@ -76,6 +77,9 @@ impl Cache {
 
     /// Removes what nobody has pinned, but for the spares. A `retired` bundle is never one.
     pub fn sweep(&self, retired: &BTreeSet<String>) {
+        // To one sweep, what another has locked seems to be in use.
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock();
         let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         let mut unused = Vec::from_iter(entries.filter_map(|entry| {
             let digest = entry.file_name().into_string().ok().filter(|name| is_digest(name))?;
