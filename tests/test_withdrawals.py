@@ -215,6 +215,17 @@ def test_a_start_that_is_refused_abandons_no_rollout(nodes, tmp_path):
     assert models(nodes)[0]["rollout"]
 
 
+@pytest.mark.parametrize("order", [["promote"], ["start", "2", "--replace"]])
+def test_an_order_to_promote_fails_if_the_canary_is_held_after_all(nodes, order):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.run("rollout", "start", "2", "--manual", "--detach")
+    (command := nodes.start("rollout", *order)).wait_for_log("loading")
+    nodes.run("rollout", "canary", "0.5", "--detach")
+    nodes.server().ready()
+    assert command.process.wait(PATIENCE_S) and "is held" in command.log.read_text()
+
+
 def malformed(fleet, images):
     request(fleet, INFER, json_request(images[:1, :, :9]))
 

@@ -146,6 +146,15 @@ impl Order {
         }
     }
 
+    /// Whether whoever gave it takes success to mean that its version has all the traffic.
+    fn must_finish(&self) -> bool {
+        match self {
+            Self::Start(start) => start.replace && start.plan().hold_s.is_some(),
+            Self::Canary { .. } => false,
+            Self::Promote { .. } | Self::Rollback(_) => true,
+        }
+    }
+
     fn needs_agreement(&self) -> bool {
         matches!(self, Self::Canary { force: false, .. } | Self::Promote { force: false, .. })
     }
@@ -223,6 +232,11 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     // Another command's rollout may be under way by now, which says nothing of ours.
     let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
     ensure!(is_under_way || current == goal, "{why}\nversion {current} is still serving");
+    ensure!(
+        !(is_under_way && order.must_finish() && rollout.as_ref().is_some_and(Rollout::is_held)),
+        "the rollout is held by another order, and version {current} is still serving\n\
+         hint: see `tailcut status`; `tailcut rollout promote` goes on to version {goal}"
+    );
     println!("{name}: {line}");
     Ok(())
 }
