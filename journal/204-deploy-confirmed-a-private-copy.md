@@ -9,3 +9,5 @@ To fill a folder that was really lost, make it and first deploy a version that i
 passes for a lost folder if such a version is deployed to it first.
 
 **The test.** `test_deploy_refuses_a_folder_that_only_has_the_bundle_stores_name` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.

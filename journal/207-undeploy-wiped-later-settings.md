@@ -8,3 +8,5 @@
 A node that hears of the settings first reads the models again before it acts. One of an older release does not, and may serve for that moment without them.
 
 **The test.** `test_undeploy_leaves_the_settings_that_were_given_after_the_model_went` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.

@@ -7,3 +7,5 @@
 **The fix.** Before a command's first durable write, every member in reach is asked for its release, and 3.5.0 to 3.5.2 are refused. `--allow-etcd` overrides that by name. Nodes and `bench` confirm nothing to a user, so they do not ask. The cost: while a member is silent, each command waits up to 3 s for it.
 
 **The test.** `test_nothing_is_confirmed_on_an_etcd_that_loses_writes`, in `tests/test_stores.py`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt only read the check. Killing all of etcd, it saw 3.5.1 lose a confirmed model in 1 of 48 runs, and Debian's release in none of 48.

@@ -10,3 +10,5 @@ this round adds to a record, `offers` and `witnesses`, may be dropped: the first
 It costs each node one more watch.
 
 **The test.** `test_the_previous_release_cannot_drop_most_rebuilt` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.

@@ -7,3 +7,5 @@
 **The fix.** They are read again for the write, which holds only if they are unchanged ([journal 203](203-undeploy-took-another-version.md)).
 
 **The test.** `test_a_slow_deploy_cannot_take_a_name_that_came_and_went` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.

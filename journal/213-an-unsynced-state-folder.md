@@ -7,3 +7,5 @@
 **The fix.** The whole path is synced, whoever made it. That is a few more syncs when a store is opened.
 
 **The test.** `test_up_syncs_the_whole_path_to_a_new_state`, in `tests/test_stores.py`, failed before the fix. It watches the calls. No power was cut.
+
+**The attack.** An independent attempt only read this fix, and found no break.

@@ -8,3 +8,5 @@
 deployed at once get an order too. A model that an older release deploys comes after all that have a rank there. Ranks that `8b21706` wrote are taken in by our first command that writes.
 
 **The test.** `test_the_previous_release_cannot_move_classify` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt only read this fix, and found no break.

@@ -7,3 +7,5 @@
 **The fix.** Each watch of a durable section reads it again about every 5 s. A member that is behind cannot serve that read, so the node moves on, and all its watches with it. A view that differs from what was read is replaced. At Kestrel's 950 nodes that is, by arithmetic, about 570 more small reads a second.
 
 **The test.** `a_watch_leaves_a_member_that_answers_pings_and_has_no_news`, in `crates/fleet/tests/fleet`, failed before the fix. In the review's reproduction, the frontend followed within 7 s.
+
+**The attack.** An independent attempt only read this fix, and found no break.

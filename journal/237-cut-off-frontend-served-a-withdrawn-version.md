@@ -10,3 +10,5 @@ has reached no server in those 2 s is refused, and going back always loads the o
 
 **The test.** `test_a_frontend_that_is_cut_off_stops_serving_a_version_that_was_rolled_back` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 The server's unit test that an old version stays now asserts the opposite.
+
+**The attack.** Eight rollouts and rollbacks and an `undeploy`, under load on three frontends, refused none of 15,329 valid queries. But a patient request whose server died after the rollout was lost, which journal 400 mends.

@@ -8,3 +8,5 @@
 and names the `rollout start` that would leave the serving one. A repeat says that it changed nothing.
 
 **The test.** `test_a_rollback_after_a_fix_that_failed_is_not_said_to_be_done` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt found another way for `rollback` to be accepted and do nothing, which journal 403 mends.

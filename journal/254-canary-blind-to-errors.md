@@ -9,3 +9,5 @@ offers, and one that lacks any of it needs `--new-tensors`. If an older release 
 Bad requests and clients that hang up now count against both versions alike.
 
 **The test.** `test_a_canary_that_turns_requests_away_rolls_back` and `test_a_version_must_take_and_give_all_that_the_old_one_did` in `tests/test_withdrawals.py`. Both fail on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt found that malformed requests now rolled back a sound canary, which journal 401 mends.

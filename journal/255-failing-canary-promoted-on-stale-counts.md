@@ -10,3 +10,5 @@ frontend's verdict is enough to roll back, since that frontend stops counting. I
 
 **The test.** `test_a_busy_store_does_not_put_off_a_canarys_review` and `test_a_canary_is_not_promoted_while_its_frontend_is_cut_off` in `tests/test_withdrawals.py`. Both fail on `8b21706`, and a review's two reproductions no longer show the bug.
 `crates/fleet/src/rollout/tests.rs` has the finer cases.
+
+**The attack.** An independent attempt modelled one frontend's verdict among 100. With k up to 4 it condemned no sound canary. With longer runs it did, which journal 402 mends. No large fleet of real processes was tried.

@@ -7,3 +7,5 @@
 **The fix.** `undeploy` makes it too, and says to move the traffic by a rollout first. A rollback is never held up by it, and warns.
 
 **The test.** `test_undeploy_moves_no_traffic_to_a_version_with_other_tensors` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.

@@ -7,3 +7,5 @@
 **The fix.** Shares and deadlines are brought into their ranges as they are read from the store or the command line.
 
 **The test.** `test_no_number_in_the_store_crashes_a_frontend` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.

@@ -7,3 +7,5 @@
 **The fix.** A download may take any time, so long as it is never silent for 30 s. An upload gets the time that it would take at 20 kB a second.
 
 **The test.** `test_a_bundle_may_take_any_time_to_come_from_s3_while_it_keeps_coming`, in `tests/test_stores.py`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt only read this fix, and found no break.

@@ -8,3 +8,5 @@
 The old servers' memory is freed 30 s later than it was, or not while frontends of an older release use them. A frontend that is cut off and quiet for that long still refuses until it is back.
 
 **The test.** `test_a_move_does_not_strand_a_frontend_that_is_cut_off` in `tests/test_withdrawals.py`, and `test_a_move_ends_though_another_setting_changed_meanwhile` in `tests/test_commands.py`. Both fail on `8b21706`, and a review's two reproductions no longer show the bug.
+
+**The attack.** An independent attempt only read this fix. It judged the changed test of a move, which must now wait for the old server to let go: traffic goes on meanwhile, so it still fails if frontends keep using that server.

@@ -7,3 +7,5 @@
 **The fix.** The demo's bundle goes only to a state that has never had a model. If every model has been undeployed, `up` asks for a `--bundle`.
 
 **The test.** `test_a_second_up_adds_nothing_to_what_was_deployed`, in `tests/test_stores.py`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt only read this fix, and found no break.

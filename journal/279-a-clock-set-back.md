@@ -7,3 +7,5 @@
 **The fix.** A renewal counts only within the lease's length of now, either way. A living node registers again within 4 s. Watches time their scans by the monotonic clock.
 
 **The test.** `the_dead_are_not_kept_by_a_clock_that_is_set_back`, in `crates/fleet/tests/fleet`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt only read this fix, and found no break.
