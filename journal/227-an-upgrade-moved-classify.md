@@ -9,4 +9,4 @@ deployed at once get an order too. A model that an older release deploys comes a
 
 **The test.** `test_the_previous_release_cannot_move_classify` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
