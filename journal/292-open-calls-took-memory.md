@@ -7,7 +7,7 @@ none.
 
 **The fix.** A connection that has shown no token may have 32 calls open. All others share 8,192, besides the first of each, and a stream's
 requests count among them. A call counts until its last byte is written. Refusals take memory too, so a client that reads nothing is not
-read either, and one that has over 32 calls turned away in one read is hung up on. The relay refuses `Watch`. Reflection's calls share their
+read either, and one that has many calls turned away at once is hung up on. The relay refuses `Watch`. Reflection's calls share their
 descriptors. The first form of this fix leaked the calls of a connection that was hung up on, through a cycle of references. The
 reproduction showed that, and it was mended.
 

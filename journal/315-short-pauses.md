@@ -6,7 +6,7 @@
 over 15 ms.
 
 **The fix.** The heartbeat comes every 2 ms, and is published only once the sockets have been polled, so a pause counts from 3 ms. A gRPC
-connection reads once for each poll, so that a call has the arrival of the read that brought it, and a stream notes that arrival as it is
+connection reads in turns of 64 KiB, so that a call has the arrival of the turn that brought it, and a stream notes that arrival as it is
 woken. The heartbeat now runs while any client is connected, and not only by gRPC. That costs
 an otherwise idle process 2.3% of a core on a virtual machine.
 

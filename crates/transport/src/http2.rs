@@ -30,9 +30,11 @@ use crate::{Io, Origin, Service, grpc};
 const STREAMS: u32 = 4096;
 /// A client that has been told to go has this long to hear of it. Later calls are refused.
 const LAST_CALLS: Duration = Duration::from_secs(1);
-/// Refusals take memory too, until they are read. So a client is hung up on if more of its calls than
-/// this are turned away in one read, which could not hold so many real requests.
-const MOST_TURNED_AWAY: usize = 32;
+/// How much is read in one turn: from a stranger, and from anyone else.
+const TURN_BYTES: (usize, usize) = (8 << 10, 64 << 10);
+/// Refusals take memory too, until they are read. So a client is hung up on if more of its calls are
+/// turned away in one turn than that could hold of requests of this size. Real ones are larger.
+const SMALLEST_REQUEST: usize = 256;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
     let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
@@ -53,10 +55,11 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
             connection.as_mut().graceful_shutdown();
         }
         while let Poll::Ready(Some(())) = writers.poll_next_unpin(cx) {}
-        line.intake.allow_one_read();
+        let bytes = if line.is_known() { TURN_BYTES.1 } else { TURN_BYTES.0 };
+        line.intake.begin_turn(bytes);
         let ended = connection.as_mut().poll(cx);
         let new = std::mem::take(&mut *begun.0.lock().unwrap());
-        if turned_away.swap(0, Relaxed) > MOST_TURNED_AWAY {
+        if turned_away.swap(0, Relaxed) > bytes / SMALLEST_REQUEST {
             return Poll::Ready(());
         } else if !new.is_empty() {
             writers.extend(new);
@@ -64,11 +67,11 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
         }
         ended.map(drop)
     });
-    // Tokio's budget could put off the write. One read a turn leaves other tasks their share.
+    // Tokio's budget could put off the write. Short turns leave other tasks their share.
     tokio::task::unconstrained(turns).await;
 }
 
-/// Starts the work at once, while the last read is still the one that brought the call.
+/// Starts the work at once, while the last turn is still the one that brought the call.
 fn call<S: Service>(
     service: Arc<S>,
     request: Request<Incoming>,

@@ -118,7 +118,7 @@ impl Listener {
             Some(pulse) => *self.unseen_since.lock().unwrap().get_or_insert_with(|| pulse.last()),
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
-        let intake = Arc::new(Intake(Mutex::new((Arrival::at(now), Reads::Any))));
+        let intake = Arc::new(Intake(Mutex::new(Reads { last: Arrival::at(now), turn: None })));
         Ok(Socket { fd, intake, ledger: Ledger::new(opened), writing: Writing::Free })
     }
 }
@@ -130,33 +130,40 @@ impl AsFd for Listener {
 }
 
 /// What a socket shares with those who read it through TLS and hyper.
-pub(crate) struct Intake(Mutex<(Arrival, Reads)>);
+pub(crate) struct Intake(Mutex<Reads>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reads {
-    Any,
-    One,
-    NoMore,
+struct Reads {
+    last: Arrival,
+    /// For a connection that reads in turns: how much more it may, and whether it has read in this one.
+    turn: Option<(usize, bool)>,
 }
 
 impl Intake {
-    /// When the bytes of the last read came.
+    /// When the bytes of the last read came, or those of the last turn.
     pub fn last(&self) -> Arrival {
-        self.0.lock().unwrap().0
+        self.0.lock().unwrap().last
     }
 
     /// Hyper would read all that there is before it tells of any call, and [`last`](Self::last)
-    /// would then be about other bytes. So a gRPC connection reads once each time that it is polled.
-    pub fn allow_one_read(&self) {
-        self.0.lock().unwrap().1 = Reads::One;
+    /// would then be about other bytes. So a gRPC connection reads in turns, each of which ends once
+    /// it has this many `bytes`.
+    pub fn begin_turn(&self, bytes: usize) {
+        self.0.lock().unwrap().turn = Some((bytes, false));
     }
 
-    fn note(&self, arrival: Arrival) {
-        let (last, reads) = &mut *self.0.lock().unwrap();
-        *last = arrival;
-        if *reads == Reads::One {
-            *reads = Reads::NoMore;
+    fn left_in_turn(&self) -> Option<usize> {
+        self.0.lock().unwrap().turn.map(|(left, _)| left)
+    }
+
+    fn note(&self, mut arrival: Arrival, bytes: usize) {
+        let Reads { last, turn } = &mut *self.0.lock().unwrap();
+        if let Some((left, has_read)) = turn {
+            *left = left.saturating_sub(bytes);
+            if std::mem::replace(has_read, true) {
+                arrival.earliest = arrival.earliest.min(last.earliest);
+            }
         }
+        *last = arrival;
     }
 }
 
@@ -213,12 +220,11 @@ impl AsyncRead for Socket {
                 return Poll::Pending;
             };
             this.ledger.stop_awaiting();
-            let reads = this.intake.0.lock().unwrap().1;
-            match (reads, this.writing) {
-                (Reads::Any, _) | (Reads::One, Writing::Free) => {}
+            match (this.intake.left_in_turn(), this.writing) {
+                (None, _) | (Some(1..), Writing::Free) => {}
                 (_, Writing::Stuck) => return Poll::Pending,
-                (Reads::One, Writing::Blocked) => this.writing = Writing::Stuck,
-                (Reads::NoMore, _) => {
+                (Some(1..), Writing::Blocked) => this.writing = Writing::Stuck,
+                (Some(0), _) => {
                     cx.waker().wake_by_ref();
                     return Poll::Pending;
                 }
@@ -230,7 +236,9 @@ impl AsyncRead for Socket {
                 continue;
             };
             let (bytes, stamp) = received?;
-            this.intake.note(this.ledger.take(bytes, stamp));
+            // Newer bytes must not share a turn with these.
+            let spent = if room < buf.remaining() && bytes == room { usize::MAX } else { bytes };
+            this.intake.note(this.ledger.take(bytes, stamp), spent);
             // A short read has emptied the socket. Telling tokio so saves the read that would find
             // nothing.
             if 0 < bytes && bytes < room {
