@@ -13,3 +13,6 @@ nothing was tried, and the rate at which refusals begin to be late has not been 
 
 **The test.** The first two tests in `tests/test_late_refusals.py` failed without the fix. In the review's check of compressed bodies, on a
 busy machine, late refusals fell from 4,642 to 59. `test_an_overloaded_frontend_refuses_in_time` is expected to fail.
+
+**Streams in overload.** [The other fixes](315-short-pauses.md) made each message a little dearer. At 90,000 a second on one core, where nearly all of the CPU goes to refusals, answers fell from between 7,500 and
+17,000 in a run to under 3,000. So a stream's message is now shed before it is parsed, which brought them to 19,000 and 21,000. The metrics count such a message as one query of no model.

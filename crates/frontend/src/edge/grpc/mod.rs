@@ -6,6 +6,7 @@ mod infer;
 mod reflection;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::HeaderMap;
@@ -117,9 +118,14 @@ async fn answer_message(
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
         let caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
         let message = unpack(&edge, &headers, framed?, &caller).await?;
-        id = peek(&message).id;
+        let peeked = peek(&message);
+        id = peeked.id;
+        // In overload most messages end here, and what is left of the CPU goes to answers.
+        let timeout = peeked.timeout.unwrap_or_else(|| usual_timeout(&edge, &peeked.model));
+        caller.shed(caller.arrived + timeout)?;
         let encode = |it| stream::response(String::new(), Ok::<_, Error>(it));
-        infer::answer(&edge, message, caller, move |reply| infer::response(reply, encode)).await
+        let write = move |reply| infer::response(reply, encode);
+        Box::pin(infer::answer(&edge, message, caller, write)).await
     };
     Frame::data(outcome.await.unwrap_or_else(|error| {
         let error = origin.due.explain(error);
@@ -172,7 +178,7 @@ async fn unpack(
     let (message, encoding) = unframe(headers, framed)?;
     let peek = |start: &Bytes| {
         let Peeked { model, timeout, .. } = peek(start);
-        let usual = edge.catalog.defaults_of(&model).deadline().unwrap_or(edge.settings.deadline());
+        let usual = usual_timeout(edge, &model);
         timeout
             .into_iter()
             .chain(caller.timeout)
@@ -180,6 +186,10 @@ async fn unpack(
             .map_or(Allowed::Usually(usual), Allowed::Known)
     };
     edge.decompress(message, encoding, caller, peek).await
+}
+
+fn usual_timeout(edge: &Edge, model: &str) -> Duration {
+    edge.catalog.defaults_of(model).deadline().unwrap_or_else(|| edge.settings.deadline())
 }
 
 fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {
