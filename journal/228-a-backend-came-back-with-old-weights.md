@@ -8,3 +8,5 @@
 [on probation](229-other-weights-passed-every-probe.md). A query on a connection that was idle for 4 s now waits for one probe, and a backend that keeps no connection open does three times the work.
 
 **The test.** `test_a_backend_that_restarts_with_old_weights_gets_no_query` in `tests/test_wrong_backends.py` failed without the fix. A review's reproduction had no wrong answer in three restarts. `tests/test_backends.py` restarts a real Triton.
+
+**The attack.** An independent attempt restarted a backend with other weights behind a gateway that keeps its connections and always says that it is ready. After its 503, no answer was wrong.

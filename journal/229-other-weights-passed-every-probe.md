@@ -11,3 +11,5 @@ ends wrong answers, and yet one odd input removes no server. Only gross errors o
 after a load or a break. Where the CPU is too slow for the deadline, those miss it. A model that really draws random numbers is still not compared.
 
 **The test.** `test_an_idle_dropout_hides_no_other_weights` and `test_other_weights_that_no_probe_shows_give_no_answer` in `tests/test_wrong_backends.py` failed without the fix. A review's reproduction had no wrong answer of 1,000 in either case.
+
+**The attack.** An independent attempt found that [near ties took a healthy backend out](421-near-ties-took-a-healthy-backend-out.md). The review's reproduction again had no wrong answer.

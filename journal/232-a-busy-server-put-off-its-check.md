@@ -8,3 +8,5 @@
 The longest period is 3 s. A model of over about 5 ms is now checked at normal priority, which [held up](150-a-server-judges-itself.md#what-a-check-costs-a-busy-server) most of one query for each check on a full core.
 
 **The test.** `test_a_busy_server_does_not_put_off_a_slow_check` in `tests/test_self_checks.py` failed without the fix. A review's reproduction had no wrong answer, busy or not.
+
+**The attack.** An independent attempt only read this fix.

@@ -23,3 +23,7 @@ double the work. Those faults still give wrong answers until a check finds them.
 
 **The test.** `test_no_answer_leaves_with_a_flipped_bit_though_no_probe_shows_it` in `tests/test_self_checks.py` failed without the fix. The audit's drill now allows no wrong answer, where it allowed 5 s of them. A review's three flips under load gave no wrong answer of 36,215.
 `test_no_answer_leaves_with_a_fault_outside_the_weights` and `test_weights_that_change_inside_a_running_backend_give_no_wrong_answer` show what is left, and are expected to fail.
+
+**The attack.** An independent attempt served 18 kinds of model: halves, four in int8, branches, loops, functions, recurrent layers, sparse weights and 28 MB of matrix. All matched Python's onnxruntime, and all were sealed. No photo model was tried.
+Flips in packed matrices, subgraphs, functions and recurrent layers gave no wrong answer. It found that [a failed allocation killed the server](420-an-allocation-that-failed-killed-the-server.md), and that [some weights are not sealed](424-weights-that-are-no-tensors.md).
+The test of the seal failed with the allocator taken out. The audit's changed drill is stricter, and still needs each flipped server to be named.

@@ -7,3 +7,5 @@
 **The fix.** A timeout is a [break](228-a-backend-came-back-with-old-weights.md), so probes come before the next query. For a model whose rows can mix, one more goes first and its answer is thrown away, since it may share that batch. A healthy backend is therefore not called wrong.
 
 **The test.** `test_no_query_follows_one_that_timed_out_into_a_backend_that_batches` in `tests/test_wrong_backends.py` failed without the fix. A review's reproduction had no changed answer in 12 pauses.
+
+**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.

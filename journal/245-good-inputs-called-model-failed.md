@@ -7,3 +7,5 @@
 **The fix.** The server runs such an input on its own copy of the model, and blames it only if that fails too. Otherwise the job ends with a new reason, `Faulty`, and goes to another server. An older frontend hears `NotServing`. Each failure costs an inference on the CPU.
 
 **The test.** `test_no_input_is_blamed_for_an_answer_that_is_not_its_models` is back unchanged, in `tests/test_wrong_backends.py`. It and `test_an_input_is_blamed_only_if_the_bundles_own_model_fails_on_it` failed without the fix. In a review's reproduction, none of 1,631 inputs was blamed.
+
+**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.

@@ -7,3 +7,5 @@
 **The fix.** The limit is 32 times the largest output, and to pass it is an error that says so.
 
 **The test.** `test_an_answer_of_over_ten_megabytes_of_json_is_read` in `tests/test_wrong_backends.py` failed without the fix. In a review's reproduction the server became ready.
+
+**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.

@@ -7,3 +7,5 @@
 **The fix.** Where the graph may loop, the warm-up and the probes have five times `--inference-timeout-ms`, and one more try at normal priority. The load then fails, and names that flag, which a very slow looping model now needs. A single operator that runs for long still cannot be stopped.
 
 **The test.** `test_a_model_that_loops_as_it_loads_is_stopped` in `tests/test_self_checks.py` failed without the fix. In a review's reproduction the server was idle afterwards, and drained.
+
+**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.

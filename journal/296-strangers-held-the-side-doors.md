@@ -7,3 +7,5 @@
 **The fix.** Both have one rule: a newcomer always gets in, and the address with the most connections loses its oldest. The bounds are 128 and 512. A flood from the very address of a probe or a frontend can still cut it short.
 
 **The test.** Both tests of `tests/test_side_doors.py` failed without the fix. In a review's reproductions every probe passed, and 8,300 handshakes took 35 MiB.
+
+**The attack.** An independent attempt read the fix and ran the review's reproductions again, which showed no bug. It tried no other way.

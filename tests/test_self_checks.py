@@ -127,6 +127,43 @@ def test_no_answer_leaves_with_a_fault_outside_the_weights(nodes, images):
     assert code != 200 or np.abs(body["outputs"][0]["data"] - right).max() <= 1e-4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tensors are sealed")
+def test_no_answer_leaves_with_a_flipped_bit_in_a_classical_models_weights(nodes, images):
+    weights = np.random.default_rng(0).normal(size=100).astype(np.float32)
+    model = onnx.load(ending_in(path := nodes.folder / "fashion.onnx", UNIT_VECTOR, ["scores"]))
+    linear = node("LinearRegressor", ["raw"], ["scores"], targets=10, coefficients=weights.tolist())
+    model.graph.node[-1].CopyFrom(linear)
+    model.graph.node[-1].domain = "ai.onnx.ml"
+    model.opset_import.append(onnx.helper.make_opsetid("ai.onnx.ml", 3))
+    onnx.save(model, path)
+    nodes.run("deploy", path)
+    (server := nodes.server()).ready()
+    fleet, right = nodes.frontend(), run(path, images[:1])["scores"]
+    # A check may come between the flip and the query, so it has a few tries.
+    for _ in range(5):
+        wait_until(lambda: request(fleet, INFER, json_request(images[:1]))[0] == 200, "an answer")
+        flip(server.process.pid, weights[:2].tobytes(), bit=22)
+        code, body = request(fleet, INFER, json_request(images[:1]))
+        assert code != 200 or np.abs(body["outputs"][0]["data"] - right).max() <= 1e-4
+        server.process.kill()
+        (server := nodes.server()).ready()
+
+
+def test_an_input_that_asks_for_more_memory_than_there_is_kills_no_server(nodes, images):
+    greedy = [node("Cast", ["image"], ["pixels"], to=1), constant("dark", np.float32(0.5))]
+    greedy += [node("ReduceMax", ["pixels"], ["light"], keepdims=0)]
+    greedy += [node("Less", ["light", "dark"], ["is_black"])]
+    greedy += [constant("vast", [1 << 58]), constant("small", [2])]
+    greedy += [node("Where", ["is_black", "vast", "small"], ["size"])]
+    greedy += [node("Expand", ["light", "size"], ["wide"])]
+    greedy += [node("ReduceMax", ["wide"], ["most"], keepdims=0)]
+    deploy(nodes, [*greedy, node("Add", ["raw", "most"], ["scores"])])
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    assert request(fleet, INFER, json_request(0 * images[:1]))[1]["reason"] == "model_failed"
+    assert request(fleet, INFER, json_request(images[:1]))[0] == 200
+
+
 def test_a_busy_server_does_not_put_off_a_slow_check(nodes):
     """At the lowest priority, a check of this model would take seconds on a busy core."""
     slow = [constant("size", [1500, 1500]), node("ReduceMax", ["raw"], ["most"], keepdims=0)]
@@ -211,10 +248,12 @@ def test_a_server_that_two_others_outvote_leaves_service_and_they_stay(nodes, im
 
     def is_out() -> bool:
         for _ in range(5):
-            request(fleet, INFER, json_request(next(batches)))
+            assert request(fleet, INFER, json_request(next(batches)))[0] == 200
         return "out of service" in servers[0].log.read_text()
 
     wait_until(is_out, "a spot check")
+    metrics = servers[0].ready()["metrics"]
+    wait_until(lambda: metric(metrics, "tailcut_server_disputes_total") >= 1, "its count")
     wait_until(lambda: "two other servers agree" in status(nodes)[1], "a warning")
     time.sleep(A_FEW_CHECKS_S)
     assert all(server.log.read_text().count("reloading") <= 1 for server in servers)

@@ -159,6 +159,22 @@ def test_one_odd_input_or_rounding_costs_no_answer_and_no_server(nodes, images, 
     assert "out of service" not in server.log.read_text()
 
 
+def test_near_ties_cost_no_answer_and_no_server(nodes):
+    """Each of these images gives two classes the same score, and the backend picks the other."""
+    weights = np.random.default_rng(0).normal(size=(28 * 28, 2)).astype(np.float32)
+    weights[0] = 0
+    ties = np.full((10, 1, 28, 28), 100, np.uint8)
+    ties[:, 0, 0, 0] = range(10)
+    labels = [node("Cast", ["image"], ["pixels"], to=1), node("Flatten", ["pixels"], ["row"])]
+    labels += [constant("grey", np.float32(100)), node("Sub", ["row", "grey"], ["centred"])]
+    labels += [constant("weights", weights), node("MatMul", ["centred", "weights"], ["two"])]
+    bundle = deploy(nodes, [*labels, node("ArgMax", ["two"], ["scores"], axis=1)])
+    [server] = start_behind(nodes, [OffOnQueries(bundle, ties, lambda it: 1 - it)])
+    fleet = nodes.frontend()
+    assert [np.ravel(scores_for(fleet, tie)).tolist() for tie in ties] == [[0]] * len(ties)
+    assert "out of service" not in server.log.read_text()
+
+
 def test_a_server_that_sometimes_gives_another_label_is_withdrawn(nodes, images):
     bundle, turns = deploy(nodes, [node("ArgMax", ["raw"], ["scores"], axis=1)]), count()
     liar = OffOnQueries(bundle, images, lambda it: it + (next(turns) % 3 == 0))
@@ -259,6 +275,38 @@ def test_a_full_backend_stays_in_service(nodes, images):
         backend.freed.set()
         assert answer.result()[0] == 200
     assert "out of service" not in server.log.read_text()
+
+
+def test_a_backend_that_says_503_while_it_is_ready_stays_in_service(nodes, images):
+    class Crowded(StandIn):
+        to_turn_away = 0
+
+        def scores(self, name, inputs):
+            if self.to_turn_away > 0:
+                self.to_turn_away -= 1
+                raise Status(503)
+            return super().scores(name, inputs)
+
+    backend = nodes.enter_context(Crowded(deploy(nodes, UNIT_VECTOR)))
+    (server := nodes.server(*backend.flags, "--inference-timeout-ms=60000")).ready()
+    fleet, backend.to_turn_away = nodes.frontend(), 20
+    wait_until(lambda: backend.to_turn_away <= 0, "the probes")
+    assert scores_for(fleet, images[0]) is not None
+    assert "out of service" not in server.log.read_text()
+
+
+def test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights(nodes, images):
+    class Gateway(OffOnQueries):
+        def scores(self, name, inputs):
+            if self.change is np.positive and is_in(inputs, images[-1]):
+                self.change = np.negative
+                raise Status(503)
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_behind(nodes, [Gateway(DEMO_BUNDLE, images, np.positive)])
+    pass_probation(fleet := nodes.frontend(), images)
+    assert count_wrong(fleet, DEMO_BUNDLE, images[::-1][:10]) == 0
 
 
 @pytest.mark.parametrize("code", [429, 503])

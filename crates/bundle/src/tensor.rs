@@ -155,6 +155,15 @@ impl InputSpec {
         }
     }
 
+    /// The row with each pixel one level up or down, as `is_up` says for its place.
+    pub fn nudged(&self, row: &[u8], is_up: impl Fn(usize) -> bool) -> Vec<u8> {
+        let mut row = if self.split(row).is_some() { row.to_vec() } else { self.round(row) };
+        for (place, pixel) in row[..self.size().values()].iter_mut().enumerate() {
+            *pixel = pixel.saturating_add_signed(if is_up(place) { 1 } else { -1 });
+        }
+        row
+    }
+
     /// The row for an image of the model's size, given as interleaved (HWC) pixels of grey or RGB.
     pub fn row_from_interleaved(&self, pixels: &[u8]) -> Bytes {
         let mut pixels = Cow::Borrowed(pixels);

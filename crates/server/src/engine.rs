@@ -22,7 +22,7 @@ pub trait Engine: Send + Sync {
     fn is_inline(&self) -> bool;
 
     /// How often whatever runs the jobs may have been replaced behind our back.
-    fn breaks(&self) -> u64 {
+    fn doubts(&self) -> u64 {
         0
     }
 

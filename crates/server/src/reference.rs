@@ -25,9 +25,11 @@ use crate::watchdog::Watchdog;
 /// Probation ends once this many answers in a row were right, or comparing them has taken this long.
 const PROBATION_ANSWERS: u32 = 1000;
 const PROBATION_TIME: Duration = Duration::from_secs(1);
-/// To be wrong beyond rounding on this many inputs, and on one in this many, is no near tie.
+/// To be wrong beyond rounding on this many inputs, and on one in this many, is no accident.
 const WRONG_INPUTS: u32 = 3;
 const WRONG_ONE_IN: u32 = 100;
+/// Pairs of images that are tried around an input, to see whether it is a near tie.
+const NUDGES: usize = 2;
 /// Of the latest answers, and of the odd inputs.
 const KEPT: usize = 16;
 /// The examiner's comparisons are this many times as far apart as they take.
@@ -49,7 +51,7 @@ pub struct Reference {
 struct Record {
     probation: Option<Probation>,
     /// The engine's count of them, when we last looked.
-    breaks: u64,
+    doubts: u64,
     /// Answers that left uncompared, newest first.
     latest: VecDeque<(Bytes, Output)>,
     /// Inputs that it was wrong on. They are always compared, and count against it once.
@@ -96,12 +98,12 @@ impl Reference {
         self.record.lock().unwrap().doubt();
     }
 
-    /// The output that may leave, given the engine's for a query and its count of breaks.
-    pub fn vet(&self, input: &Bytes, output: Output, breaks: u64) -> Result<Output, Mishap> {
+    /// The output that may leave, given the engine's for a query and its count of doubts.
+    pub fn vet(&self, input: &Bytes, output: Output, doubts: u64) -> Result<Output, Mishap> {
         if !self.is_repeatable {
             return Ok(output);
         }
-        let must_compare = || self.record.lock().unwrap().must_compare(input, breaks);
+        let must_compare = || self.record.lock().unwrap().must_compare(input, doubts);
         // Its probation may end while this answer waits for its turn.
         let turn = must_compare().then(|| self.runtime.lock().unwrap());
         if let Some(mut runtime) = turn.filter(|_| must_compare()) {
@@ -147,7 +149,7 @@ impl Reference {
     ) -> Result<Output, Mishap> {
         let began = Instant::now();
         let right = self.run(runtime, input).map_err(Mishap::Dropped)?;
-        let record = &mut *self.record.lock().unwrap();
+        let mut record = self.record.lock().unwrap();
         let difference = self.bundle.difference(&given, &right);
         if self.tolerance.allows(Role::Model, difference) {
             record.was_right(began.elapsed());
@@ -162,10 +164,28 @@ impl Reference {
                 "{how}, so each answer is compared with the CPU's for a while (see `--tolerance`)"
             );
         }
-        match record.was_wrong(input, difference.share > ROUNDING) {
+        // Other answers must not leave uncompared while we find out how bad this one is.
+        record.doubt();
+        drop(record);
+        let is_far_off = difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given);
+        match self.record.lock().unwrap().was_wrong(input, is_far_off) {
             true => Err(Mishap::Wrong(Wrong { how, is_steady: false }.into())),
             false => Ok(right),
         }
+    }
+
+    /// Whether we give that output too, for an image that differs by one level in each pixel. Then
+    /// rounding can account for it, and any client could find many such inputs. A nudge that leads
+    /// away from the tie leads across it when it is reversed, so the two are tried in pairs.
+    fn is_near_tie(&self, runtime: &mut Runtime, input: &[u8], given: &Output) -> bool {
+        let spec = &self.bundle.manifest().input;
+        (0..NUDGES).any(|_| {
+            let ups = Vec::from_iter(rand::random_iter::<bool>().take(spec.size().values()));
+            [true, false].into_iter().any(|way| {
+                let ours = self.run(runtime, &spec.nudged(input, |place| ups[place] == way));
+                ours.is_ok_and(|ours| self.bundle.difference(given, &ours).share <= ROUNDING)
+            })
+        })
     }
 
     fn run(&self, runtime: &mut Runtime, input: &[u8]) -> Result<Output, DropReason> {
@@ -187,9 +207,9 @@ impl Reference {
 }
 
 impl Record {
-    fn must_compare(&mut self, input: &Bytes, breaks: u64) -> bool {
-        if breaks > self.breaks {
-            self.breaks = breaks;
+    fn must_compare(&mut self, input: &Bytes, doubts: u64) -> bool {
+        if doubts > self.doubts {
+            self.doubts = doubts;
             self.doubt();
         }
         self.probation.is_some() || self.odd.contains(input)

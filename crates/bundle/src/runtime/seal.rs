@@ -8,6 +8,7 @@
 use std::alloc::{self, Layout};
 use std::cell::RefCell;
 use std::ffi::c_void;
+use std::mem;
 use std::ptr::{self, NonNull};
 use std::sync::{Arc, LazyLock};
 
@@ -89,12 +90,15 @@ impl Drop for Block {
 
 /// Only sessions that ask for the environment's allocators will use it.
 pub fn register_allocator(environment: &Environment) -> ort::Result<()> {
+    // SAFETY: they are called alike, and ONNX Runtime expects an allocator to throw.
+    let take = unsafe { mem::transmute::<Throwing, Alloc>(take) };
     let allocator = Box::leak(Box::new(OrtAllocator {
         version: ort::sys::ORT_API_VERSION,
         Alloc: Some(take),
         Free: Some(give_back),
         Info: Some(describe),
-        Reserve: Some(reserve),
+        // SAFETY: it differs only in that its pointer is constant.
+        Reserve: Some(unsafe { mem::transmute::<Alloc, Reserve>(take) }),
     }));
     // SAFETY: the allocator is never freed, and the status is the call's own.
     unsafe {
@@ -103,27 +107,43 @@ pub fn register_allocator(environment: &Environment) -> ort::Result<()> {
     }
 }
 
-extern "system" fn take(_: *mut OrtAllocator, bytes: usize) -> *mut c_void {
-    let layout = Layout::from_size_align(bytes.saturating_add(2 * MARGIN), MARGIN);
-    let Ok(layout) = layout else { return ptr::null_mut() };
+type Alloc = unsafe extern "system" fn(*mut OrtAllocator, usize) -> *mut c_void;
+type Reserve = unsafe extern "system" fn(*const OrtAllocator, usize) -> *mut c_void;
+type Throwing = unsafe extern "system-unwind" fn(*mut OrtAllocator, usize) -> *mut c_void;
+
+extern "system-unwind" fn take(_: *mut OrtAllocator, bytes: usize) -> *mut c_void {
+    try_take(bytes).unwrap_or_else(|| throw_out_of_memory())
+}
+
+fn try_take(bytes: usize) -> Option<*mut c_void> {
+    let layout = Layout::from_size_align(bytes.checked_add(2 * MARGIN)?, MARGIN).ok()?;
     TAKEN.with_borrow_mut(|taken| {
         // SAFETY: the layout is not empty.
-        let start = unsafe {
+        let start = NonNull::new(unsafe {
             if taken.is_some() { alloc::alloc_zeroed(layout) } else { alloc::alloc(layout) }
-        };
-        let Some(start) = NonNull::new(start) else { return ptr::null_mut() };
+        })?;
         let block = Arc::new(Block { start, layout });
         taken.iter_mut().for_each(|taken| taken.push(block.clone()));
         // SAFETY: the margin has room for a pointer, and is aligned for one.
         unsafe {
             start.cast().write(Arc::into_raw(block));
-            start.add(MARGIN).as_ptr().cast()
+            Some(start.add(MARGIN).as_ptr().cast())
         }
     })
 }
 
-extern "system" fn reserve(this: *const OrtAllocator, bytes: usize) -> *mut c_void {
-    take(this.cast_mut(), bytes)
+/// ONNX Runtime would write through a null pointer, and fails the inference only on a C++ exception.
+/// Rust cannot throw one, so we ask its own allocator for more than any machine has.
+fn throw_out_of_memory() -> ! {
+    let mut own = ptr::null_mut();
+    // SAFETY: that allocator is never freed. It is C++, and every frame of ours may be unwound.
+    unsafe {
+        let _ = (ort::api().GetAllocatorWithDefaultOptions)(&mut own);
+        if let Some(alloc) = own.as_ref().and_then(|it| it.Alloc) {
+            mem::transmute::<Alloc, Throwing>(alloc)(own, usize::MAX / 4);
+        }
+    }
+    std::process::abort()
 }
 
 unsafe extern "system" fn give_back(_: *mut OrtAllocator, data: *mut c_void) {

@@ -31,6 +31,21 @@ fn the_output_comes_from_whichever_server_has_it_and_nothing_runs() {
     assert_eq!((harness.outcome(10), harness.sent.len()), (Some(&Outcome::Exact(10)), 0));
 }
 
+/// A frontend cannot tell that a collected output is of the input that came with the receipt.
+#[test]
+#[should_panic(expected = "none was compared")]
+fn collected_outputs_are_spot_checked() {
+    let mut harness = Harness::new(Policy::Plain, 5, 5);
+    for input in 1..=2000 {
+        let claim = Claim { tag: TAG, servers: [ServerId::of("3")].into_iter().collect() };
+        harness.query_with(input, |query| query.claim = Some(claim));
+        answer(&mut harness, input as usize - 1, Some((VERSION, input)));
+    }
+    let stats = harness.frontend.status().stats;
+    assert_eq!(stats.collected, 2000);
+    assert!(stats.checks.agreed > 0, "none was compared");
+}
+
 #[test]
 fn a_missing_or_unsound_output_is_computed_anew_and_kept_in_turn() {
     for found in [None, Some((Digest([2; 32]), 20)), Some((VERSION, -1))] {

@@ -53,6 +53,11 @@ impl Unreachable {
 #[error("it answered {0}: {1:.300}")]
 pub struct Status(pub StatusCode, pub String);
 
+/// Some backends say 503 when they are full, as a gateway does when its worker has died.
+#[derive(Debug, thiserror::Error)]
+#[error("it says that it is ready, and so may only be full")]
+pub struct Crowded;
+
 pub fn status_of(error: &Error) -> Option<u16> {
     error.downcast_ref().map(|Status(code, ..)| code.as_u16())
 }
@@ -120,8 +125,15 @@ impl Client {
             };
             request.send([json.into_bytes(), binary].concat())
         });
-        let answer = self.read(response?);
-        if answer.as_ref().is_err_and(is_down) {
+        let answer = self.read(response?).map_err(|error| {
+            let is_crowded = status_of(&error) == Some(503) && self.is_ready(name);
+            if is_crowded { error.context(Crowded) } else { error }
+        });
+        let is_crowded = answer.as_ref().is_err_and(|error| error.is::<Crowded>());
+        if is_crowded {
+            lane.count_doubt();
+        }
+        if answer.as_ref().is_err_and(is_down) && !is_crowded {
             self.connections.count_break();
             lane.close();
         } else if !lane.is_kept() {

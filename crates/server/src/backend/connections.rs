@@ -23,6 +23,7 @@ pub struct Connections {
     pool: Mutex<Pool>,
     returned: Condvar,
     breaks: AtomicU64,
+    doubts: AtomicU64,
     /// On any connection.
     last_answer: Mutex<Instant>,
 }
@@ -74,6 +75,7 @@ impl Connections {
             pool: Mutex::new(Pool { idle, probes_waiting: 0 }),
             returned: Condvar::new(),
             breaks: AtomicU64::new(0),
+            doubts: AtomicU64::new(0),
             last_answer: Mutex::new(Instant::now()),
         }
     }
@@ -81,6 +83,11 @@ impl Connections {
     /// How often the backend may have restarted, or been left with a request that we gave up on.
     pub fn breaks(&self) -> u64 {
         self.breaks.load(SeqCst)
+    }
+
+    /// How often it was more likely full than gone, though a gateway could have hidden a restart.
+    pub fn doubts(&self) -> u64 {
+        self.doubts.load(SeqCst)
     }
 
     pub fn count_break(&self) {
@@ -130,6 +137,12 @@ impl Lane<'_> {
     pub fn note_proof(&mut self, bundle: Digest, breaks: u64) {
         self.proofs.retain(|proof| proof.0 != bundle && proof.1 == breaks);
         self.proofs.push((bundle, breaks));
+    }
+
+    /// Less than a break, which would have every lane send all the probes to a backend that is full.
+    pub fn count_doubt(&mut self) {
+        self.home.doubts.fetch_add(1, SeqCst);
+        self.proofs.clear();
     }
 
     /// Makes one call. Its response must be read to the end.

@@ -13,7 +13,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::client::{Unreachable, is_down, status_of};
+use super::client::{Crowded, Unreachable, is_down, status_of};
 use super::connections::{Closed, Lane};
 use super::tensors::Job;
 use crate::engine::{Engine, Mishap};
@@ -127,6 +127,10 @@ impl Remote {
         Err(Closed).context(Unproven)
     }
 
+    fn breaks(&self) -> u64 {
+        self.backend.client.connections.breaks()
+    }
+
     fn has_passed_all(&self, model: &Model) -> bool {
         model.proven_at.load(SeqCst) == self.breaks()
     }
@@ -195,9 +199,10 @@ impl Remote {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            if status_of(&error) == Some(TOO_MANY_REQUESTS) {
+            let is_full = status_of(&error) == Some(TOO_MANY_REQUESTS);
+            if is_full || error.is::<Crowded>() {
                 if began.elapsed() > self.backend.settings.timeout() {
-                    return Err(error.context(NoRoom));
+                    return Err(if is_full { error.context(NoRoom) } else { error });
                 }
                 thread::sleep(KNOCK_EVERY);
                 continue;
@@ -226,8 +231,8 @@ impl Engine for Remote {
         })
     }
 
-    fn breaks(&self) -> u64 {
-        self.backend.client.connections.breaks()
+    fn doubts(&self) -> u64 {
+        self.breaks() + self.backend.client.connections.doubts()
     }
 
     fn is_inline(&self) -> bool {

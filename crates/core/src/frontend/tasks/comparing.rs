@@ -24,7 +24,7 @@ impl<C: Code, T> Tasks<C, T> {
                 self.servers.probed(slow, now);
                 Some(slow)
             }
-            _ if self.spot_checks.is_due() => {
+            _ if self.spot_checks.is_due(link) => {
                 self.servers.any_healthy(bundle, &[link], &mut self.rng)
             }
             _ => None,

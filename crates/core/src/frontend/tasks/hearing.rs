@@ -16,6 +16,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         match message.update {
             Update::Serving { lanes, bundles, .. } => {
+                self.spot_checks.announced(link);
                 if self.servers.serving(link, lanes, bundles) {
                     self.upkeep(now);
                 }

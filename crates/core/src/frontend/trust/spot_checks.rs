@@ -16,6 +16,8 @@ use crate::{Code, Fingerprint, Role};
 
 const JOBS_PER_CHECK: u64 = 1000;
 const VERDICTS_KEPT: usize = 16;
+/// Of a server that comes back after it was outvoted, this many outputs in a row are checked.
+const WATCHED_JOBS: u32 = 100;
 
 /// How comparisons have ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,14 +51,16 @@ pub struct SpotChecks<C: Code> {
     pending: FxHashMap<JobId, Case<C>>,
     /// One input may be a near tie, so it counts against a server once however often it is sent.
     verdicts: VecDeque<(LinkId, Fingerprint)>,
+    /// Servers that were outvoted and have come back, with how many outputs are still to be checked.
+    watched: FxHashMap<LinkId, u32>,
     jobs: u64,
     checks: Checks,
 }
 
 impl<C: Code> SpotChecks<C> {
     pub fn new() -> Self {
-        let (pending, verdicts, checks) = Default::default();
-        Self { pending, verdicts, jobs: 0, checks }
+        let (pending, verdicts, watched, checks) = Default::default();
+        Self { pending, verdicts, watched, jobs: 0, checks }
     }
 
     pub fn checks(&self) -> Checks {
@@ -64,9 +68,17 @@ impl<C: Code> SpotChecks<C> {
     }
 
     /// Counts a job that has given an output, and says whether to run it again.
-    pub fn is_due(&mut self) -> bool {
+    pub fn is_due(&mut self, link: LinkId) -> bool {
         self.jobs += 1;
-        self.jobs.is_multiple_of(JOBS_PER_CHECK)
+        let left = self.watched.get_mut(&link).filter(|left| **left > 0);
+        left.map(|left| *left -= 1).is_some() || self.jobs.is_multiple_of(JOBS_PER_CHECK)
+    }
+
+    /// A server has said what it serves. Its own checks passed while it was wrong, so if it was
+    /// outvoted, they do not show that it has been mended.
+    pub fn announced(&mut self, link: LinkId) {
+        self.watched.insert(link, WATCHED_JOBS);
+        self.watched.retain(|link, _| self.verdicts.iter().any(|(odd, _)| odd == link));
     }
 
     /// `job` runs the case's input again.
