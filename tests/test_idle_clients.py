@@ -47,7 +47,12 @@ def test_a_client_that_reads_nothing_loses_its_memory(nodes, images, transport):
         unread = nodes.enter_context(BareGrpc(fleet.grpc))
         call = unread.call(f"{INFERENCE}/ModelInfer", infer_message(images[:8]))
         assert "reason" not in unread.head(call)
-    wait_until(lambda: request(fleet, INFER, bytes(4 << 20))[0] == 400, "room for a large body")
+
+    def has_room():
+        with contextlib.suppress(ConnectionError):
+            return request(fleet, INFER, bytes(4 << 20))[0] == 400
+
+    wait_until(has_room, "room for a large body")
 
 
 def test_silent_streams_give_up_their_places_when_there_are_no_others(nodes, images):

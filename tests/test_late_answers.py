@@ -120,9 +120,11 @@ def test_a_body_in_a_pipeline_is_never_taken_for_a_request(start_fleet, tmp_path
             received = b""
             while received.count(b"HTTP/1.1 ") <= before:
                 received += connection.recv(1 << 16) or pytest.fail("a request got no response")
-            connection.sendall(hidden)
-            connection.shutdown(socket.SHUT_WR)
-            assert statuses(connection) == []
+            # The door waits only a moment before it closes the connection for good.
+            with contextlib.suppress(OSError):
+                connection.sendall(hidden)
+                connection.shutdown(socket.SHUT_WR)
+                assert statuses(connection) == []
 
 
 def test_requests_in_chunks_can_be_pipelined(fleet, images):
