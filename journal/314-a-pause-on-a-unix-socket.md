@@ -11,3 +11,6 @@ looked. With no stamp, a request that is found after a pause counts from the pau
 
 **The test.** `test_a_proxy_on_a_unix_socket_counts_a_pause` failed without the fix, on a new and on an open connection. In the review's
 reproduction none of ten was answered late.
+
+The first form of this fix counted a proxy's first connection from the proxy's start, which a rerun of the reproduction showed. That is mended, and
+`test_the_first_request_on_a_unix_socket_does_not_count_from_the_proxys_start` failed before.

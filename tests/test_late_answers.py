@@ -194,6 +194,20 @@ def test_a_proxy_on_a_unix_socket_counts_a_pause(fleet, images, is_new):
     assert status != 200 and is_out_of_time(body["error"])
 
 
+def test_the_first_request_on_a_unix_socket_does_not_count_from_the_proxys_start(fleet, images):
+    name = f"tailcut-test-{os.getpid()}"
+    with (
+        running_proxy([fleet.http], http=f"unix:@{name}") as proxy,
+        socket.socket(socket.AF_UNIX) as connection,
+    ):
+        time.sleep(5)
+        connection.settimeout(PATIENCE_S)
+        with frozen(proxy.process.pid):
+            connection.connect(f"\0{name}")
+            connection.sendall(post(json_request(images[:1], {"timeout": 4_500_000})))
+        assert read_response(connection)[0] == 200
+
+
 def test_a_call_whose_age_is_unknown_is_not_told_that_its_deadline_has_passed(fleet, images):
     with BareGrpc(fleet.grpc) as client:
         client.ending(client.call(f"{INFERENCE}/ServerLive"))

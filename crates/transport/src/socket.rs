@@ -98,11 +98,17 @@ impl Listener {
 
     pub(crate) async fn accept(&self) -> io::Result<Socket> {
         loop {
-            let mut ready = poll_fn(|cx| self.fd.poll_read_ready(cx)).await?;
+            let ready = poll_fn(|cx| {
+                let ready = self.fd.poll_read_ready(cx);
+                if ready.is_pending() {
+                    *self.unseen_since.lock().unwrap() = None;
+                }
+                ready
+            });
+            let mut ready = ready.await?;
             if let Ok(accepted) = ready.try_io(|_| self.accept_waiting()) {
                 return accepted;
             }
-            *self.unseen_since.lock().unwrap() = None;
         }
     }
 
