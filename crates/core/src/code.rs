@@ -97,6 +97,11 @@ impl Fingerprint {
         Self(self.0 | 1)
     }
 
+    /// Another for each salt.
+    pub(crate) fn salted(self, salt: u64) -> Self {
+        Self(self.0 ^ u128::from(salt) << 1)
+    }
+
     pub(crate) fn place_among(self, places: usize) -> usize {
         (self.0 as u64 % places as u64) as usize
     }

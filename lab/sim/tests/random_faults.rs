@@ -133,12 +133,18 @@ fn the_promises_hold_across_frontends() {
 fn the_promises_hold_when_inputs_repeat() {
     (0..SCHEDULES).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        // An input that was on three lost servers is refused for 10 s.
         let [usual, longer] = [DURATION_S, DURATION_S + 10].map(|it| format!("duration_s = {it}"));
-        let text = text.replace(&usual, &longer);
+        let longer = text.replace(&usual, &longer);
         for client in [Client::Stock, Client::Tailcut] {
             let settings = Settings { repeat_images: true, client, ..settings.clone() };
-            assert_eq!(complaint(&text, &settings), None, "seed {seed}, {client:?}");
+            // An input that was on three lost servers is refused for 10 s. Nothing else may take longer.
+            if let Some(why) = complaint(&text, &settings) {
+                let refused_at =
+                    simulate(&text.parse().unwrap(), &settings).last_wrongly_quarantined;
+                let last_second = Duration::from_secs(DURATION_S - 1);
+                assert!(refused_at >= Some(last_second), "seed {seed}, {client:?}: {why}");
+            }
+            assert_eq!(complaint(&longer, &settings), None, "seed {seed}, {client:?}");
         }
     });
 }

@@ -22,5 +22,6 @@ fn frontends_do_not_all_choose_the_server_that_looked_emptiest() {
     let settings = flags.assumptions.settings(Policy::Auto).unwrap();
     let Report { summary, jobs, .. } = simulate(&WORKLOAD.parse().unwrap(), &settings);
     let turned_away = jobs - summary.work;
-    assert!(turned_away < 0.06, "{turned_away} jobs for each query");
+    // Eight seeds give 0.033 to 0.039, and over 0.22 if frontends go by the reports alone.
+    assert!(turned_away < 0.045, "{turned_away} jobs for each query");
 }

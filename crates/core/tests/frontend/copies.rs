@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy, Refusal};
 
-use crate::harness::{Harness, Outcome};
+use crate::harness::{Harness, Outcome, Sent};
 
 const INPUT: i64 = 7;
 
@@ -107,4 +107,50 @@ fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers()
     frontends.iter_mut().for_each(|h| ask(h, 0..8, 5));
     let jobs: usize = frontends.iter().map(own_jobs).sum();
     assert!(jobs <= 4, "each frontend counted for itself");
+}
+
+/// A popular input must not be struck whenever servers fail, so an answer is trusted for 10 s.
+#[test]
+#[should_panic(expected = "its answer was trusted")]
+fn known_issue_an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    h.query(INPUT);
+    h.answer(INPUT);
+    h.sent.clear();
+    for second in 0..9 {
+        ask(h, 100 + second..101 + second, 0);
+        while let Some(sent) = h.sent.pop() {
+            h.dead.push(sent.server);
+            h.handle(Event::LinkDown(sent.link));
+        }
+        h.run_until(h.now_ms() + 1000, &[]);
+    }
+    assert!(h.dead.len() <= 4, "its answer was trusted, and it harmed {}", h.dead.len());
+}
+
+#[test]
+fn copies_of_one_version_are_not_answered_by_anothers_output() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    for client in 0..16 {
+        let code = h.versions[client as usize % 2].clone();
+        h.query_with(client, |query| (query.input, query.code) = (INPUT, code));
+    }
+    h.sent.clone().iter().for_each(|sent| h.complete(sent));
+    assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT * (1 + it % 2)))));
+}
+
+#[test]
+fn a_popular_input_is_answered_in_time_though_other_traffic_makes_it_forgotten() {
+    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    let start = h.warm_up(32);
+    for ms in 0..3000 {
+        ask(h, 2 * ms..2 * ms + 1, 0);
+        // The table of answers has 4,093 places, so each of these takes the popular input's.
+        h.query_with(2 * ms + 1, |query| query.input = INPUT + 4093 * (ms + 1));
+        h.run_until(start + ms as u64 + 1, &[]);
+        let now = h.now_ms();
+        let is_done = |it: &mut Sent| it.job.sent_at.as_nanos() / 1_000_000 + 32 <= now;
+        Vec::from_iter(h.sent.extract_if(.., is_done)).iter().for_each(|sent| h.complete(sent));
+    }
+    assert!((0..2900).all(|it| h.outcome(2 * it) == Some(&Outcome::Exact(INPUT))));
 }

@@ -159,3 +159,34 @@ fn a_rare_class_that_reconstructions_lose_stops_them() {
         assert_eq!(h.frontend.status().versions[0].withheld, is_lost);
     }
 }
+
+/// Whether a model of 1,000 classes is withheld, where reconstructions keep one of them in so many
+/// `fifths` of its groups: for 8,000 groups, and then for as many more.
+fn is_withheld_among_many_classes(fifths: [i64; 2]) -> bool {
+    const MARK: i64 = 1 << 30;
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    for group in 0..16_000 {
+        // The mark shows which parity queries have a member of that class.
+        let class = if group % 23 == 22 { MARK } else { RARE * (1 + group % 999) };
+        for client in 4 * group..4 * group + 4 {
+            h.query_with(client, |it| it.input += class);
+        }
+        let may_lose = group / 23 % 5 >= fifths[group as usize / 8000];
+        for sent in std::mem::take(&mut h.sent) {
+            let loses = may_lose && sent.job.role.is_parity() && sent.job.input % RARE >= MARK;
+            h.reply(&sent, sent.job.bundle, sent.job.input + RARE * i64::from(loses));
+        }
+    }
+    h.frontend.status().versions[0].withheld
+}
+
+#[test]
+fn a_class_that_was_always_hard_does_not_stop_the_reconstructions_of_a_thousand() {
+    assert!(!is_withheld_among_many_classes([1, 1]));
+}
+
+#[test]
+fn one_class_in_a_thousand_stops_them_if_it_drifts_or_is_always_lost() {
+    assert!(is_withheld_among_many_classes([5, 1]));
+    assert!(is_withheld_among_many_classes([0, 0]));
+}

@@ -60,9 +60,9 @@ impl Code for Multiply {
         a == b
     }
 
-    /// Inputs from [`RARE`] up are of a class of their own.
+    /// Each multiple of [`RARE`] begins another class.
     fn classes(&self, output: &i64) -> Vec<usize> {
-        vec![usize::from(*output >= RARE)]
+        vec![(output / RARE) as usize]
     }
 
     fn is_plausible(&self, _: Role, output: &i64) -> bool {

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use tailcut_core::Code;
 use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
+use tailcut_core::protocol::Update;
 
-use crate::harness::{DEADLINE_MS, Harness, Outcome};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
 
 fn ask(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
     inputs.for_each(|input| h.query_with(input, |query| query.tenant = Tenant(tenant)));
@@ -107,4 +109,63 @@ fn one_batch_of_a_small_tenant_cannot_reach_every_server() {
 #[should_panic(expected = "none is left for the others")]
 fn known_issue_one_batch_of_the_largest_tenant_cannot_reach_every_server() {
     assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
+}
+
+#[test]
+fn copies_of_an_input_do_not_show_whether_another_tenant_has_sent_it() {
+    for policy in Policy::ALL {
+        let jobs_after = |others_input: i64| {
+            let h = &mut Harness::new(policy, 16, 4);
+            h.warm_up(10);
+            h.query_with(others_input, |query| query.exact_only = true);
+            h.sent.clone().iter().for_each(|sent| h.complete(sent));
+            h.sent.clear();
+            for client in 100..164 {
+                h.query_with(client, |query| (query.input, query.tenant) = (7, Tenant(1)));
+            }
+            h.sent.len()
+        };
+        assert_eq!(jobs_after(7), jobs_after(8), "{policy}");
+    }
+}
+
+/// How many servers are left to tenant 1, which has 40 answers to the other's 100, once three have
+/// died under its jobs. It has a model of its own, which takes `service_ms` on so many `servers`.
+fn left_after_three_deaths(service_ms: u64, servers: usize) -> usize {
+    let h = &mut Harness::new(Policy::Resend, 32, 4);
+    for (link, _) in h.servers.clone().into_iter().filter(|it| it.1 >= servers) {
+        let bundles = [h.versions[0].digest()].into_iter().collect();
+        h.tell(link, Update::Serving { lanes: LANES, bundles });
+    }
+    let ask = |h: &mut Harness, input| {
+        let code = h.versions[1].clone();
+        h.query_with(input, |query| (query.tenant, query.code) = (Tenant(1), code));
+    };
+    for input in 0..40 {
+        ask(h, input);
+        h.run_until(h.now_ms() + service_ms, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    }
+    h.warm_up_with(100, 2);
+    for input in 100..103 {
+        ask(h, input);
+        let lost = h.sent.remove(0);
+        h.dead.push(lost.server);
+        h.handle(Event::LinkDown(lost.link));
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    }
+    (200..400).for_each(|input| ask(h, input));
+    BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len()
+}
+
+#[test]
+fn a_tenant_that_is_blamed_for_a_fault_keeps_the_servers_that_its_heavy_model_needs() {
+    let left = left_after_three_deaths(40, 32);
+    assert!(left >= 26, "it does most of the work, and has {left} of 29 servers");
+}
+
+#[test]
+fn a_tenant_that_is_blamed_for_a_fault_keeps_them_where_its_model_is_on_a_few_servers() {
+    let left = left_after_three_deaths(2, 11);
+    assert!(left >= 7, "it does over a quarter of the work, and has {left} of 8 servers");
 }

@@ -8,6 +8,8 @@ const WINDOW: f32 = 48.0;
 /// Its floor is this share of the version's. Some classes are always harder than others, and the
 /// short window is noisy.
 const SHARE_OF_FLOOR: f32 = 0.6;
+/// After this many checks, a class's average owes little to what it started from.
+const SETTLED_AFTER: u64 = 2 * WINDOW as u64;
 
 #[derive(Clone)]
 pub struct Classes {
@@ -17,11 +19,13 @@ pub struct Classes {
     seen: FxHashMap<usize, Class>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct Class {
     /// The share of its reconstructions that named it too.
     kept: f32,
     checks: u64,
+    /// Whether it has ever done as well as training measured, so that doing badly is a change.
+    was_easy: bool,
 }
 
 impl Classes {
@@ -37,17 +41,21 @@ impl Classes {
 
     /// Counts one check. If it lost a class that is below its floor, returns that class's average.
     pub fn count(&mut self, exact: &[usize], rebuilt: &[usize]) -> Option<f32> {
+        // The more classes there are, the worse the hardest is kept though nothing is wrong.
+        let floor_if_hard = self.floor / (self.seen.len() as f32).log10().max(1.0);
+        let unseen = Class { kept: self.trained, checks: 0, was_easy: false };
         let mut too_low = None;
         for class in exact {
             let is_kept = rebuilt.contains(class);
-            let Class { kept, checks } =
-                self.seen.entry(*class).or_insert(Class { kept: self.trained, checks: 0 });
+            let Class { kept, checks, was_easy } = self.seen.entry(*class).or_insert(unseen);
             *checks += 1;
             *kept += (f32::from(u8::from(is_kept)) - *kept) / WINDOW;
-            if *kept < self.floor {
+            *was_easy |= *checks >= SETTLED_AFTER && *kept >= self.trained;
+            let floor = if *was_easy { self.floor } else { floor_if_hard };
+            if *kept < floor {
                 too_low = too_low.or((!is_kept).then_some(*kept));
                 // It sinks no further, so that a few checks can show that it has recovered.
-                *kept = self.floor;
+                *kept = floor;
             }
         }
         too_low

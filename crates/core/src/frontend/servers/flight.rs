@@ -37,6 +37,7 @@ impl Flight {
     pub fn held(&self, link: LinkId) -> impl Iterator<Item = Held> {
         self.inputs.iter().map(move |&input| Held {
             input,
+            tenant: self.owner.unwrap_or_default(),
             link,
             job: self.job,
             sent_at: self.sent_at,

@@ -355,6 +355,10 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).map(|link| link.point).collect()
     }
 
+    pub fn up(&self) -> usize {
+        self.links.iter().filter(|link| link.is_up()).count()
+    }
+
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
     }

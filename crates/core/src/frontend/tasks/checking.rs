@@ -54,7 +54,9 @@ impl<C: Code, T> Tasks<C, T> {
         let fence = self.fence(id, now);
         let Task { code, input, fingerprints, owner, .. } = &self.table[&id];
         let fingerprint = fingerprints[0];
-        if self.strikes.has_any(fingerprint) || self.strikes.leave(fingerprint, now) != Leave::Go {
+        if self.strikes.has_any(fingerprint)
+            || self.strikes.leave(fingerprint, *owner, now) != Leave::Go
+        {
             return None;
         }
         let (bundle, input, inputs, owner) =

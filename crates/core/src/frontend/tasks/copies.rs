@@ -23,11 +23,12 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id).filter(|it| now < it.schedule.expires);
         let task = task.ok_or(Refusal::Deadline)?;
         if task.role.is_parity() {
-            let may_go = task.fingerprints.iter().all(|&it| self.strikes.allows_parity(it, now));
+            let may_go =
+                task.fingerprints.iter().all(|&it| self.strikes.allows_parity(it, task.owner, now));
             return (may_go && task.servers_left > 0).then_some(true).ok_or(Refusal::Unavailable);
         }
         let input = task.fingerprints[0];
-        match self.strikes.leave(input, now) {
+        match self.strikes.leave(input, task.owner, now) {
             Leave::Go if task.servers_left > 0 => Ok(true),
             Leave::Wait if why != Why::Precaution => {
                 if !std::mem::replace(&mut task.awaits_a_copy, true) {
@@ -61,10 +62,11 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn wake_copies(&mut self, inputs: &[Fingerprint], now: Time) {
         for &input in inputs {
             while let Some(copies) = self.copies.get_mut(&input) {
-                match self.strikes.leave(input, now) {
-                    Leave::Wait => break,
-                    Leave::Refuse if self.strikes.is_overdue(input) => break,
-                    Leave::Go | Leave::Refuse => {}
+                let first = copies.front().and_then(|(id, _)| self.table.get(id));
+                match first.map(|task| self.strikes.leave(input, task.owner, now)) {
+                    Some(Leave::Wait) => break,
+                    Some(Leave::Refuse) if self.strikes.is_overdue(input) => break,
+                    Some(Leave::Go | Leave::Refuse) | None => {}
                 }
                 let Some((id, why)) = copies.pop_front() else {
                     self.copies.remove(&input);

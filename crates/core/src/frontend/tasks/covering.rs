@@ -47,7 +47,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
         let room = self.servers.holding(code.digest()).saturating_sub(1);
-        let may_go = |input| self.strikes.leave(input, now) == Leave::Go;
+        let may_go = |input| self.strikes.leave(input, task.owner, now) == Leave::Go;
         let (input, expires) = (task.fingerprints[0], task.schedule.expires);
         let has_server = task.servers_left > 0 && may_go(input) && may_go(input.in_parity());
         let Some(tenant) = task.tenant.filter(|_| room > 0 && has_server) else {

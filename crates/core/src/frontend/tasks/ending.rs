@@ -170,7 +170,8 @@ impl<C: Code, T> Tasks<C, T> {
                 let for_want_of_room =
                     answer.reconstruction.is_some() && task.setback == Setback::CrowdedOut;
                 version.rebuilt.answered();
-                self.pen.answered(task.owner);
+                let timing = task.schedule.timing;
+                self.pen.answered(task.owner, timing.measured.then_some(timing.median));
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
             (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model) => {

@@ -78,7 +78,7 @@ impl<C: Code, T> Tasks<C, T> {
         for held in flight.held(link) {
             // That the parity model can run an input says nothing of the model itself.
             if held.input.is_in_parity() == flight.role.is_parity() {
-                self.strikes.clear(held.input, now);
+                self.strikes.clear(held.input, held.tenant, now);
                 self.failures.remove(held.input);
             } else {
                 self.strikes.pardon(held, now);
@@ -136,7 +136,7 @@ impl<C: Code, T> Tasks<C, T> {
                 task.tenant = None;
                 if task.failed_on.len() >= 2 {
                     // That is an answer too, and has harmed nobody, so its copies need not wait.
-                    self.strikes.clear(task.fingerprints[0], now);
+                    self.strikes.clear(task.fingerprints[0], task.owner, now);
                 }
                 if self.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);

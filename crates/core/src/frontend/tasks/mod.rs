@@ -116,7 +116,7 @@ impl<C: Code, T> Tasks<C, T> {
             || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
             || self.failures.contains(fingerprint)
-            || self.strikes.leave(fingerprint.in_parity(), now) == Leave::Refuse;
+            || self.strikes.leave(fingerprint.in_parity(), tenant, now) == Leave::Refuse;
         let plan = version.admit(&Occasion {
             rules,
             tenant,

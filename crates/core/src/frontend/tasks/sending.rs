@@ -127,7 +127,7 @@ impl<C: Code, T> Tasks<C, T> {
             && self.rules.chooses_sizes()
             && (has_other || task.had_trouble() || may_replace)
             && version.has_smaller()
-            && self.strikes.leave(task.fingerprints[0].in_parity(), now) == Leave::Go
+            && self.strikes.leave(task.fingerprints[0].in_parity(), task.owner, now) == Leave::Go
     }
 
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
@@ -219,8 +219,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// What keeps the task's tenant from some servers.
     pub(super) fn fence(&mut self, id: JobId, now: Time) -> Option<Fence> {
         let task = &self.table[&id];
-        let bundle = task.code.digest();
-        self.pen.fence(task.owner, bundle, || self.servers.points(bundle), now)
+        self.pen.fence(task.owner, task.code.digest(), &self.servers, now)
     }
 
     /// A server that has not had the task, and if possible runs nothing else that could answer it.

@@ -1,5 +1,6 @@
 //! What is not taken on trust: that an input is harmless, and that a server's outputs are right.
 
+mod answers;
 mod failures;
 mod pen;
 mod spot_checks;

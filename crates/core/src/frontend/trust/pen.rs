@@ -3,10 +3,10 @@
 //! Strikes do nothing against a new harmful input each time. So each lost server is put down to one
 //! of the tenants that it was running, and a tenant with a few such losses is kept to a part of the
 //! fleet. The blame is a guess. A wrong one costs little, because the part is as large as the tenant's
-//! share of the answers calls for, and a tenant that has the fleet to itself is never kept from any.
+//! share of the work calls for, and a tenant that has the fleet to itself is never kept from any.
 //!
 //! One request can bring a harmful input for every server, and then it is too late for blame. So a
-//! tenant with under half of the answers is always kept from a few, which are not the same for each.
+//! tenant with under half of the work is always kept from a few, which are not the same for each.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::frontend::api::Tenant;
+use crate::frontend::servers::Servers;
 use crate::protocol::LinkId;
 use crate::{Digest, Time};
 
@@ -26,13 +27,15 @@ const ONE_LOSS: Duration = Duration::from_millis(500);
 /// The fence stands still for this long, so that it does not follow a shrinking fleet. Then it is
 /// set anew, so that a tenant whose servers have gone for good has others within a minute.
 const FENCE_STANDS_FOR: Duration = Duration::from_secs(50);
-/// The pen has this many times the share of the servers that its tenants have of the answers.
+/// The pen has this many times the share of all servers that its tenants have of the work.
 const HEADROOM: f32 = 1.25;
-/// The least and the most of the servers that it has. One is always left outside.
+/// The least and the most that it has of those that hold its model. One is always left outside.
 const SIZE: (f32, f32) = (0.25, 0.94);
 /// One server in this many is kept from a small tenant that has done nothing.
 const KEPT_FOR_OTHERS: usize = 8;
-const ANSWERS_HALVE_EVERY: Duration = Duration::from_secs(30);
+/// What an answer counts for while its model has not been timed.
+const LEAST_WORK: Duration = Duration::from_micros(1);
+const WORK_HALVES_EVERY: Duration = Duration::from_secs(30);
 
 /// Admits the servers whose [points](crate::Point) come first in some order, which are much the same
 /// at every frontend.
@@ -61,7 +64,7 @@ pub struct Pen {
     tenants: FxHashMap<Tenant, Conduct>,
     latest_losses: Vec<(LinkId, Time)>,
     /// All tenants' together.
-    answers: u64,
+    work: Duration,
     /// Each small tenant's, and under `None` the one that all penned tenants share. With when it was set.
     fences: FxHashMap<(Option<Tenant>, Digest), (Fence, Time)>,
     halved_at: Time,
@@ -70,7 +73,8 @@ pub struct Pen {
 #[derive(Default)]
 struct Conduct {
     asked_at: Time,
-    answers: u64,
+    /// How long the model usually takes, summed over its recent answers. Models differ a hundredfold.
+    work: Duration,
     losses: VecDeque<Time>,
 }
 
@@ -85,13 +89,14 @@ impl Pen {
         self.tenants.entry(tenant).or_default().asked_at = now;
     }
 
-    pub fn answered(&mut self, tenant: Tenant) {
-        self.tenants.entry(tenant).or_default().answers += 1;
-        self.answers += 1;
+    pub fn answered(&mut self, tenant: Tenant, takes: Option<Duration>) {
+        let work = takes.unwrap_or_default().max(LEAST_WORK);
+        self.tenants.entry(tenant).or_default().work += work;
+        self.work += work;
     }
 
     /// A server has been lost with these tenants' `jobs`, each of which was overdue or not. The
-    /// tenant with the least traffic is the least likely to have been there by chance.
+    /// tenant with the least work is the least likely to have been there by chance.
     pub fn blame(&mut self, link: LinkId, jobs: impl Iterator<Item = (Tenant, bool)>, now: Time) {
         self.latest_losses.retain(|&(_, at)| now - at < ONE_LOSS);
         if self.latest_losses.iter().any(|&(lost, _)| lost == link) {
@@ -100,7 +105,7 @@ impl Pen {
         let likeliest = jobs.min_by_key(|(tenant, was_overdue)| {
             let conduct = self.tenants.get(tenant);
             let is_penned = conduct.is_some_and(|it| it.is_penned(now));
-            (!is_penned, !was_overdue, conduct.map(|it| it.answers))
+            (!is_penned, !was_overdue, conduct.map(|it| it.work))
         });
         let Some((tenant, _)) = likeliest else { return };
         self.latest_losses.push((link, now));
@@ -115,19 +120,18 @@ impl Pen {
         }
     }
 
-    /// What keeps the tenant from some of the servers, if anything does. `points` gives those of the
-    /// servers that hold the bundle.
+    /// What keeps the tenant from some of the servers, if anything does.
     pub fn fence(
         &mut self,
         tenant: Tenant,
         bundle: Digest,
-        points: impl FnOnce() -> Vec<u64>,
+        servers: &Servers,
         now: Time,
     ) -> Option<Fence> {
         let conduct = self.tenants.get(&tenant)?;
         let has_outsiders = || self.tenants.values().any(|it| !it.is_penned(now));
         let is_penned = conduct.is_penned(now) && has_outsiders();
-        if !is_penned && 2 * conduct.answers >= self.answers {
+        if !is_penned && 2 * conduct.work >= self.work {
             return None;
         }
         let key = ((!is_penned).then_some(tenant), bundle);
@@ -135,9 +139,9 @@ impl Pen {
         {
             return Some(fence);
         }
-        let points = points();
+        let points = servers.points(bundle);
         let fence = if is_penned {
-            Fence::around(self.size_of_pen(points.len(), now), points, 0)
+            Fence::around(self.size_of_pen(points.len(), servers.up(), now), points, 0)
         } else {
             let salt = tenant.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
             Fence::around(points.len() - points.len() / KEPT_FOR_OTHERS, points, salt)
@@ -146,20 +150,21 @@ impl Pen {
         Some(fence)
     }
 
-    /// How many of these `servers` it has.
-    fn size_of_pen(&self, servers: usize, now: Time) -> usize {
+    /// How many it has of the servers that are `holding` a model, which may be few of `all`.
+    fn size_of_pen(&self, holding: usize, all: usize, now: Time) -> usize {
         let inside = self.tenants.values().filter(|it| it.is_penned(now));
-        let share = inside.map(|it| it.answers).sum::<u64>() as f32 / self.answers.max(1) as f32;
-        (((HEADROOM * share).clamp(SIZE.0, SIZE.1) * servers as f32) as usize).max(1)
+        let work: Duration = inside.map(|it| it.work).sum();
+        let needed = HEADROOM * work.div_duration_f32(self.work.max(LEAST_WORK)) * all as f32;
+        (needed.clamp(SIZE.0 * holding as f32, SIZE.1 * holding as f32) as usize).max(1)
     }
 
     pub fn review(&mut self, now: Time) {
-        if now - self.halved_at >= ANSWERS_HALVE_EVERY {
+        if now - self.halved_at >= WORK_HALVES_EVERY {
             self.halved_at = now;
             self.fences.retain(|_, it| now - it.1 < FENCE_STANDS_FOR);
             self.tenants.retain(|_, it| now - it.asked_at < MEMORY);
-            self.tenants.values_mut().for_each(|it| it.answers /= 2);
-            self.answers = self.tenants.values().map(|it| it.answers).sum();
+            self.tenants.values_mut().for_each(|it| it.work /= 2);
+            self.work = self.tenants.values().map(|it| it.work).sum();
         }
     }
 }

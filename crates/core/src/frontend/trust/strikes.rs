@@ -16,7 +16,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::answers::Answers;
 use super::takers::{Held, Takers};
+use crate::frontend::api::Tenant;
 use crate::protocol::LinkId;
 use crate::{Fingerprint, Time};
 
@@ -39,8 +41,6 @@ const NEWS_FOR: Duration = Duration::from_millis(1500);
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 32;
 const MOST_REMEMBERED: usize = 4096;
-/// An input that was answered this lately is taken to be harmless, if it is among so many.
-const ANSWERED_LATELY: (Duration, usize) = (Duration::from_secs(10), 4093);
 /// Counted from the last strike, or from the end of its wait.
 const MEMORY: Duration = Duration::from_secs(300);
 
@@ -81,8 +81,9 @@ impl Strike {
 }
 
 pub struct Strikes {
-    /// Each answer takes the place of whichever was there.
-    answers: Vec<Option<(Fingerprint, Time)>>,
+    answers: Answers,
+    /// The same for each tenant apart. Whether its copies wait must not show what others have sent.
+    own_answers: Answers,
     records: FxHashMap<Fingerprint, Record>,
     takers: Takers,
     /// The late jobs among those, as of the last review.
@@ -144,7 +145,8 @@ impl Record {
 impl Strikes {
     pub fn new() -> Self {
         Self {
-            answers: vec![None; ANSWERED_LATELY.1],
+            answers: Answers::new(),
+            own_answers: Answers::new(),
             records: FxHashMap::default(),
             takers: Takers::default(),
             late: Vec::new(),
@@ -153,36 +155,27 @@ impl Strikes {
         }
     }
 
-    fn last_answer(&self, input: Fingerprint) -> Option<Time> {
-        let (answered, then) = self.answers[input.place_among(ANSWERED_LATELY.1)]?;
-        (answered == input).then_some(then)
-    }
-
-    fn was_answered_lately(&self, input: Fingerprint, at: Time) -> bool {
-        self.last_answer(input).is_some_and(|then| at < then + ANSWERED_LATELY.0)
-    }
-
     /// How many servers a new query of this input may reach.
     pub fn allowance(&self, input: Fingerprint, now: Time) -> usize {
-        if self.has_any(input) && !self.was_answered_lately(input, now) { 1 } else { STRIKES }
+        if self.has_any(input) && !self.answers.is_fresh(input, now) { 1 } else { STRIKES }
     }
 
-    pub fn leave(&self, input: Fingerprint, now: Time) -> Leave {
-        self.leave_among(STRIKES, input, now)
+    pub fn leave(&self, input: Fingerprint, tenant: Tenant, now: Time) -> Leave {
+        self.leave_among(STRIKES, input, tenant, now)
     }
 
     /// Whether a parity query may carry this member. Nobody's parity is worth a server, so one strike
     /// bars it. But its seat was promised, so copies that have come since do not.
-    pub fn allows_parity(&self, member: Fingerprint, now: Time) -> bool {
-        let has_room = |input| self.leave_among(STRIKES + 1, input, now) == Leave::Go;
+    pub fn allows_parity(&self, member: Fingerprint, tenant: Tenant, now: Time) -> bool {
+        let has_room = |input| self.leave_among(STRIKES + 1, input, tenant, now) == Leave::Go;
         !self.has_any(member) && has_room(member) && has_room(member.in_parity())
     }
 
-    fn leave_among(&self, servers: usize, input: Fingerprint, now: Time) -> Leave {
-        if self.was_answered_lately(input, now) {
+    fn leave_among(&self, servers: usize, input: Fingerprint, tenant: Tenant, now: Time) -> Leave {
+        if self.own_answers.is_fresh(input.salted(tenant.0), now) {
             return Leave::Go;
         }
-        let record = self.records.get(&input);
+        let record = self.records.get(&input).filter(|_| !self.answers.is_fresh(input, now));
         let jobs = self.takers.count(input) + record.map_or(0, |it| it.heard_late(now));
         match record.and_then(Record::quarantine) {
             Some(Quarantine { began, wait }) if now < began + wait => Leave::Refuse,
@@ -193,7 +186,7 @@ impl Strikes {
 
     /// A server is sent this job, which should have ended by `due`.
     pub fn take(&mut self, held: Held, due: Time) {
-        if !self.was_answered_lately(held.input, held.sent_at) {
+        if !self.own_answers.is_fresh(held.input.salted(held.tenant.0), held.sent_at) {
             self.takers.add(held, due + SHARE_AFTER);
         }
     }
@@ -220,7 +213,7 @@ impl Strikes {
     /// together earn one strike between them.
     pub fn strike(&mut self, held: Held, is_lost: bool, now: Time) {
         let late_at = self.takers.remove(held);
-        if self.was_answered_lately(held.input, held.sent_at) {
+        if self.answers.is_fresh(held.input, held.sent_at) {
             return;
         }
         let own = &mut self.records.entry(held.input).or_default().own;
@@ -243,9 +236,10 @@ impl Strikes {
         }
     }
 
-    /// The input has been answered.
-    pub fn clear(&mut self, input: Fingerprint, now: Time) {
-        self.answers[input.place_among(ANSWERED_LATELY.1)] = Some((input, now));
+    /// The tenant's input has been answered.
+    pub fn clear(&mut self, input: Fingerprint, tenant: Tenant, now: Time) {
+        self.answers.add(input, now);
+        self.own_answers.add(input.salted(tenant.0), now);
         self.takers.clear(input);
         if let Some(record) = self.records.get_mut(&input).filter(|it| it.strikes() > 0) {
             record.is_acquitted |= record.strikes() >= STRIKES;
@@ -298,7 +292,7 @@ impl Strikes {
         };
         let is_recent = |it: &Quarantine| now - it.began < 2 * LONGEST_WAIT_IN_AN_OUTAGE;
         let is_outage = || self.quarantines().filter(is_recent).count() > OUTAGE;
-        if wait > LONGEST_WAIT_IN_AN_OUTAGE && (self.last_answer(input).is_some() || is_outage()) {
+        if wait > LONGEST_WAIT_IN_AN_OUTAGE && (self.answers.last(input).is_some() || is_outage()) {
             wait = LONGEST_WAIT_IN_AN_OUTAGE;
         }
         let quarantine = Quarantine { began: now, wait };

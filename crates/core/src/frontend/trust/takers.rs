@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::frontend::api::Tenant;
 use crate::protocol::{JobId, LinkId};
 use crate::{Fingerprint, Time};
 
@@ -10,6 +11,7 @@ use crate::{Fingerprint, Time};
 #[derive(Clone, Copy)]
 pub struct Held {
     pub input: Fingerprint,
+    pub tenant: Tenant,
     pub link: LinkId,
     pub job: JobId,
     pub sent_at: Time,
