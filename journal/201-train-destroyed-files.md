@@ -13,3 +13,6 @@ writes in `python/` and `crates/bundle` all go to fresh temporary folders.
 
 **The test.** `tests/test_train_folders.py`. Its tests of the user's files and of two runs failed without the fix, and the review's two
 reproductions no longer show the bug.
+
+**The attack.** An independent attempt ended real runs with SIGKILL and with Ctrl-C, with `--out .`, and ran the same command again. Both resumed, and
+left only the bundle. It read the Makefile's and the README's commands, which all name a new folder, and did not run them.

@@ -11,3 +11,5 @@ loads one, nor hands it to a backend. A bundle that was stored in that state mus
 
 **The test.** `test_weights_are_taken_in_wherever_they_are` in `tests/test_whole_models.py`. It failed without the fix, and the review's
 reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read the walk for fields that it might miss, and reran the reproduction. It found no fault.

@@ -7,3 +7,5 @@
 **The fix.** The writer reads the file's last byte before each line. Where it cannot, as with a pipe, it goes by its own last write.
 
 **The test.** `no_line_of_the_audit_log_is_glued_to_one_that_an_earlier_process_tore`, in `crates/frontend/tests/dispatch.rs`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

@@ -8,3 +8,5 @@
 
 **The test.** `test_classify_gives_the_models_own_probabilities`. It failed without the fix, and the review's reproduction no longer shows
 the bug.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

@@ -12,3 +12,7 @@ that floats from a resize that overshoots are no longer rebuilt, unless the clie
 **The test.** `test_a_row_that_the_encoder_would_clamp_joins_no_group`, which failed without the fix. The review's reproduction can no longer
 tell, since its one ordinary row is now left with no group. A copy with two more ordinary rows, under `parm`, had 13 of 17 reconstructions
 spoilt before the fix and 0 of 7 after it.
+
+**The attack.** An independent attempt checked that copy. Its bright rows, its bound of 0.3 and its least counts are the original's, and the policy
+does not change which rows may join a group, so it is as strict. Run again, it had 13 of 18 spoilt before the fix and 0 of 8 after it. Floats
+that were normalised in torchvision's order, rounded to 16 bits or to three digits, or blended, were all still grouped.

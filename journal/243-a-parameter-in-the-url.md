@@ -9,3 +9,5 @@ A header named `timeout` is let pass, since gateways set their own.
 
 **The test.** `test_a_parameter_in_the_wrong_place_is_refused`. It failed without the fix, and the review's reproduction no longer shows the
 bug.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

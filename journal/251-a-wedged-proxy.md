@@ -7,3 +7,5 @@
 **The fix.** The pass skips calls that have ended. And a panic in the driver, or in any task that a node cannot do without, now ends the process, so that whatever started it starts another.
 
 **The test.** `two_frontends_that_fall_silent_among_the_deadlines_cost_no_call_its_outcome`, in `crates/core/tests/client.rs`, failed before the fix. `a_vital_tasks_panic_ends_the_process` tests the guard. Neither of the review's two reproductions shows it now.
+
+**The attack.** An independent attempt read this fix and reran the two reproductions. It found no fault.

@@ -7,3 +7,5 @@
 **The fix.** After 2 s the frontend is dialled again, and the old connection takes no new calls. It stays for those that it has, since the frontend may only be frozen. The wait doubles for each connection so kept, up to 32 s.
 
 **The test.** `a_dead_connection_is_replaced_however_patient_its_calls_are`, in `crates/core/tests/client.rs`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt read this fix and reran the reproduction. It found no fault.

@@ -9,3 +9,5 @@ covers versions that are deployed already, and floats that cannot travel as pixe
 
 **The test.** `test_no_row_is_taken_that_a_server_would_not_take`. It failed without the fix, and the review's two reproductions no longer
 show the bug.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

@@ -9,3 +9,5 @@ default code works on probabilities. Any other finite score is passed on, and `t
 
 **The test.** `test_a_class_may_be_masked_with_the_lowest_float`. It failed without the fix, and the review's reproduction no longer shows
 the bug.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

@@ -12,3 +12,6 @@ they were raised. It costs an addition for each allocation, which we did not tim
 
 **The test.** `test_a_photo_gets_no_more_memory_than_its_header_asked_for`. It failed without the fix, and the review's two reproductions no
 longer show the bug.
+
+**The attack.** An independent attempt sent 600 photos, 96 at a time, from a mix of 13 bombs and very large files. The frontend, on six cores and
+with no tenants, peaked at 345 MB, and held 37 MB nine seconds later. Reading the WebP decoder showed no way to give it another size than ours.

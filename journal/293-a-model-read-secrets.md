@@ -12,3 +12,5 @@ taken in.
 
 **The test.** The tests of links and of bundles in `tests/test_whole_models.py`. They failed without the fix, and the review's two
 reproductions no longer show the bug.
+
+**The attack.** An independent attempt had a secret beside the model taken in (entry 441), and found that Hugging Face's cache was refused (entry 442).

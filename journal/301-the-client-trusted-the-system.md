@@ -8,3 +8,5 @@
 
 **The test.** `test_authorities_that_cannot_be_listed_are_not_replaced_by_the_systems`. It failed without the fix, and the review's
 reproduction no longer shows the bug.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

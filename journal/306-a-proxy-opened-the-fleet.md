@@ -7,3 +7,5 @@
 **The fix.** Beyond loopback and without `--insecure`, it uses a frontend only after that has refused a request with no token. It tries that for each new connection, and its refusals say what to change.
 
 **The test.** `test_a_proxy_beyond_loopback_serves_only_frontends_with_tokens`, in `tests/test_proxy_fleets.py`, failed before the fix. The review's reproduction no longer shows it.
+
+**The attack.** An independent attempt read this fix and reran the reproduction. It found no fault.

@@ -8,3 +8,5 @@
 
 **The test.** `test_a_model_cannot_take_the_name_of_the_statistics`. It failed without the fix, and the review's reproduction no longer
 shows the bug.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

@@ -7,3 +7,5 @@
 **The fix.** It keeps each frontend's, and goes by the median, or in a tie by the longer.
 
 **The test.** `test_a_frontend_that_is_behind_does_not_set_a_models_deadline`, in `tests/test_proxy_fleets.py`, failed before the fix.
+
+**The attack.** An independent attempt only read this fix and its test, and found no fault.

@@ -116,6 +116,16 @@ def test_a_jpeg_that_was_cut_off_is_refused_whatever_follows(fleet, size, option
             assert status == 400 and "damaged" in body["error"], (len(cut), len(ending), body)
 
 
+@pytest.mark.parametrize("mode", ["L", "RGB", "CMYK"])
+@pytest.mark.parametrize("restarts", [{}, {"restart_marker_rows": 1}, {"restart_marker_blocks": 7}])
+def test_a_progressive_jpeg_that_was_cut_off_at_a_marker_is_refused(fleet, mode, restarts):
+    whole = saved("JPEG", picture((203, 151)).convert(mode), progressive=True, **restarts)
+    assert request(fleet, PATIENT, whole)[0] == 200
+    cuts = [marker.start() for marker in re.finditer(rb"\xff[\xd0\xda]", whole)]
+    answered = [at for at in cuts if request(fleet, PATIENT, whole[:at] + b"\xff\xd9")[0] != 400]
+    assert answered == []
+
+
 def test_a_webp_that_was_cut_off_is_not_made_up_by_its_retry(fleet):
     noise = np.random.default_rng(0).integers(0, 256, (99, 99, 3), np.uint8)
     whole = saved("WEBP", Image.fromarray(noise))

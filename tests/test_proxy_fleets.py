@@ -25,6 +25,8 @@ def test_one_frontend_that_has_not_heard_of_a_model_is_not_believed(
         wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
         for image in images[:30, None]:
             oracle.check_exact(image, client.infer(image).scores)
+        assert all(client.client.is_model_ready("fashion") for _ in range(30))
+        assert not client.client.is_model_ready("absent")
         with pytest.raises(HTTPError) as raised:
             urlopen(f"http://{proxy.http}/v2/models/absent")
         assert json.load(raised.value)["reason"] == "unknown_model"

@@ -97,6 +97,33 @@ def test_a_link_may_stay_within_the_models_folder(nodes, tmp_path):
     Model(linked, form="logits")
 
 
+@pytest.mark.parametrize("secret", [b"%040x" % 7**48, b"-----BEGIN PRIVATE KEY-----\r\n" * 60])
+def test_a_secret_beside_the_model_does_not_pass_for_weights(nodes, tmp_path, secret):
+    model = export(tmp_path / "home", "initializer", "secret")
+    model.with_name("secret").write_bytes(secret)
+    assert "is text" in nodes.run("deploy", model, "--form=logits", check=False).stderr
+    with pytest.raises(Unusable, match="is text"):
+        Model(model, form="logits")
+
+
+@pytest.mark.parametrize("store", ["blobs", "secrets"])
+def test_a_download_cache_may_link_a_model_and_its_weights_to_its_blobs(nodes, tmp_path, store):
+    export(tmp_path / store, "initializer").rename(tmp_path / store / "1f")
+    (tmp_path / store / "2e").write_bytes(BIAS.tobytes())
+    (snapshot := tmp_path / "snapshots/main").mkdir(parents=True)
+    (model := snapshot / "model.onnx").symlink_to(f"../../{store}/1f")
+    (snapshot / "weights.bin").symlink_to(f"../../{store}/2e")
+    if store == "blobs":
+        nodes.run("deploy", model, "--form=logits")
+        Model(model, form="logits")
+        # A model that is not in the cache gets nothing from it.
+        model.unlink()
+        export(snapshot, "initializer")
+    assert "outside its folder" in nodes.run("deploy", model, "--form=logits", check=False).stderr
+    with pytest.raises(Unusable, match="outside its folder"):
+        Model(model, form="logits")
+
+
 @pytest.mark.parametrize("place", PLACES)
 def test_a_bundle_that_refers_to_another_file_is_refused(nodes, tmp_path, place):
     bundle = copy_of(DEMO_BUNDLE, tmp_path / "bundle")

@@ -17,6 +17,10 @@ use crate::onnx::Entry;
 const MOST_BYTES: u64 = i32::MAX as u64;
 const MOST_DEPTH: usize = 100;
 
+/// A file is judged to be text by this many bytes, if it has this many different ones.
+const MOST_SNIFFED: u64 = 16 << 10;
+const FEWEST_LETTERS: usize = 9;
+
 const OPERATOR: u32 = 4;
 const RAW_DATA: u32 = 9;
 const EXTERNAL_DATA: u32 = 13;
@@ -62,12 +66,12 @@ pub fn check_whole(model: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// The model with all its weights inside, and the files of `folder` that they came from.
-pub fn as_one_file(model: Vec<u8>, folder: &Path) -> Result<(Vec<u8>, BTreeSet<String>)> {
+/// The model that was read from `path` with all its weights inside, and the files that they came from.
+pub fn as_one_file(model: Vec<u8>, path: &Path) -> Result<(Vec<u8>, BTreeSet<String>)> {
     let (mut files, mut room) = (BTreeSet::new(), MOST_BYTES.saturating_sub(model.len() as u64));
     let whole = rewrite(&model, Part::Model, 0, &mut |tensor| {
         let place = Place::decode(tensor)?;
-        let values = place.read(folder, room)?;
+        let values = place.read(path, room)?;
         room -= values.len() as u64;
         files.insert(place.file()?.to_owned());
         let mut copy = Vec::new();
@@ -133,9 +137,14 @@ impl Place {
         self.entry("location").context("a weight does not say which file it is in")
     }
 
-    fn read(&self, folder: &Path, room: u64) -> Result<Vec<u8>> {
+    fn read(&self, model: &Path, room: u64) -> Result<Vec<u8>> {
         let name = self.file()?;
-        let mut file = open_inside(folder, Path::new(name))?;
+        let mut file = open_beside(model, Path::new(name))?;
+        ensure!(
+            !is_text(&file)?,
+            "it takes {name:?} for weights, but that file is text, and may be a secret of yours\n\
+             hint: if it is Git LFS's pointer, run `git lfs pull`. Otherwise distrust the model"
+        );
         let number = |key| self.entry(key).map(str::parse::<u64>).transpose();
         let offset = number("offset")?.unwrap_or(0);
         let rest = file.metadata()?.len().saturating_sub(offset);
@@ -150,19 +159,33 @@ impl Place {
 }
 
 /// Otherwise a model could have any file on this machine copied into the bundle store.
-fn open_inside(folder: &Path, name: &Path) -> Result<File> {
+fn open_beside(model: &Path, name: &Path) -> Result<File> {
     let is_inside = |part| matches!(part, Component::Normal(_) | Component::CurDir);
     ensure!(name.components().all(is_inside), "its weights are outside its folder, in {name:?}");
     let unreadable = || format!("cannot read its weights in {name:?}");
-    let folder = Path::new(".").join(folder).canonicalize().with_context(unreadable)?;
+    let folder = Path::new(".").join(model.parent().unwrap_or(model));
+    let folder = folder.canonicalize().with_context(unreadable)?;
     let path = folder.join(name).canonicalize().with_context(unreadable)?;
+    // Hugging Face's cache keeps all of a model's files in one such folder, and links to them.
+    let model = model.canonicalize().with_context(unreadable)?;
+    let blobs = model.parent().filter(|real| real.ends_with("blobs"));
     ensure!(
-        path.starts_with(&folder),
+        path.starts_with(&folder) || blobs.is_some_and(|blobs| path.parent() == Some(blobs)),
         "its weights are outside its folder, since {name:?} leads to {path:?}\n\
          hint: if those are its weights, copy them in place of the link, as `cp -rL` does"
     );
     ensure!(path.is_file(), "its weights in {name:?} are not a plain file");
     File::open(path).with_context(unreadable)
+}
+
+/// A download often lands beside tokens and keys. Those are text, which no run of weights is.
+fn is_text(file: &File) -> Result<bool> {
+    let mut start = Vec::new();
+    file.take(MOST_SNIFFED).read_to_end(&mut start)?;
+    let is_plain = |letter: char| letter >= ' ' || matches!(letter, '\t' | '\n' | '\r');
+    let is_text = str::from_utf8(&start).is_ok_and(|text| text.chars().all(is_plain));
+    // A few numbers, or many that are much the same, may look like text by chance.
+    Ok(is_text && BTreeSet::from_iter(start).len() >= FEWEST_LETTERS)
 }
 
 struct Field<'a> {

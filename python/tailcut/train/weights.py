@@ -12,6 +12,9 @@ from .console import say
 MOST_BYTES = 2**31 - 1
 """Protobuf reads no larger message."""
 
+MOST_SNIFFED, FEWEST_LETTERS = 16 << 10, 9
+"""A file is judged to be text by this many bytes, if it has this many different ones."""
+
 
 def as_one_file(path: Path) -> bytes:
     """The model with all its weights inside. One that has them there comes back unchanged."""
@@ -20,7 +23,7 @@ def as_one_file(path: Path) -> bytes:
     for tensor in list(_tensors(model)):
         if tensor.data_location == onnx.TensorProto.EXTERNAL:
             place = {entry.key: entry.value for entry in tensor.external_data}
-            tensor.raw_data = values = _read(path.parent, place, room)
+            tensor.raw_data = values = _read(path, place, room)
             tensor.data_location = onnx.TensorProto.DEFAULT
             del tensor.external_data[:]
             room -= len(values)
@@ -45,18 +48,25 @@ def _tensors(part: Message) -> Iterator[onnx.TensorProto]:
                 yield from _tensors(inner)
 
 
-def _read(folder: Path, place: dict[str, str], room: int) -> bytes:
+def _read(model: Path, place: dict[str, str], room: int) -> bytes:
     if not (name := place.get("location")):
         raise ValueError("a weight does not say which file it is in")
     # Otherwise a model could have any file on this machine copied into its bundle.
-    file = (folder / name).resolve()
-    if not file.is_relative_to(folder.resolve()):
+    file = (model.parent / name).resolve()
+    # Hugging Face's cache keeps all of a model's files in one such folder, and links to them.
+    is_cached = file.parent.name == "blobs" and file.parent == model.resolve().parent
+    if not (file.is_relative_to(model.parent.resolve()) or is_cached):
         raise ValueError(
             f"its weights are outside its folder, since {name!r} leads to `{file}`. If those are "
             "its weights, copy them in place of the link, as `cp -rL` does"
         )
     if not file.is_file():
         raise ValueError(f"its weights in {name!r} are missing, or are not a plain file")
+    if _is_text(file):
+        raise ValueError(
+            f"it takes {name!r} for weights, but that file is text, and may be a secret of yours. "
+            "If it is Git LFS's pointer, run `git lfs pull`. Otherwise distrust the model"
+        )
     offset = int(place.get("offset", 0))
     rest = file.stat().st_size - offset
     length = int(place.get("length", rest))
@@ -67,3 +77,15 @@ def _read(folder: Path, place: dict[str, str], room: int) -> bytes:
     with file.open("rb") as handle:
         handle.seek(offset)
         return handle.read(length)
+
+
+def _is_text(file: Path) -> bool:
+    """A download often lands beside tokens and keys. Those are text, which no run of weights is."""
+    with file.open("rb") as handle:
+        start = handle.read(MOST_SNIFFED)
+    try:
+        is_plain = all(letter >= " " or letter in "\t\n\r" for letter in start.decode())
+    except UnicodeDecodeError:
+        return False
+    # A few numbers, or many that are much the same, may look like text by chance.
+    return is_plain and len(set(start)) >= FEWEST_LETTERS

@@ -117,8 +117,7 @@ fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec
 /// Writes the bundle into the folder `out`, and proves that it runs.
 fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> {
     let write = || {
-        let folder = path.parent().unwrap_or(path);
-        let (model, files) = weights::as_one_file(fs::read(path)?, folder).context(NOT_ONNX)?;
+        let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
         let (manifest, mut notes) = describe(path, &model, args)?;
         if !files.is_empty() {
             notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));

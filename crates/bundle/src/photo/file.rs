@@ -10,9 +10,8 @@ use super::damaged;
 
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
 const MOST_PARTS: usize = 10_000;
-const START_OF_IMAGE: u8 = 0xD8;
-const END_OF_IMAGE: u8 = 0xD9;
-const START_OF_SCAN: u8 = 0xDA;
+pub const END_OF_IMAGE: u8 = 0xD9;
+pub const START_OF_SCAN: u8 = 0xDA;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Encoding {
@@ -163,23 +162,6 @@ pub fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
         };
         Some(segment)
     })
-}
-
-/// Where the marker is that ends the image, unless another image begins first.
-pub fn jpeg_end(file: &[u8]) -> Option<usize> {
-    // Look only after the segments before the scan: a thumbnail in one has an end marker of its own.
-    let (_, mut rest) = jpeg_segments(file).find(|&(marker, _)| marker == START_OF_SCAN)?;
-    loop {
-        rest = &rest[memchr::memchr(0xFF, rest)?..];
-        let length = match *rest.get(1)? {
-            END_OF_IMAGE => return Some(file.len() - rest.len()),
-            START_OF_IMAGE => return None,
-            // Data, a restart or padding.
-            ..0xC0 | 0xD0..=0xD7 | 0xFF => 1,
-            _ => 2 + usize::from(u16::from_be_bytes(bytes_at(rest, 2)?)),
-        };
-        rest = rest.get(length..)?;
-    }
 }
 
 /// The decoder takes an early end of a progressive scan for blank blocks. So we follow the last

@@ -8,6 +8,7 @@ mod file;
 mod fit;
 mod meter;
 mod orientation;
+mod scans;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -156,7 +157,7 @@ impl<'a> Photo<'a> {
     fn decode_jpeg(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
         let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
-        let Some(end) = file::jpeg_end(self.file).filter(|_| !is_too_short) else {
+        let Some(end) = scans::end_if_whole(self.file).filter(|_| !is_too_short) else {
             return Err(damaged(CUT_OFF));
         };
         let file = match self.header.encoding {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::body::Frame;
+use hyper::header::HeaderValue;
 use prost::Message;
 use tailcut_core::frontend::Tenant;
 use tailcut_transport::Origin;
@@ -144,9 +145,16 @@ async fn inform(edge: &Edge, method: &str, message: Bytes) -> Result<Response, E
     let bundle = || asked().map(|it| edge.catalog.resolve(&it.name, given(&it.version)));
     match method {
         "ServerMetadata" => Ok(ok(edge.server_metadata())),
-        "ModelReady" => Ok(ok(proto::ModelReadyResponse {
-            ready: if let Ok(bundle) = bundle()? { edge.can_serve(&bundle).await } else { false },
-        })),
+        "ModelReady" => Ok(match bundle()? {
+            Ok(bundle) => ok(proto::ModelReadyResponse { ready: edge.can_serve(&bundle).await }),
+            Err(error) => {
+                // The protocol makes this no error, but a proxy must know to ask its other frontends.
+                let mut response = ok(proto::ModelReadyResponse { ready: false });
+                let reason = HeaderValue::from_static(Error::from(error).reason.word());
+                response.headers_mut().insert("reason", reason);
+                response
+            }
+        }),
         "ModelMetadata" => Ok(ok(edge.model_metadata(&*bundle()??))),
         "ModelConfig" => {
             Ok(ok(proto::ModelConfigResponse { config: Some(edge.model_config(&*bundle()??)) }))
