@@ -10,5 +10,4 @@ so the parent's proxy lives on. An `AsyncClient` that is made before a fork and 
 **The test.** The two tests of forks in `tests/test_client_lifetime.py`. Both failed without the fix, and the review's reproduction no
 longer shows the bug.
 
-**The attack.** An independent attempt only read this fix. By that reading, a child that waits on a future which its parent submitted still waits for ever,
-as it would for any executor's.
+**The attack.** An independent attempt had a child wait on a future that its parent had submitted, which never ended (entry 444).

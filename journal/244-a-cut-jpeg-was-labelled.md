@@ -12,6 +12,6 @@ A WebP has no checksum, so it is refused if its own first bytes come again withi
 **The test.** `test_a_jpeg_that_was_cut_off_is_refused_whatever_follows`. It failed without the fix, and the review's reproduction no longer
 shows the bug. `test_odd_but_sound_photos_are_answered` guards the other side.
 
-**The attack.** An independent attempt cut JPEGs of many kinds at many places. No baseline one was answered, but progressive ones that were cut at a
+**The attack.** An independent attempt cut JPEGs of many kinds at many places. No baseline one was answered unless it was made up with many zeros, but progressive ones that were cut at a
 marker were, and entry 440 refuses those. Of 495 of Pillow's test images and 88 sample photos from cameras and editors, this fix newly refused one,
 which libjpeg calls corrupt too.

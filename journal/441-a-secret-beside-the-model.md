@@ -6,6 +6,6 @@
 
 **The fix.** `deploy` and `train` refuse a file whose first 16 KiB are text, with at least nine different bytes. Tokens, keys in PEM and settings
 are text, and weights are not. A name proves nothing, since exporters name files after tensors. A secret in a binary file beside the model
-can still be named, so the guide's advice stays.
+can still be named, so the guide's advice stays, and a test that is expected to fail shows it.
 
 **The test.** `test_a_secret_beside_the_model_does_not_pass_for_weights` failed without the fix.

@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from fleets import PATIENCE_S
+from fleets import PATIENCE_S, frozen
 from tailcut.client import AsyncClient, BadRequest, Client
 from test_client import SLOW
 
@@ -35,6 +35,21 @@ def test_a_blocking_client_raises_in_a_child_and_serves_its_parent_on(fleet, ima
         client.infer(images[:1])
         assert passes_in_a_child(child)
         oracle.check_exact(images[:1], client.infer(images[:1]).scores)
+
+
+def test_a_child_does_not_wait_for_its_parents_call(fleet, images):
+    def child():
+        assert answered.result().kind == "exact"
+        for wait in (pending.result, pending.exception):
+            with pytest.raises(RuntimeError, match="before a fork"):
+                wait(timeout=1)
+
+    with Client(fleet.http, "fashion", deadline=60) as client:
+        (answered := client.submit(images[:1])).result()
+        with frozen(*fleet.pids("frontends")):
+            pending = client.submit(images[1:2])
+            assert passes_in_a_child(child)
+        assert pending.result().kind == "exact"
 
 
 def test_an_async_client_belongs_to_the_process_that_opened_it(fleet, images, oracle):

@@ -188,3 +188,9 @@ def test_photos_are_answered_once_a_slow_model_is_quick_again(nodes):
     # It takes about 100 ms to decode, which leaves the model less than it used to take.
     photo = blank(7000)
     wait_until(lambda: request(fleet, "/classify?timeout=3080000", photo)[0] == 200, "an answer")
+
+
+@pytest.mark.xfail(strict=True, reason="zeros are sound codes, and a JPEG has no checksum")
+def test_a_jpeg_that_was_cut_off_and_made_up_with_zeros_is_refused(fleet):
+    whole = saved("JPEG", picture((203, 151)))
+    assert request(fleet, PATIENT, whole[:-500] + bytes(8 * len(whole)) + b"\xff\xd9")[0] == 400

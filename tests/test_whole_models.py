@@ -135,3 +135,10 @@ def test_a_bundle_that_refers_to_another_file_is_refused(nodes, tmp_path, place)
     rewrite_manifest(bundle, files=files)
     said = nodes.run("deploy", bundle, check=False).stderr
     assert 'weights are in another file, "tls.key"' in said
+
+
+@pytest.mark.xfail(strict=True, reason="a binary file beside a model cannot be told from weights")
+def test_a_binary_secret_beside_the_model_does_not_pass_for_weights(nodes, tmp_path):
+    model = export(tmp_path / "home", "initializer", "key.der")
+    model.with_name("key.der").write_bytes(bytes(range(48)))
+    assert nodes.run("deploy", model, "--form=logits", check=False).returncode != 0

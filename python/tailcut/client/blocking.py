@@ -5,7 +5,7 @@ from collections.abc import Coroutine
 from concurrent.futures import Future
 from threading import RLock, Thread, current_thread
 from time import monotonic
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 
@@ -14,6 +14,22 @@ from .outcomes import Answer
 from .owner import Owner
 
 T = TypeVar("T")
+
+
+class _Outcome(Future[Answer]):
+    """The thread that would complete it does not exist in the child of a fork."""
+
+    owner: Owner
+
+    def result(self, timeout: float | None = None) -> Answer:
+        if not self.done():
+            self.owner.check()
+        return super().result(timeout)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if not self.done():
+            self.owner.check()
+        return super().exception(timeout)
 
 
 class Client:
@@ -53,7 +69,10 @@ class Client:
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the client is closed")
-            return self._run(self._client.infer(batch, **options))
+            outcome = cast(_Outcome, self._run(self._client.infer(batch, **options)))
+        # asyncio makes the future itself, and ties its cancellation to the call's.
+        outcome.__class__, outcome.owner = _Outcome, self._owner
+        return outcome
 
     def close(self) -> None:
         """Waits for the calls under way, each of which ends by its deadline."""
