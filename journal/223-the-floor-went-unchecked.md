@@ -17,3 +17,5 @@ misses went from 5, 5 and 4 to 3, 4 and 1, which is noise.
 **The test.** The first four in `crates/core/tests/frontend/evidence.rs`, which each failed without their part of the
 fix. In a review's reproduction none of the last 1,000 answers is rebuilt now, though there [the
 limit](224-a-slow-model-had-no-limit.md) would stop them too. The tests lift that limit.
+
+**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.

@@ -13,3 +13,5 @@ answered approximately. `--most-rebuilt 1` gives the old behaviour.
 **The test.** `only_so_many_answers_are_rebuilt_for_a_model_that_is_too_slow` in
 `crates/core/tests/frontend/evidence.rs` failed before, and the test after it holds that faults are not limited. A
 review's reproduction no longer shows the bug.
+
+**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.

@@ -13,3 +13,6 @@ Where parity is rare, a rare class is seldom checked, and its drift takes long t
 
 **The test.** `a_rare_class_that_reconstructions_lose_stops_them` in `crates/core/tests/frontend/evidence.rs` failed
 before. In a review's reproduction reconstructions were withheld before any of that class was served.
+
+**The attack.** An independent attempt found that one class that was always hard [stopped the reconstructions of a thousand](460-a-hard-class-stopped-a-thousand.md).
+On real processes the demo's model was never seen withheld in 7,000 checks, of mixed classes or of one class at a time.

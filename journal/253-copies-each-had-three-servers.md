@@ -15,3 +15,8 @@ job could prevent that, and they share neither servers nor a path that fast.
 **The test.** `crates/core/tests/frontend/copies.rs`. Its tests of one request and of a slow model failed before, and
 its last shows what is left, and is expected to fail. A test that asked for two copies to be sent after a quarantine now
 asks for one to be sent and both to be answered. A review's two reproductions now lose 3 of 16 servers and 3 of 12.
+
+**The attack.** An independent attempt found that copies [showed what another tenant had sent](462-copies-showed-what-others-had-sent.md). In the core's
+harness, copies did not cross versions, and a popular input was always answered in time. An input that turns harmful
+just after an answer ended 16 of 16 servers in its 10 s of trust. That is open, and `copies.rs` has a test that shows it.
+The changed test of two copies after a wait is stricter than it was: one server is risked, and both must be answered.

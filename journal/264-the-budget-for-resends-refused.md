@@ -13,3 +13,5 @@ room.
 **The test.** `every_row_of_a_patient_batch_is_sent_again_when_its_server_dies_or_freezes` in
 `crates/core/tests/frontend/rescue.rs` and `inputs_that_fail_leave_the_resends_for_the_others` in `strikes.rs` failed
 before. In a review's two reproductions no good query was refused.
+
+**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.

@@ -11,3 +11,5 @@ outbox is moved once for each flush. A frozen server is now cut off by its jobs'
 **The test.** `a_batch_that_is_larger_than_a_links_backlog_does_not_cut_it` in `crates/frontend/tests/dispatch.rs`
 failed before. No test times the stall. In a review's reproductions every batch was answered, and under TLS another
 client's slowest responses took 36 to 59 ms.
+
+**The attack.** An independent attempt only read this fix and ran its tests. It found nothing.

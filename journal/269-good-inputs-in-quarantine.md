@@ -17,3 +17,6 @@ through every minute would break the promise of four more servers in five minute
 `crates/core/tests/frontend/strikes.rs`, and `a_model_that_is_slow_and_not_yet_timed_puts_no_input_in_quarantine` in
 `copies.rs`, failed before. What is left has a test that is expected to fail. In a review's reproductions the input was
 answered at the first try after the fault, and 20 of 20 were exact.
+
+**The attack.** An independent attempt played repeating inputs on 1,500 fresh seeds of the simulator's random faults, and
+[every run recovered](463-two-loosened-tests-of-the-simulator.md). It found no small fix for what is left.

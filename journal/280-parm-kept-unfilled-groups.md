@@ -10,3 +10,5 @@ requests.
 
 **The test.** `under_parm_a_group_that_never_fills_lets_go_of_its_inputs` in `crates/core/tests/frontend/coding.rs`
 failed before. In a review's reproduction the large requests were answered.
+
+**The attack.** An independent attempt only read this fix and ran its tests. It found nothing.

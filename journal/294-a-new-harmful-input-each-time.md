@@ -14,3 +14,6 @@ leave them idle, so that was not done.
 **The test.** `a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served` and
 `one_batch_of_a_small_tenant_cannot_reach_every_server` in `crates/core/tests/frontend/tenants.rs` failed before, and
 its last test shows what is left. A review's reproduction lost 6 of 16 servers, and the other tenant was answered.
+
+**The attack.** An independent attempt found that [an ordinary fault could starve a tenant](461-an-ordinary-fault-starved-a-tenant.md) whose model is heavy,
+or is on few servers. It found no small fix for the largest tenant's first batch.

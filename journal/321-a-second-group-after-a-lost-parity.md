@@ -11,3 +11,5 @@ where it was rebuilt.
 
 **The test.** `a_group_that_lost_a_member_and_its_parity_is_not_replaced` in `crates/core/tests/frontend/coding.rs` is a
 review's reproduction, and failed before.
+
+**The attack.** An independent attempt only read this fix and ran its tests. It found nothing.

@@ -13,3 +13,9 @@ second, and every run is still held to 21 s as well.
 was written for [did not meet it](196-the-tests-changed-before-the-release.md). Seeds 1 to 8 give 0.033 to 0.039 today.
 With the weight of a frontend's own jobs set to nothing, which is the bug that it guards against, they give 0.22 to
 0.24. No document promises either figure. So 0.03 was wrong, and 0.06 was looser than it needed to be. It is now 0.045.
+
+**Fresh seeds.** 1,500 were played with each client, and once more with repeating inputs. No promise was broken. Two of
+the 4,500 runs failed the check of recovery, both under `coded` through proxies, on crowded servers that miss many with no
+faults. The fleet of seed 820700 misses 10 to 50% of each second without them. That of 820124 has spells of missing a third
+after its overload, which can last for over half a minute. They are as common with the faults taken out (55 of 120 runs, and 60 with them)
+and in the code before these fixes (93 of 400, and 97 now), and `auto` had none in 120. Their cause was not found.
