@@ -58,7 +58,7 @@ pub fn run_external(
     eprintln!("starting `{command}`");
     let mut external = External::start(command, setup)?;
     let record = play(&mut external, setup, &faults, workload_text, images)?;
-    Ok(Record { policy: external.name().into(), ..record })
+    Ok(Record { policy: external.name().into(), is_external: true, ..record })
 }
 
 fn play(

@@ -9,7 +9,7 @@ use tailcut_bench::assets::{self, BundleArgs};
 use tailcut_bench::check::{Verdict, Violation, Violation::*, check};
 use tailcut_bench::record::{Entry, LogWriter, QueryId, Record, Response};
 use tailcut_bundle::{Bundle, Input, Runtime, top_class};
-use tailcut_core::{Code, Output, Role};
+use tailcut_core::{Code, Output, Rebuilt, Role};
 use tailcut_workload::{Change, FaultEvent, Node};
 
 const WORKLOAD: &str = "
@@ -25,6 +25,8 @@ const DUE: Duration = Duration::from_secs(30);
 
 static BUNDLES: LazyLock<Vec<Bundle>> =
     LazyLock::new(|| BundleArgs::default().open(&WORKLOAD.parse().unwrap()).unwrap());
+static DIGESTS: LazyLock<Vec<String>> =
+    LazyLock::new(|| BUNDLES.iter().map(|bundle| bundle.digest().to_string()).collect());
 /// Query `n` sends image `n`.
 static IMAGES: LazyLock<Vec<Bytes>> =
     LazyLock::new(|| assets::tensors(&BUNDLES[0], None, 0).unwrap()[..9].to_vec());
@@ -42,13 +44,17 @@ fn direct(version: usize, query: usize) -> Output {
 }
 
 /// Rebuilds query 0 from the parity query of queries 0 to 3, and the given outputs for 1 to 3.
-fn decode(parity_version: usize, others: [Output; 3]) -> Output {
+fn rebuild(parity_version: usize, others: [Output; 3]) -> Rebuilt<Output> {
     let members: Vec<Input> = IMAGES[..4].iter().map(|image| image.clone().into()).collect();
     let size = BUNDLES[0].best_size(members.len()).unwrap();
     let parity =
         run(parity_version, Role::Parity(size), BUNDLES[0].encode(size, &members).as_ref());
     let outputs: Vec<_> = [None].into_iter().chain(others.map(Some)).collect();
-    BUNDLES[0].decode(size, 0, &parity, &outputs).output
+    BUNDLES[0].decode(size, 0, &parity, &outputs)
+}
+
+fn decode(parity_version: usize, others: [Output; 3]) -> Output {
+    rebuild(parity_version, others).output
 }
 
 fn audit_line(group: &str, queries: [usize; 4]) -> Value {
@@ -67,6 +73,12 @@ struct Reply {
     scores: Vec<f32>,
 }
 
+impl Reply {
+    fn mark_as_version_2(&mut self) {
+        (self.marks.version, self.marks.digest) = (Some("2"), Some(&*DIGESTS[1]));
+    }
+}
+
 /// Two groups of four, with query 0 reconstructed, and a ninth query refused.
 struct Run {
     replies: Vec<Reply>,
@@ -82,6 +94,7 @@ impl Run {
         let marks = Response {
             status: 200,
             version: Some("1"),
+            digest: Some(&DIGESTS[0]),
             kind: Some("exact"),
             ..Response::default()
         };
@@ -93,8 +106,14 @@ impl Run {
             scores: direct(1, query).to_vec(),
         };
         let mut replies: Vec<_> = (0..9).map(exact).collect();
-        replies[0].marks = Response { kind: Some("reconstructed"), group: Some("a"), ..marks };
-        replies[0].scores = decode(1, [1, 2, 3].map(|query| direct(1, query))).to_vec();
+        let rebuilt = rebuild(1, [1, 2, 3].map(|query| direct(1, query)));
+        replies[0].marks = Response {
+            kind: Some("reconstructed"),
+            group: Some("a"),
+            confidence: Some(rebuilt.confidence),
+            ..marks
+        };
+        replies[0].scores = rebuilt.output.to_vec();
         replies[8].marks = Response {
             status: 429,
             reason: Some("overloaded"),
@@ -131,7 +150,7 @@ impl Run {
         self.more.into_iter().for_each(|entry| log.push(entry));
         Record {
             workload: WORKLOAD.into(),
-            bundles: BUNDLES.iter().map(|bundle| bundle.digest().to_string()).collect(),
+            bundles: DIGESTS.clone(),
             images: assets::Images { each: IMAGES.clone(), ..Default::default() },
             logs: vec![log.finish()],
             audit_logs: vec![self.audit.iter().map(|line| format!("{line}\n")).collect()],
@@ -231,9 +250,9 @@ fn a_mixed_version_decode() {
     expect(&[MixedVersions], |run| {
         run.replies[0].scores = with_a_member_of_2();
         run.replies[3].scores = direct(2, 3).to_vec();
-        run.replies[3].marks.version = Some("2");
+        run.replies[3].mark_as_version_2();
     });
-    expect(&[MixedVersions], |run| run.replies[0].marks.version = Some("2"));
+    expect(&[MixedVersions], |run| run.replies[0].mark_as_version_2());
     expect(&[MixedVersions], |run| run.audit[0]["digest"] = BUNDLES[1].digest().to_string().into());
 }
 
@@ -257,13 +276,34 @@ fn an_answer_or_a_refusal_without_its_marks() {
 }
 
 #[test]
-fn only_a_fault_on_its_frontend_excuses_a_broken_connection() {
+fn a_wrong_digest() {
+    expect(&[WrongDigest], |run| run.replies[5].marks.digest = None);
+    expect(&[WrongDigest], |run| run.replies[5].marks.digest = Some(&DIGESTS[1]));
+    expect(&[WrongDigest], |run| run.replies[0].marks.digest = Some(&DIGESTS[1]));
+}
+
+#[test]
+fn a_wrong_confidence() {
+    for change in [|_| None, |it| Some(it + 2e-4), |it| Some(it - 2e-4), |_| Some(f32::NAN)] {
+        expect(&[WrongConfidence], |run| {
+            let marks = &mut run.replies[0].marks;
+            marks.confidence = marks.confidence.and_then(change);
+        });
+    }
+}
+
+#[test]
+fn only_a_kill_or_a_cut_of_its_frontend_excuses_a_broken_connection() {
     let (frontend, restart) = (Node::Frontend(0), Change::Restart { wipe: false });
     for (violations, faults) in [
         (&[Disconnected][..], &[][..]),
         (&[Disconnected], &[(29, Node::Server(0), Change::Kill)]),
         (&[Disconnected], &[(5, frontend, Change::Kill), (9, frontend, restart)]),
         (&[Disconnected], &[(31, frontend, Change::Kill)]),
+        (&[Disconnected], &[(5, frontend, Change::Pause)]),
+        (&[Disconnected], &[(29, frontend, Change::Pause), (30, frontend, Change::Resume)]),
+        (&[Disconnected], &[(30, frontend, Change::Slow { factor: 3.0 })]),
+        (&[], &[(5, frontend, Change::Cut)]),
         (&[], &[(5, frontend, Change::Kill)]),
         (&[], &[(30, frontend, Change::Kill)]),
     ] {

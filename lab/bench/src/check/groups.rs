@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tailcut_bundle::Input;
 use tailcut_core::{Code, Role, SizeId};
 
-use super::oracle::{Upload, on_all_cores, scores};
+use super::oracle::{TOLERANCE, Upload, on_all_cores, scores};
 use super::{Checker, Rebuilt, Violation};
 use crate::record::QueryId;
 
@@ -159,15 +159,22 @@ impl<'a> Checker<'a> {
                     .iter()
                     .map(|&(upload, arrived)| arrived.then(|| version.direct(upload).clone()))
                     .collect();
-                Ok(version.bundle.decode(*size, *slot, &parity, &outputs).output)
+                Ok(version.bundle.decode(*size, *slot, &parity, &outputs))
             },
         )?;
         for (Recipe { answer, .. }, expected) in recipes.iter().zip(expected) {
-            if !version.matches(answer.scores, &expected) {
-                let (got, expected) = (scores(answer.scores), expected.scores);
+            let is_close = |got: f32| (got - expected.confidence).abs() <= TOLERANCE;
+            if !version.matches(answer.scores, &expected.output) {
+                let (got, expected) = (scores(answer.scores), expected.output.scores);
                 self.flag(
                     Violation::WrongReconstruction,
                     format_args!("query {}: {got:?}, not {expected:?}", answer.id),
+                );
+            } else if !answer.confidence.is_some_and(is_close) {
+                let (got, expected) = (answer.confidence, expected.confidence);
+                self.flag(
+                    Violation::WrongConfidence,
+                    format_args!("query {}: {got:?}, not {expected}", answer.id),
                 );
             }
         }

@@ -69,6 +69,7 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     let mut checker = Checker {
         versions: &versions,
         are_stamped: first.images.are_stamped,
+        is_external: first.is_external,
         frontend_faults: faults.filter(|event| matches!(event.node, Node::Frontend(_))).collect(),
         queries: vec![Vec::new(); workload.fleet.frontends],
         rebuilt: Vec::new(),
@@ -119,6 +120,7 @@ fn lost_audit_logs(records: &[Record], workload: &Workload) -> Vec<String> {
 struct Checker<'a> {
     versions: &'a [Version<'a>],
     are_stamped: bool,
+    is_external: bool,
     frontend_faults: Vec<&'a FaultEvent>,
     /// By home and number.
     queries: Vec<Vec<Query>>,
@@ -149,6 +151,7 @@ struct Rebuilt<'a> {
     id: QueryId,
     version: usize,
     group: Option<&'a str>,
+    confidence: Option<f32>,
     scores: &'a [u8],
 }
 

@@ -13,7 +13,7 @@ use crate::assets::Images;
 use crate::record::QueryId;
 use crate::stamp::Stamp;
 
-const TOLERANCE: f32 = 1e-4;
+pub const TOLERANCE: f32 = 1e-4;
 /// Fewer inferences than this are not worth loading the models on another thread.
 const LEAST_PER_THREAD: usize = 200;
 

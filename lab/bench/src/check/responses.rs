@@ -53,7 +53,7 @@ impl<'a> Checker<'a> {
             }
             Entry::Broken { query: id, at } => {
                 if let Some(query) = self.end(id)? {
-                    if self.queries_move || !self.was_disturbed(query, at) {
+                    if self.queries_move || !self.was_out_of_reach(query, at) {
                         self.flag(Violation::Disconnected, format_args!("query {id}, at {at:?}"));
                     }
                     self.count(query, at, Ending::Broken, Cause::OwnPause);
@@ -157,6 +157,9 @@ impl<'a> Checker<'a> {
         self.query(id).expect("it has just ended").version = Some(served);
 
         let version = &self.versions[served];
+        if !self.is_external && response.digest != Some(&version.digest) {
+            self.flag(Violation::WrongDigest, format_args!("query {id}: {:?}", response.digest));
+        }
         let direct = version.direct(query.upload);
         let got = scores(response.scores.get(..size_of_val(&*direct.scores)).unwrap_or_default());
         let good = f64::from(version.same_answer(&got, direct));
@@ -165,6 +168,7 @@ impl<'a> Checker<'a> {
                 id,
                 version: served,
                 group: response.group,
+                confidence: response.confidence,
                 scores: response.scores,
             });
             return Ending::Reconstructed { good };
@@ -178,29 +182,31 @@ impl<'a> Checker<'a> {
         Ending::Exact { good }
     }
 
-    /// Whether a fault was on the query's frontend at any time while the query waited.
-    fn was_disturbed(&self, query: Query, until: Duration) -> bool {
+    /// Whether the query's frontend was dead or cut off at any time while the query waited. One
+    /// that is only frozen or slow keeps its connections.
+    fn was_out_of_reach(&self, query: Query, until: Duration) -> bool {
         let frontend = query.frontend.map(|index| Node::Frontend(index as usize));
-        let (mut dead, mut paused, mut cut) = (false, false, false);
+        let (mut dead, mut cut) = (false, false);
         for event in self
             .frontend_faults
             .iter()
             .filter(|event| Some(event.node) == frontend && event.at <= until)
         {
+            match event.change {
+                Change::Kill => dead = true,
+                Change::Restart { .. } => dead = false,
+                Change::Cut | Change::Reconnect => cut = event.change == Change::Cut,
+                Change::Pause
+                | Change::Resume
+                | Change::Slow { .. }
+                | Change::Starve { .. }
+                | Change::StallModel
+                | Change::ResumeModel => continue,
+            }
             if event.at + RECOVERY >= query.due {
                 return true;
             }
-            match event.change {
-                Change::Kill => (dead, paused) = (true, false),
-                Change::Restart { .. } => dead = false,
-                Change::Pause | Change::Resume => paused = event.change == Change::Pause,
-                Change::Cut | Change::Reconnect => cut = event.change == Change::Cut,
-                Change::Slow { .. }
-                | Change::Starve { .. }
-                | Change::StallModel
-                | Change::ResumeModel => {}
-            }
         }
-        dead || paused || cut
+        dead || cut
     }
 }

@@ -13,11 +13,13 @@ pub enum Violation {
     StrayBytes,
     UnexplainedRefusal,
     Unmarked,
+    WrongDigest,
     WrongExact,
     Unaudited,
     CrossGroup,
     MixedVersions,
     WrongReconstruction,
+    WrongConfidence,
     TooManyLost,
 }
 
@@ -25,7 +27,9 @@ impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (promise, text) = match self {
             Self::Dropped => (1, "a query got no response"),
-            Self::Disconnected => (1, "a frontend that no fault touched broke a connection"),
+            Self::Disconnected => {
+                (1, "a frontend that was neither killed nor cut off broke a connection")
+            }
             Self::Doubled => (1, "a query was answered twice"),
             Self::WrongId => (1, "a response does not carry its query's id"),
             Self::StrayBytes => (1, "a frontend sent bytes that are no response to a query"),
@@ -33,12 +37,16 @@ impl fmt::Display for Violation {
                 (1, "a response is neither an answer nor a refusal with a reason")
             }
             Self::Unmarked => (2, "an answer lacks its kind, or a version that was served"),
+            Self::WrongDigest => (2, "an answer's digest is not that of its version's bundle"),
             Self::WrongExact => (2, "an exact answer differs from its version run directly"),
             Self::Unaudited => (3, "a reconstruction is not in the audit log"),
             Self::CrossGroup => (3, "a reconstruction used a query from outside its group"),
             Self::MixedVersions => (3, "a group mixes versions"),
             Self::WrongReconstruction => {
                 (3, "a reconstruction differs from what its group and version give")
+            }
+            Self::WrongConfidence => {
+                (3, "a reconstruction's confidence is not what its bundle gives for it")
             }
             Self::TooManyLost => {
                 (4, "a group was decoded with more members lost than its code covers")

@@ -130,8 +130,10 @@ struct Body<'a> {
 
 #[derive(Default, Deserialize)]
 struct Marks<'a> {
+    digest: Option<&'a str>,
     kind: Option<&'a str>,
     group: Option<&'a str>,
+    confidence: Option<f32>,
 }
 
 /// Reads the response at the start of `bytes`.
@@ -150,16 +152,19 @@ pub fn parse(bytes: &[u8]) -> Parsed<'_> {
     let json_length = number("inference-header-content-length").unwrap_or(body_length);
     let Some((json, scores)) = body.split_at_checked(json_length) else { return Parsed::Garbage };
 
-    let Body { id, model_version, reason, cause, parameters: Marks { kind, group } } =
+    let Body { id, model_version, reason, cause, parameters } =
         serde_json::from_slice(json).unwrap_or_default();
+    let Marks { digest, kind, group, confidence } = parameters;
     let status = head.code.unwrap_or_default();
     Parsed::Whole {
         response: Response {
             status,
             id,
             version: model_version,
+            digest,
             kind,
             group,
+            confidence,
             reason,
             cause,
             scores,

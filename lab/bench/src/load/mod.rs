@@ -40,7 +40,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// How long clients listen for second answers once all is answered.
 const LINGER: Duration = Duration::from_millis(100);
 /// A query's entries in the log, less its scores, with room to spare.
-const LOG_BYTES_PER_QUERY: usize = 100;
+const LOG_BYTES_PER_QUERY: usize = 170;
 const TIMER: Token = Token(usize::MAX);
 
 pub struct Load<'a> {

@@ -19,7 +19,7 @@ pub use crate::query_id::QueryId;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
-const MAGIC: &[u8] = b"tailcut record 8\n";
+const MAGIC: &[u8] = b"tailcut record 9\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Record {
     pub seed: u64,
     pub policy: String,
     pub client: Client,
+    /// Whether another system answered. It has no bundles, and so owes no digests.
+    pub is_external: bool,
     /// The digests of the bundles that may have answered.
     pub bundles: Vec<String>,
     /// The file of a split run's record has only their digest.
@@ -182,15 +184,17 @@ pub struct Response<'a> {
     pub status: u16,
     pub id: Option<&'a str>,
     pub version: Option<&'a str>,
+    pub digest: Option<&'a str>,
     pub kind: Option<&'a str>,
     pub group: Option<&'a str>,
+    pub confidence: Option<f32>,
     pub reason: Option<&'a str>,
     pub cause: Option<&'a str>,
     /// Little-endian FP32.
     pub scores: &'a [u8],
 }
 
-/// Entries in the order they happened: about 120 bytes for a query of the demo model.
+/// Entries in the order they happened: about 190 bytes for a query of the demo model.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Log(Bytes);
 
