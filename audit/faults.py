@@ -11,12 +11,14 @@ from contextlib import contextmanager
 
 from .fleet import Fleet, Frontend, Proxy
 from .plan import DRAIN_MS, PATIENCE_S, Plan
-from .record import Span
+from .record import Span, Trouble
 
 LONGER_THAN_A_LEASE_S = 14
 CUTS = ("cut", "deafen", "mute", "lag")
 KILLS = ("kill", "kill_and_empty", "kill_and_age", "kill_and_damage")
 VICES = ("cross", "misname", "shorten", "nan")
+# A node with one of these still hears of a change as soon as any other does.
+HEARS_THE_STORE = ("slow", "empty_while_running", "pause_backend", "kill_backend", "renew")
 # For each target: how many times each of its faults is in the deck, and the faults.
 DECK = {
     "server": (5, ("pause", "slow", "drain", "empty_while_running", *CUTS, *KILLS)),
@@ -79,6 +81,13 @@ class Faults:
 
     def note(self, fault: str, names=()):
         self.history.faults.append((time.monotonic(), fault, list(names)))
+
+    @contextmanager
+    def trouble(self, nodes):
+        trouble = Trouble([node.name for node in nodes], time.monotonic())
+        self.history.troubles.append(trouble)
+        yield
+        trouble.end = time.monotonic()
 
     def kill_everything(self):
         fleet = self.fleet
@@ -169,8 +178,11 @@ class Faults:
         self.fleet.note_crashes(nodes)
         if harm in VICES:
             self.misbehave(nodes, seconds, harm)
-        else:
+        elif harm in HEARS_THE_STORE:
             getattr(self, harm)(nodes, seconds)
+        else:
+            with self.trouble(nodes):
+                getattr(self, harm)(nodes, seconds)
         with self.lock:
             if nodes is self.backend_in_trouble:
                 self.backend_in_trouble = None
@@ -201,10 +213,13 @@ class Faults:
                 node.wait_ready()
 
     def pause(self, nodes, seconds):
-        with self._spans(nodes, "frozen"):
+        with self._spans(nodes, "frozen") as spans:
             for node in nodes:
-                node.signal(signal.SIGSTOP)
+                node.freeze()
+            stopped = time.monotonic()
             time.sleep(seconds)
+            for span in spans:
+                span.still = stopped, time.monotonic()
             for node in nodes:
                 node.signal(signal.SIGCONT)
 
@@ -241,12 +256,14 @@ class Faults:
         node.signal(signal.SIGTERM)
         time.sleep(0.3)
         frozen = Span(node.name, "frozen", time.monotonic())
-        node.signal(signal.SIGSTOP)
+        node.freeze()
+        stopped = time.monotonic()
         time.sleep(0.5)
         draining = Span(node.name, "draining", time.monotonic())
         self.history.spans += [frozen, draining]
         node.door.open.value = False
         time.sleep(DRAIN_MS / 1000)
+        frozen.still = stopped, time.monotonic()
         node.signal(signal.SIGCONT)
         frozen.end = time.monotonic()
         self._restart_once_drained(node)

@@ -71,6 +71,12 @@ class Node:
     def signal(self, number):
         self.process.send_signal(number)
 
+    def freeze(self):
+        """Returns once all of its threads have stopped, or it has exited."""
+        self.signal(signal.SIGSTOP)
+        with suppress(ChildProcessError):
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
     def kill(self):
         self.process.kill()
         self.process.wait()

@@ -192,13 +192,23 @@ class Client:
     async def _post(self, exchange: Exchange, door, verb, headers, body) -> tuple[dict, bytes]:
         pin = f"/versions/{exchange.pinned}" if exchange.pinned else ""
         path = f"/v2/models/{exchange.model}{pin}/{verb}"
-        async with self._line(exchange, door, wire.Http) as line:
-            status, headers, body = await line.post(
-                path, headers | self._credentials(exchange), body
-            )
+        encoding, body = self._pack(exchange, body)
+        headers |= self._credentials(exchange) | (
+            {"content-encoding": encoding} if encoding else {}
+        )
+        status, headers, body = await self._deliver(exchange, door, wire.post(path, headers, body))
         if status != 200:
             raise InferenceServerException(json.loads(body or "{}").get("error"), str(status))
         return headers, body
+
+    def _pack(self, exchange: Exchange, body: bytes) -> tuple[str | None, bytes]:
+        """The encoding, if it has one, and the body in it."""
+        return None, body
+
+    async def _deliver(self, exchange: Exchange, door, request: bytes) -> tuple[int, dict, bytes]:
+        async with self._line(exchange, door, wire.Http) as line:
+            line.begin(request)
+            return await line.response()
 
     async def _call(self, exchange: Exchange, door, request):
         headers = self._credentials(exchange)
@@ -209,8 +219,10 @@ class Client:
         message = _get_inference_request(
             model_name=exchange.model, model_version=exchange.pinned, **request, **unused
         )
+        encoding, body = self._pack(exchange, message.SerializeToString())
+        headers |= {"grpc-encoding": encoding} if encoding else {}
         async with self._line(exchange, door, wire.Grpc) as line:
-            fields, body = await line.call(INFER, headers, message.SerializeToString())
+            fields, body = await line.call(INFER, headers, body)
         if (status := fields.get("grpc-status")) != "0":
             raise InferenceServerException(fields["grpc-message"], GRPC_STATUSES.get(status, "?"))
         return grpc.InferResult(service_pb2.ModelInferResponse.FromString(body))

@@ -75,6 +75,17 @@ class Span:
     end: float = float("inf")
     # When a killed process had exited. Its sockets stay open until its last thread has.
     exited: float = float("inf")
+    # When all of a frozen process's threads had stopped, and the last moment before it was woken.
+    still: Stretch = (float("inf"), float("inf"))
+
+
+@dataclass
+class Trouble:
+    """A time during which these nodes may not have heard from the store."""
+
+    nodes: list[str]
+    start: float
+    end: float = float("inf")
 
 
 @dataclass
@@ -85,6 +96,8 @@ class Sighting:
     end: float
     live: set[str]
     current: str | None = None
+    # Whether a status showed that no rollout was under way.
+    is_settled: bool = False
 
 
 @dataclass
@@ -126,6 +139,7 @@ class History:
 
     faults: list[tuple[float, str, list[str]]] = field(default_factory=list)
     spans: list[Span] = field(default_factory=list)
+    troubles: list[Trouble] = field(default_factory=list)
     lives: dict[str, list[Life]] = field(default_factory=dict)
     absences: list[Absence] = field(default_factory=list)
     allowances: list[Allowance] = field(default_factory=list)

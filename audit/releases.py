@@ -202,7 +202,7 @@ class Operator:
         [model] = (each for each in self.status()["models"] if each["name"] == "fashion")
         current, rollout = model["current"], model["rollout"]
         live = {current, rollout["to"]} if rollout else {current}
-        self.history.sightings.append(Sighting(start, time.monotonic(), live, current))
+        self.history.sightings.append(Sighting(start, time.monotonic(), live, current, not rollout))
         self.pins[0] = int(current)
         return model
 

@@ -10,10 +10,12 @@ import numpy as np
 from . import photos
 from .hostile import FOUND_BY_DECODING
 from .models import DEFAULT_MIN_CONFIDENCE, GIVES_NAN, SHADES
+from .packed import PACKINGS
 from .plan import Plan
 from .record import Exchange, History, Life
 from .reference import versions
-from .timing import Deadlines, Pauses
+from .timing import Caught, Deadlines, Pauses
+from .withdrawals import Withdrawals, when_maybe_live
 
 TOLERANCE = 1e-4
 # Stands for a probability that an answer did not give.
@@ -55,12 +57,14 @@ class Findings:
     # Each reconstruction that a client got, as (id, row, digest, group, confidence, probabilities).
     reconstructions: list[tuple] = field(default_factory=list)
     requests: dict[str, Asked] = field(default_factory=dict)
+    caught: list[Caught] = field(default_factory=list)
 
     def add(self, other: "Findings"):
         self.counts.update(other.counts)
         self.breaches += other.breaches
         self.reconstructions += other.reconstructions
         self.requests |= other.requests
+        self.caught += other.caught
 
 
 def check(exchanges, history: History, folder: Path, plan: Plan) -> Findings:
@@ -77,11 +81,12 @@ class Checker:
         self.history, self.folder, self.versions = history, folder, versions(folder)
         self.found = Findings()
         self.counts = self.found.counts
-        self.deadlines = Deadlines(Pauses(folder), plan, self.counts)
+        self.deadlines = Deadlines(Pauses(folder), plan, self.counts, self.found.caught)
         self.spans = {
             name: [span for span in history.spans if span.door == name] for name in history.lives
         }
-        self.maybe_live = _when_maybe_live(history.sightings)
+        self.maybe_live = when_maybe_live(history.sightings, lambda later: later.current)
+        self.withdrawals = Withdrawals(history, plan)
 
     def breaches(self, exchange: Exchange):
         rows = len(exchange.images)
@@ -186,6 +191,8 @@ class Checker:
         was_live = any(start <= exchange.ended and began <= end for start, end in windows)
         if exchange.model == "fashion" and not was_live:
             yield "catches up", f"{name} has not been live since this frontend began"
+        if exchange.model == "fashion":
+            yield from self.withdrawals.breaches(exchange)
         for absence in self.history.absences:
             during = absence.start <= exchange.sent and exchange.ended <= absence.end
             if (
@@ -194,6 +201,8 @@ class Checker:
                 and not (absence.unless_pinned and exchange.pinned)
             ):
                 yield absence.promise, f"came from {version.bundle.name}, which was not to serve"
+        if exchange.transport in PACKINGS:
+            self.counts[f"requests answered: {exchange.transport}"] += 1
         if exchange.door.startswith("proxy"):
             self.counts["requests answered through a proxy"] += 1
         yield from (self._photo if is_photo else self._tensor)(exchange, version)
@@ -346,17 +355,3 @@ def _has_its_tags(marks: dict, threshold: float) -> bool:
 
 def _unit(exchange) -> str:
     return "photos" if exchange.transport in photos.FORMS else "queries"
-
-
-def _when_maybe_live(sightings) -> dict[str, list[list[float]]]:
-    """From the order that asked for a version, until a status first showed it gone."""
-    windows = {}
-    for index, sighting in enumerate(sightings):
-        gone = next((later.end for later in sightings[index + 1 :] if later.current), float("inf"))
-        for version in sighting.live:
-            spans = windows.setdefault(version, [])
-            if spans and sighting.start <= spans[-1][1]:
-                spans[-1][1] = gone
-            else:
-                spans.append([sighting.start, gone])
-    return windows

@@ -10,6 +10,7 @@ from pathlib import Path
 from . import hostile, load, models
 from .faults import Faults
 from .fleet import Fleet
+from .packed import Packer
 from .photos import Photographer
 from .plan import PATIENCE_S, Plan
 from .processes import CONTEXT, Unmet, in_process, wait_for
@@ -101,6 +102,7 @@ def _start_clients(plan, fleet, venue, sent) -> list:
     rate = plan.queries_per_s / plan.clients
     loads = [(load.Client, f"client{index}", rate, count) for index, count in enumerate(sent)]
     loads.append((Photographer, "photos", plan.photos_per_s, CONTEXT.RawValue("q")))
+    loads.append((Packer, "packed", plan.other_queries_per_s, CONTEXT.RawValue("q")))
     # Their tensors are far larger, so they too take more than one process.
     for index in range(count := -(-plan.clients // 3)):
         per_s = plan.other_queries_per_s / count

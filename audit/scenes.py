@@ -18,6 +18,7 @@ from .models import CRASHES, GIVES_NAN, HANGS, SHADES
 from .processes import wait_for
 from .record import Absence, Allowance, Exchange
 from .releases import Operator, bare_model
+from .withdrawals import WITHDRAWAL_S
 
 # The documents say about 4 s from reaching the store, and a node must first reconnect.
 CATCH_UP_S = 15
@@ -45,6 +46,7 @@ class Scenes:
             self.undeploy_a_model()
         last = self.kill_everything()
         if thorough:
+            self.roll_back_unheard()
             with self.faults.stalls():
                 self.lose_the_store(last)
                 self.restore_the_store()
@@ -173,6 +175,27 @@ class Scenes:
             self.breach("nothing lost", f"version {last} could not be rolled out afterwards")
         return last
 
+    def roll_back_unheard(self):
+        """A frontend that is cut off from the store misses a rollback, but its servers do not."""
+        operator, frontend = self.operator, self.fleet.frontends[0]
+        old, bad = self.wait_until_well(), operator.deploy_next()
+        operator.order(bad, "start", "--hold-s", 0)
+        self.wait_until_well()
+        self.faults.note("cut: frontend", [frontend.name])
+        with self.faults.trouble([frontend]):
+            frontend.cable.set(deaf=True, mute=True)
+            operator.order(old, "rollback")
+            if (serving := operator.settle()) != old:
+                self.breach("rolls back", f"{serving} serves after a rollback to {old}")
+            gone = Absence(operator.digest(bad), "withdrawn", time.monotonic() + WITHDRAWAL_S)
+            self.history.absences.append(gone)
+            time.sleep(WITHDRAWAL_S)
+            for _ in range(10):
+                self.ask(frontend.door, timeout_us=None)
+                time.sleep(0.3)
+            frontend.cable.set()
+        self.wait_until_well()
+
     def lose_the_store(self, serving: str):
         self.faults.lose_etcd_data()
         time.sleep(LONGER_THAN_A_LEASE_S)
@@ -215,12 +238,13 @@ class Scenes:
         """A frontend and a rack miss what happens, and must then stop serving the lost version."""
         nodes = [self.fleet.frontends[0], *self.fleet.racks[-1]]
         self.faults.note("cut: a frontend and a rack", (node.name for node in nodes))
-        for node in nodes:
-            node.cable.set(deaf=True, mute=True)
-        yield
-        for node in nodes:
-            node.cable.set()
-        time.sleep(CATCH_UP_S)
+        with self.faults.trouble(nodes + self.fleet.etcd):
+            for node in nodes:
+                node.cable.set(deaf=True, mute=True)
+            yield
+            for node in nodes:
+                node.cable.set()
+            time.sleep(CATCH_UP_S)
         self.history.absences.append(
             Absence(self.operator.digest(lost), "catches up", time.monotonic())
         )

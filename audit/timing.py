@@ -2,6 +2,7 @@
 
 from collections import Counter
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,6 +18,27 @@ NEW_PROXY_S = 5
 # Work piles up during a pause. A node that is half busy needs as long again to be through with it.
 # That excuses nothing, but the breaches that it could explain are counted.
 LONGEST_BACKLOG_S = 0.1
+# The kernel's timestamps are on another clock than the record of freezes.
+CLOCKS_AGREE_S = 0.005
+
+
+class Caught(NamedTuple):
+    """A late answer whose door may have frozen between its look at the clock and its write."""
+
+    door: str
+    froze: float
+    came: float
+    id: str
+
+
+def second_writes(caught: list[Caught]) -> list[tuple[str, str]]:
+    """A freeze can catch one write so, and every later one follows another look at the clock."""
+    first = {}
+    return [
+        ("nothing stale", f"{it.id} was answered late by {it.door}, which froze at {it.froze:.3f}")
+        for it in sorted(caught)
+        if first.setdefault((it.door, it.froze), it.came) != it.came
+    ]
 
 
 class Pauses:
@@ -44,8 +66,8 @@ class Pauses:
 
 
 class Deadlines:
-    def __init__(self, pauses: Pauses, plan: Plan, counts: Counter):
-        self.pauses, self.plan, self.counts = pauses, plan, counts
+    def __init__(self, pauses: Pauses, plan: Plan, counts: Counter, caught: list[Caught]):
+        self.pauses, self.plan, self.counts, self.caught = pauses, plan, counts, caught
 
     def breaches(self, exchange: Exchange, life: Life, spans: list[Span]):
         """The spans are all those of the exchange's door."""
@@ -59,9 +81,36 @@ class Deadlines:
         self.counts["requests timed at the tap"] += bool(exchange.tapped)
         if is_close:
             yield from self._closely(exchange, life, spans, allowed_s)
+        # On a machine too busy to be timed, a new proxy may wait long to hear the default.
+        is_untold |= exchange.door.startswith("proxy") and not (
+            exchange.timeout_us or self.plan.late_ms
+        )
+        if exchange.marks is not None and not (is_untold or life.is_old):
+            yield from self._stale(exchange, life, spans, allowed_s)
         # The tap's clock starts sooner than the kernel's, before any handshake.
         if exchange.tapped or not is_close:
             yield from self._loosely(exchange, spans, allowed_s)
+
+    def _stale(self, exchange: Exchange, life: Life, spans: list[Span], allowed_s: float):
+        """A freeze excuses a late refusal, but not a late answer: that had to be a refusal."""
+        sent, ended = exchange.stamps or (exchange.left, exchange.ended)
+        freezes = [it for it in spans if it.state == "frozen" and it.start < ended]
+        if not sent or not (freezes := [it for it in freezes if sent < it.end]):
+            return
+        # This needs no clock on the response, and no wait for a core can explain it.
+        due = sent + allowed_s
+        if any(it.still[0] < sent and due + CLOCKS_AGREE_S < it.still[1] for it in freezes):
+            yield "nothing stale", "was answered, though it came and ran out of time in a freeze"
+        elif self.plan.late_ms and exchange.stamps:
+            late_s = ended - due
+            lost_s = self.pauses.within(life.pid, max(due, freezes[-1].end), max(due, ended))
+            if late_s - lost_s <= self.plan.late_ms / 1000:
+                return
+            if sent < (last := freezes[-1]).still[0]:
+                self.counts["answers that a freeze may have caught as they were written"] += 1
+                self.caught.append(Caught(exchange.door, last.start, ended, exchange.id))
+            else:
+                yield "nothing stale", f"was answered {late_s * 1000:.1f} ms late, after a freeze"
 
     def _loosely(self, exchange: Exchange, spans: list[Span], allowed_s: float):
         clock = "tap" if exchange.tapped else "kernel" if exchange.stamps else "client"

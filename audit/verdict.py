@@ -6,7 +6,8 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import groups, photos, responses, tap
+from . import groups, photos, responses, tap, timing
+from .packed import PACKINGS
 from .processes import CONTEXT, die_with_parent
 from .record import read_audit_logs, read_exchanges
 from .reference import versions
@@ -16,6 +17,7 @@ EXAMPLES = 5
 KINDS = [
     "collected by receipt",
     "requests answered through a proxy",
+    *(f"requests answered: {packing}" for packing in PACKINGS),
     *(f"queries exact: {model}" for model in ("quantised", "tagger", "bare")),
     *(f"reconstructions computed again: {model}" for model in ("quantised", "tagger")),
     *(f"reconstructions computed again: groups of {members}" for members in (1, 2, 3, 4)),
@@ -35,6 +37,7 @@ def judge(folder: Path) -> Findings:
         for part in [pool.submit(_check_client, path, history, plan) for path in paths]:
             found.add(part.result())
         found.breaches += groups.check(found, read_audit_logs(folder), versions(folder), pool.map)
+    found.breaches += timing.second_writes(found.caught)
 
     counts = found.counts
     counts["faults"] = len(history.faults)

@@ -1,5 +1,5 @@
-"""Connections that carry one request at a time, and know from the kernel when it left and when its
-response came. However long the client waits for a core, those two times stay as they were.
+"""Connections that carry one request or one pipeline at a time, and know from the kernel when it
+left and when each response came. However long the client waits for a core, those times stay.
 """
 
 import asyncio
@@ -196,17 +196,23 @@ class Http(Line):
             return not self.ended
         return False
 
-    async def post(self, path: str, headers: dict, body: bytes) -> tuple[int, dict, bytes]:
-        head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-        head = f"POST {path} HTTP/1.1\r\nhost: audit\r\ncontent-length: {len(body)}\r\n{head}\r\n"
-        self.headers, self.body, self.responses, self.left = {}, bytearray(), 0, None
+    def begin(self, requests: bytes):
+        self.responses, self.left, self.is_amid = [], None, False
         self.parser = httptools.HttpResponseParser(self)
-        self.send(head.encode() + body)
+        self.send(requests)
+
+    async def response(self, is_last=True) -> tuple[int, dict, bytes]:
         while not self.responses:
             self.parser.feed_data(await self.receive())
-        if self.responses > 1:
+        if is_last and len(self.responses) > 1:
             raise Unasked(self.body[-200:])
-        return self.parser.get_status_code(), self.headers, bytes(self.body)
+        return self.responses.pop(0)
+
+    def came_alone(self) -> bool:
+        return not (self.responses or self.is_amid) and super().came_alone()
+
+    def on_message_begin(self):
+        self.headers, self.body, self.is_amid = {}, bytearray(), True
 
     def on_header(self, name, value):
         self.headers[name.decode().lower()] = value.decode()
@@ -215,8 +221,15 @@ class Http(Line):
         self.body += body
 
     def on_message_complete(self):
-        self.responses += 1
+        self.responses.append((self.parser.get_status_code(), self.headers, bytes(self.body)))
+        self.is_amid = False
         self.reusable = self.parser.should_keep_alive() and not self.unsent
+
+
+def post(path: str, headers: dict, body: bytes) -> bytes:
+    head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    head = f"POST {path} HTTP/1.1\r\nhost: audit\r\ncontent-length: {len(body)}\r\n{head}\r\n"
+    return head.encode() + body
 
 
 class Grpc(Line):
@@ -242,7 +255,8 @@ class Grpc(Line):
         head = {":method": "POST", ":scheme": "http", ":path": method, ":authority": "audit"}
         head |= {"content-type": "application/grpc", "te": "trailers", **headers}
         self.h2.send_headers(stream, head.items())
-        rest, self.left = memoryview(struct.pack(">BI", 0, len(message)) + message), None
+        prefix = struct.pack(">BI", "grpc-encoding" in headers, len(message))
+        rest, self.left = memoryview(prefix + message), None
         fields, body, done = {}, b"", False
         while not done:
             if rest:

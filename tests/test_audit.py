@@ -9,10 +9,21 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 
-from audit import groups, responses
+from audit import groups, responses, timing
+from audit.drills.fleet import IMAGES, Fleet, Outcome
+from audit.packed import PACKINGS
 from audit.plan import FULL, SHORT, Plan
-from audit.record import Absence, Exchange, History, Sighting, Span, read_audit_logs, read_exchanges
-from audit.reference import pixels_of, versions
+from audit.record import (
+    Absence,
+    Exchange,
+    History,
+    Sighting,
+    Span,
+    Trouble,
+    read_audit_logs,
+    read_exchanges,
+)
+from audit.reference import Version, pixels_of, versions
 
 
 def run(*words):
@@ -25,6 +36,18 @@ def test_the_shortest_drill_passes(tmp_path):
     run("audit.drills", "frozen_streams", "--out", tmp_path / "drills")
 
 
+def test_one_wrong_answer_would_fail_the_drill_of_a_flipped_bit(tmp_path):
+    fleet = Fleet(Path("tailcut"), tmp_path, seed=0)
+    fleet.version = Version(fleet.bundle)
+    right = fleet.version.run(IMAGES[:1])[0]
+    fleet.outcomes = [Outcome("0", "frontend-0", IMAGES[0], {}, 0, 0, "exact", {}, right)]
+    fleet.check_answers()
+    assert not fleet.breaches
+    fleet.outcomes[0].scores = right + 3e-4
+    fleet.check_answers()
+    assert fleet.breaches
+
+
 def test_the_promises_hold_and_a_breach_would_show(tmp_path):
     # One test, since parallel test processes would each play the audit again for a fixture.
     folder = tmp_path / "audit"
@@ -34,6 +57,14 @@ def test_the_promises_hold_and_a_breach_would_show(tmp_path):
         record = Record.read(folder)
         plant(record)
         assert promise in record.broken_promises(), f"{plant.__name__} went unnoticed"
+    for plant in EXCUSED:
+        record = Record.read(folder)
+        plant(record)
+        # These keep one exact answer, and so none of the groups' members.
+        record.log.clear()
+        assert not record.broken_promises(), f"{plant.__name__} was taken for a breach"
+    sent = {each.transport for each in Record.read(folder).exchanges}
+    assert sent.issuperset(PACKINGS)
 
 
 @dataclass
@@ -58,6 +89,7 @@ class Record:
         # Computing them all again for every plant would take a minute.
         found.reconstructions = [each for each in found.reconstructions if each[0] == self.victim]
         breaches = found.breaches + groups.check(found, self.log, versions(self.folder))
+        breaches += timing.second_writes(found.caught)
         return {promise for promise, _ in breaches}
 
     def answer(self, kind, model="fashion", **fields) -> Exchange:
@@ -95,7 +127,7 @@ class Record:
         return next(each for each in self.exchanges if each.id == member["id"]), member
 
 
-BREACHES = []
+BREACHES, EXCUSED = [], []
 
 
 def breaks(promise):
@@ -161,6 +193,71 @@ def a_slow_handshake_behind_the_tap(record):
     answer = next(each for each in record.exchanges if each.tapped and each.stamps)
     answer.tapped.append((answer.sent - 30, answer.sent))
     record.plan, record.exchanges = FULL, [answer]
+
+
+def _answered_on_waking(record, plan, *sent_at_s):
+    """Long after the audit, a frontend is frozen for a second. Times count from its freeze."""
+    answer = record.answer("exact", timeout_us=300_000)
+    froze = answer.ended + 1000
+    still = froze + 0.001, froze + 0.999
+    record.history.spans.append(Span(answer.door, "frozen", froze, froze + 1, still=still))
+    record.plan, record.exchanges = (
+        plan,
+        [
+            replace(answer, stamps=(froze + at_s, froze + 1.001 + number / 1000), tapped=None)
+            for number, at_s in enumerate(sent_at_s)
+        ],
+    )
+
+
+@breaks("nothing stale")
+def an_answer_to_what_came_and_expired_in_a_freeze(record):
+    _answered_on_waking(record, SHORT, 0.1)
+
+
+@breaks("nothing stale")
+def an_answer_that_was_due_just_before_its_frontend_woke(record):
+    _answered_on_waking(record, FULL, 0.694)
+
+
+@breaks("nothing stale")
+def two_answers_that_were_under_way_when_a_freeze_began(record):
+    _answered_on_waking(record, FULL, -0.2, -0.2)
+
+
+@EXCUSED.append
+def the_one_write_that_a_freeze_caught(record):
+    _answered_on_waking(record, FULL, -0.2)
+
+
+@breaks("one response")
+def a_pipelined_request_that_a_drain_dropped(record):
+    lost = next(each for each in record.exchanges if each.transport == "pipelined")
+    lost.marks, lost.status, lost.error = None, None, "ConnectionResetError()"
+    record.history.spans = [Span(lost.door, "draining", (lost.sent + lost.ended) / 2)]
+    record.exchanges = [lost]
+
+
+def _answered_after_a_rollback(record, *cut_off):
+    """It was sent a minute after its version had gone, and these nodes had heard nothing since."""
+    answer = record.answer("exact")
+    record.history.sightings = [
+        Sighting(answer.sent - 70, answer.sent - 69, {answer.version}),
+        Sighting(answer.sent - 61, answer.sent - 60, {"99"}, "99", is_settled=True),
+    ]
+    record.history.lives[answer.door] = [replace(record.history.lives[answer.door][0], start=-100)]
+    record.history.troubles = [Trouble([answer.door, *cut_off], answer.sent - 62)]
+    record.exchanges = [answer]
+
+
+@breaks("withdrawn")
+def a_withdrawn_version_at_a_frontend_that_is_cut_off(record):
+    _answered_after_a_rollback(record)
+
+
+@EXCUSED.append
+def a_withdrawal_that_neither_a_frontend_nor_its_server_can_have_heard_of(record):
+    _answered_after_a_rollback(record, "server-0")
 
 
 @breaks("marked")

@@ -109,6 +109,11 @@ async def _offer(fleet: Fleet, load: float, seconds: float, doors: list):
 
 def _check(fleet: Fleet):
     fleet.check_answers()
+    fleet.expect(check_reconstructions(fleet), "the overload was to bring reconstructions")
+
+
+def check_reconstructions(fleet: Fleet) -> int:
+    """Computes each one again, and returns how many there were."""
     logs = (log.read_text().splitlines() for log in fleet.folder.glob("groups-*"))
     lines = {line["group"]: line for log in logs for line in map(json.loads, log)}
     numbers = {each.id: number for number, each in enumerate(fleet.outcomes)}
@@ -130,9 +135,10 @@ def _check(fleet: Fleet):
         least = each.options.get("min_confidence", 0)
         unwanted += "exact_only" in each.options or confidence < least
     fleet.expect(
-        rebuilt and not wrong and not unwanted,
+        not wrong and not unwanted,
         f"of {len(rebuilt):,} reconstructions, {wrong} were wrong and {unwanted} had been declined",
     )
+    return len(rebuilt)
 
 
 DRILLS = [want_of_room, room_behind_a_proxy, flood]

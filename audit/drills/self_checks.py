@@ -9,9 +9,10 @@ import onnx
 from aiohttp import web
 
 from .fleet import Fleet, tally
+from .room import check_reconstructions
 
-# The longest period of checks, and a second for the answers that are on their way.
-WRONG_FOR_S = 4 + 1
+# Several periods of a server's checks, so that a flip that it missed would reach many answers.
+AFTER_A_FLIP_S = 15
 
 
 async def flipped_bit(fleet: Fleet):
@@ -22,15 +23,16 @@ async def flipped_bit(fleet: Fleet):
     for server, bit in zip(fleet.servers, (30, 22, 20, 18), strict=False):
         await asyncio.to_thread(_flip, server.process.pid, fleet.bundle, bit)
         flips.append(time.monotonic())
-        await asyncio.sleep(3 * WRONG_FOR_S)
+        await asyncio.sleep(AFTER_A_FLIP_S)
         await fleet.until(lambda: fleet.has_in_service(5), f"{server.name} to serve again")
         warnings = " ".join((await fleet.status())["warnings"])
         # It names three, and counts the rest.
         is_named = server.name in warnings or len(flips) == 4 and "and 1 more" in warnings
         fleet.expect(is_named, f"status {'named' if is_named else 'left out'} {server.name}")
     traffic.cancel()
-    wrong = fleet.wrong_answers()
-    fleet.expect(not wrong, f"{len(wrong)} answers were wrong")
+    await asyncio.sleep(1)
+    fleet.check_answers()
+    check_reconstructions(fleet)
 
 
 def _flip(pid: int, bundle: Path, bit: int):

@@ -14,6 +14,8 @@ from .fleet import Fleet, Node
 
 FROZEN_S = 3 * DEADLINE_MS / 1000
 TURNS = 10
+# docs/api.md, "After a pause": later bytes, such as a ping, can hide how long a message has waited.
+UNREAD = "overloaded: the request waited unread"
 
 
 async def frozen_streams(fleet: Fleet):
@@ -32,7 +34,7 @@ async def frozen_streams(fleet: Fleet):
             awake["exact"] and not {"wrong", "unasked"} & set(awake),
             f"{door.name} awake: {dict(awake)}",
         )
-        fleet.expect(set(frozen) == {"deadline"}, f"{door.name} frozen: {dict(frozen)}")
+        fleet.expect(set(frozen) - {UNREAD} == {"deadline"}, f"{door.name} frozen: {dict(frozen)}")
 
 
 async def _send(fleet: Fleet, stream, door: Node, count: int, frozen_s: float) -> list[str]:
@@ -55,6 +57,8 @@ def _kind(fleet: Fleet, message, owed: dict) -> str:
     response = message.infer_response
     if (image := owed.pop(response.id, None)) is None:
         return "unasked"
+    if message.error_message.startswith(UNREAD):
+        return UNREAD
     if message.error_message:
         return message.error_message.partition(":")[0]
     kind = response.parameters["kind"].string_param
