@@ -12,4 +12,5 @@ to every query. A new client pipelines and compresses. The [96 numbered promises
 One check had become wrong. The drill `frozen_streams` wanted `deadline` for every message, and on a busy machine 3 of 30 got `overloaded`. That is now
 [the documented refusal](../docs/api.md#after-a-pause) of a message whose age cannot be known. The drill accepts that one by its words, and no other `overloaded`. It still fails on any answer, and if none says `deadline`.
 
-**The test.** `tests/test_audit.py` plants a breach of each new check in a real record, and shows that the two excuses hold.
+**The test.** `tests/test_audit.py` plants a breach of each new check in a real record, and shows that the two excuses hold. A small, timed audit of `8b21706`, with many freezes, drains and the new scene,
+now fails: 12 times on `nothing stale`, 142 on `withdrawn`, 564 on `in time` and 3 on `one response`.

@@ -8,3 +8,4 @@
 Only a kill or a cut excuses a broken connection. A query takes about 70 more bytes of the clients' memory, and records have a new format, so `tailcut check` cannot read earlier ones.
 
 **The test.** `a_wrong_digest`, `a_wrong_confidence` and `only_a_kill_or_a_cut_of_its_frontend_excuses_a_broken_connection` in `lab/bench/tests/checker.rs` plant each breach.
+In three runs of `tests/test_bench.py` on a busy machine, no connection broke in a freeze.
