@@ -15,6 +15,7 @@ from tritonclient.utils import np_to_triton_dtype
 
 from fleets import PATIENCE_S
 
+WAITED_UNREAD = "overloaded: the request waited unread"
 INFER = "/v2/models/fashion/infer"
 TRANSPORTS = ["http", "grpc"]
 
@@ -30,14 +31,14 @@ class Answer:
 class Triton:
     """tritonclient over either transport, with both kinds of result brought to one form."""
 
-    def __init__(self, fleet, transport: str):
+    def __init__(self, fleet, transport: str, channel_args=None):
         self.transport = transport
         if transport == "http":
             self.api = tritonclient.http
             self.client = self.api.InferenceServerClient(fleet.http, network_timeout=PATIENCE_S)
         else:
             self.api = tritonclient.grpc
-            self.client = self.api.InferenceServerClient(fleet.grpc)
+            self.client = self.api.InferenceServerClient(fleet.grpc, channel_args=channel_args)
 
     def __enter__(self):
         return self
@@ -87,9 +88,17 @@ def json_request(batch: np.ndarray, parameters=None, **changes) -> dict:
     return {"inputs": [tensor | changes], "parameters": parameters or {}}
 
 
-def is_out_of_time(message: str, start="deadline") -> bool:
+def is_out_of_time(message: str) -> bool:
     """A door that was paused as the request came cannot know its age, and says that instead."""
-    return message.startswith((start, "overloaded: the request waited unread"))
+    return message.startswith(("deadline", WAITED_UNREAD))
+
+
+def refusal_of_known_age(ask) -> str:
+    """What `ask` is told. If the machine stalled as the request came, it is sent again."""
+    for _ in range(10):
+        if not (message := ask()).startswith(WAITED_UNREAD):
+            break
+    return message
 
 
 def connect(address: str) -> socket.socket:

@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from clients import is_out_of_time
+from clients import refusal_of_known_age
 from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, WORKLOAD, digest_of, frozen, wait_until
 from proxies import addresses
 from tailcut.client import AsyncClient, BadRequest, Client, Refused
@@ -97,8 +97,11 @@ def test_the_deadline_holds_when_every_frontend_is_frozen(start_fleet, images, o
     fleet = start_fleet(policy="plain", frontends=2)
     with Client(addresses(fleet), "fashion", deadline=0.2) as client:
         with frozen(*fleet.pids("frontends")):
-            for image in images[:3]:
-                assert is_out_of_time(str(client.submit(image[None]).exception(PATIENCE_S)))
+            for _ in range(3):
+                refusal = refusal_of_known_age(
+                    lambda: str(client.submit(images[:1]).exception(PATIENCE_S))
+                )
+                assert refusal.startswith("deadline: ")
         oracle.check_exact(images[5:6], client.infer(images[5:6], deadline=20).scores)
 
 

@@ -15,6 +15,7 @@ import pytest
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
 from clients import connect, is_out_of_time, json_request, read_response
 from fleets import PATIENCE_S, frozen, wait_until
+from monitoring import metric
 from proxies import running_proxy
 from test_gone_clients import door_to, post, start  # noqa: F401
 from test_triton_api import stream
@@ -149,6 +150,21 @@ def test_an_answer_that_waited_behind_another_in_a_stream_is_refused(nodes, imag
             time.sleep(1.5)
         receive()
         assert all(receive()[1] for _ in range(4))
+
+
+def test_an_answer_that_is_refused_as_it_leaves_is_not_counted_as_answered(nodes, images):
+    first, fleet = start(nodes)
+    with stream(fleet) as (send, receive):
+        with frozen(first.process.pid):
+            send(images[:1])
+            time.sleep(0.2)
+            nodes.server().ready()
+            time.sleep(1)
+            for row in range(1, 5):
+                send(images[row : row + 1], timeout=500_000)
+            time.sleep(1.5)
+        answers = sum(receive()[1] is None for _ in range(5))
+    assert metric(fleet.http, "tailcut_queries_total", kind="exact") == answers
 
 
 def test_a_message_that_finds_no_memory_costs_its_stream_no_other(start_fleet, images):

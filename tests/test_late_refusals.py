@@ -85,8 +85,10 @@ def test_an_overloaded_frontend_refuses_in_time(start_fleet, images):
     query = post(json_request(images[:1], {"timeout": int(TIMEOUT_S * 1e6)}))
     with ExitStack() as stack:
         crowd = [stack.enter_context(connect(fleet.http)) for _ in range(500)]
-        for connection in crowd:
-            connection.sendall(query * 20)
-        sent = time.monotonic()
+        # They come all at once, however slowly we send them.
+        with frozen(*fleet.pids("frontends")):
+            for connection in crowd:
+                connection.sendall(query * 20)
+            sent = time.monotonic()
         wait_for_responses(crowd, 20)
         assert time.monotonic() - sent < TIMEOUT_S + GRACE_S

@@ -27,10 +27,10 @@ from clients import (
     TRANSPORTS,
     Triton,
     connect,
-    is_out_of_time,
     json_request,
     post_head,
     read_response,
+    refusal_of_known_age,
     request,
 )
 from fleets import (
@@ -176,14 +176,20 @@ def test_it_follows_a_frontend_that_comes_later_and_one_that_drains(nodes, image
             ask()
 
 
+def refusal_to(client: Triton, batch, **options) -> str:
+    with pytest.raises(InferenceServerException) as raised:
+        client.infer(batch, **options)
+    return raised.value.message()
+
+
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_the_callers_timeout_holds_when_every_frontend_is_frozen(start_fleet, transport, images):
     fleet = start_fleet(policy="plain", deadline_ms=60_000)
     with running_proxy([fleet.http]) as proxy, Triton(proxy, transport) as client:
         started = time.monotonic()
-        with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException) as raised:
-            client.infer(images[:1], timeout=200_000)
-        assert is_out_of_time(raised.value.message(), "deadline: no frontend answered")
+        with frozen(*fleet.pids("frontends")):
+            message = refusal_of_known_age(lambda: refusal_to(client, images[:1], timeout=200_000))
+        assert message.startswith("deadline: no frontend answered")
         assert time.monotonic() - started < 30
 
 
@@ -196,9 +202,9 @@ def test_a_models_own_deadline_holds_with_no_word_from_a_frontend(start_fleet, t
         with pytest.raises(InferenceServerException):
             client.infer(images[:1])
         started = time.monotonic()
-        with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException) as raised:
-            client.infer(images[:1])
-        assert is_out_of_time(raised.value.message(), "deadline: no frontend answered")
+        with frozen(*fleet.pids("frontends")):
+            message = refusal_of_known_age(lambda: refusal_to(client, images[:1]))
+        assert message.startswith("deadline: no frontend answered")
         assert time.monotonic() - started < 30
 
 

@@ -23,7 +23,7 @@ from PIL import Image
 from tritonclient.grpc import service_pb2, service_pb2_grpc
 from tritonclient.utils import InferenceServerException
 
-from clients import INFER, TRANSPORTS, Triton, is_out_of_time, request
+from clients import INFER, TRANSPORTS, Triton, is_out_of_time, refusal_of_known_age, request
 from fleets import PATIENCE_S, ROOT, frozen, wait_until
 from monitoring import metric
 from proxies import addresses, running_proxy
@@ -145,10 +145,10 @@ def test_what_is_not_offered_is_refused_by_name(triton, images):
 
 
 @contextmanager
-def stream(fleet, **options):
+def stream(fleet, channel_args=None, **options):
     """Gives a function that sends a batch, and one that takes the next (result, error)."""
     outcomes = queue.Queue()
-    with Triton(fleet, "grpc") as triton:
+    with Triton(fleet, "grpc", channel_args) as triton:
         triton.client.start_stream(lambda result, error: outcomes.put((result, error)), **options)
 
         def send(batch, model="fashion", **options):
@@ -175,10 +175,14 @@ def test_a_stream_answers_in_order_and_outlives_a_bad_request(fleet, images, ora
 def test_each_request_in_a_stream_keeps_its_own_deadline(start_fleet, images):
     fleet = start_fleet(policy="plain")
     with stream(fleet) as (send, receive):
+
+        def ask_in_haste():
+            send(images[:1], request_id="hasty", timeout=50_000)
+            return receive()[1].message()
+
         with frozen(*fleet.pids("servers")):
             send(images[:1], request_id="patient")
-            send(images[:1], request_id="hasty", timeout=50_000)
-            assert is_out_of_time(receive()[1].message())
+            assert refusal_of_known_age(ask_in_haste).startswith("deadline")
         assert receive()[0].get_response().id == "patient"
 
 
@@ -190,7 +194,8 @@ def test_a_message_that_waited_out_its_time_in_the_socket_is_refused(
     with running_proxy([fleet.http]) as proxy:
         door = proxy if through_proxy else fleet
         pid = proxy.process.pid if through_proxy else fleet.pids("frontends")[0]
-        with stream(door) as (send, receive):
+        # A ping of gRPC's own would follow the message too.
+        with stream(door, [("grpc.http2.bdp_probe", 0)]) as (send, receive):
             send(images[:1])
             assert receive()[1] is None
             with frozen(pid):

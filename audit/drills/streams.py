@@ -14,14 +14,15 @@ from .fleet import Fleet, Node
 
 FROZEN_S = 3 * DEADLINE_MS / 1000
 TURNS = 10
-# docs/api.md, "After a pause": later bytes, such as a ping, can hide how long a message has waited.
-UNREAD = "overloaded: the request waited unread"
+# The kernel keeps only the last packet's stamp. A ping late in a freeze would hide the age of the
+# messages before it, and they would rightly be refused as `overloaded`.
+NO_PINGS = [("grpc.http2.bdp_probe", 0)]
 
 
 async def frozen_streams(fleet: Fleet):
     await fleet.start(servers=5, frontends=1)
     for door in (fleet.frontends[0], await fleet.add_proxy()):
-        async with grpc.aio.insecure_channel(door.grpc) as channel:
+        async with grpc.aio.insecure_channel(door.grpc, NO_PINGS) as channel:
             stream = service_pb2_grpc.GRPCInferenceServiceStub(channel).ModelStreamInfer()
             awake, frozen = Counter(), Counter()
             for _ in range(TURNS):
@@ -34,7 +35,7 @@ async def frozen_streams(fleet: Fleet):
             awake["exact"] and not {"wrong", "unasked"} & set(awake),
             f"{door.name} awake: {dict(awake)}",
         )
-        fleet.expect(set(frozen) - {UNREAD} == {"deadline"}, f"{door.name} frozen: {dict(frozen)}")
+        fleet.expect(set(frozen) == {"deadline"}, f"{door.name} frozen: {dict(frozen)}")
 
 
 async def _send(fleet: Fleet, stream, door: Node, count: int, frozen_s: float) -> list[str]:
@@ -57,8 +58,6 @@ def _kind(fleet: Fleet, message, owed: dict) -> str:
     response = message.infer_response
     if (image := owed.pop(response.id, None)) is None:
         return "unasked"
-    if message.error_message.startswith(UNREAD):
-        return UNREAD
     if message.error_message:
         return message.error_message.partition(":")[0]
     kind = response.parameters["kind"].string_param

@@ -109,7 +109,7 @@ impl Pulse {
             current.upgrade().unwrap_or_else(|| {
                 let pulse = Arc::new(Self(Mutex::new(Instant::now())));
                 *current = Arc::downgrade(&pulse);
-                tokio::spawn(Self::beat(current.clone()));
+                tokio::spawn(tailcut_wire::vital(Self::beat(current.clone())));
                 pulse
             })
         })

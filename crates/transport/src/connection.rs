@@ -10,6 +10,7 @@ use hyper::body::Incoming;
 use hyper::{HeaderMap, Request};
 use rustix::process::{Resource, getrlimit};
 use tailcut_secure::EdgeTls;
+use tailcut_wire::vital;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -18,7 +19,8 @@ use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
-use crate::line::{Activity, Line};
+use crate::line::{Activity, Line, no_room_for_head};
+use crate::memory::Memory;
 use crate::runtime::Owned;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
@@ -37,6 +39,8 @@ const LINGER: Duration = Duration::from_millis(250);
 const FIRST_CALL: Duration = Duration::from_secs(1);
 /// Open calls on all gRPC connections and relays together, besides the first of each.
 const SPARE_CALLS: usize = 8192;
+/// For long heads and crowds of refusals, on all connections together.
+const SPARE_BYTES: usize = 32 << 20;
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
 const SHARED_PATIENCE: Duration = Duration::from_secs(10);
@@ -110,6 +114,7 @@ pub struct Door<S> {
     few_places: usize,
     turning_away: Arc<Semaphore>,
     spare_calls: Arc<Semaphore>,
+    spare_bytes: Arc<Memory>,
     strangers: Strangers,
     /// Each connection holds a receiver.
     stop: watch::Sender<bool>,
@@ -139,11 +144,13 @@ impl<S: Service> Door<S> {
             few_places: connections / 16,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
             spare_calls: Arc::new(Semaphore::new(SPARE_CALLS)),
+            spare_bytes: Memory::new(SPARE_BYTES),
             strangers: Strangers::default(),
             stop: watch::Sender::new(false),
         });
         let this = door.clone();
-        let rounds = tokio::spawn(async move { this.gate.run(|| this.service.catch_up()).await });
+        let rounds =
+            tokio::spawn(vital(async move { this.gate.run(|| this.service.catch_up()).await }));
         tokio::select! {
             _ = join_all(ports.iter().map(|port| door.accept(port))) => {}
             () = shutdown => {}
@@ -185,7 +192,8 @@ impl<S: Service> Door<S> {
             return self.turn_away(socket, port);
         };
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
-        let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare_calls.clone());
+        let (calls, bytes) = (self.spare_calls.clone(), self.spare_bytes.clone());
+        let line = Line::new(socket.intake.clone(), self.gate.clone(), calls, bytes);
         let (line, awaited_by_drain) = (Arc::new(line), self.stop.subscribe());
         line.introduce(|| self.service.is_welcome(&HeaderMap::new()));
         tokio::spawn(async move {
@@ -263,6 +271,12 @@ impl<S: Service> Door<S> {
         if conversation.is_upgraded() {
             socket.want(Wanted::Everything);
             Box::pin(self.converse_upgraded(socket, line)).await;
+        } else if socket.head_found_no_room() {
+            let error = no_room_for_head();
+            if line.is_known() {
+                self.service.turned_away(&error);
+            }
+            send_error(&mut socket, &error).await;
         } else if let Ending::StalledHead = ending {
             let advice = format!(
                 "the request's head was not complete after {} ms; send it at once, and end it \
@@ -323,7 +337,7 @@ impl<S: Service> Door<S> {
                 (Activity::ReadingHead, time) if time >= patience => return Ending::StalledHead,
                 (Activity::Idle, time) if time >= patience && crowded => break,
                 // A stream may be silent for as long as nobody needs its place.
-                (Activity::Idle, time) if time >= IDLE_TIMEOUT && !line.has_open_calls() => break,
+                (Activity::Idle, time) if time >= IDLE_TIMEOUT && line.open_calls() == 0 => break,
                 _ => {}
             }
         }

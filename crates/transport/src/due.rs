@@ -17,13 +17,34 @@ const SLIGHT_DOUBT: Duration = Duration::from_millis(6);
 #[derive(Clone, Default)]
 pub struct Due {
     deadline: Arc<Mutex<Option<Instant>>>,
+    witness: Arc<Mutex<Witness>>,
     /// The request may have come this much later than its deadline counts from.
     doubt: Duration,
 }
 
+/// Hears of the last look's refusal, or that there was none. An answer that gets no such look, as on a
+/// relay or when its client has gone, stands.
+#[derive(Default)]
+struct Witness(Option<Box<Hear>>);
+type Hear = dyn FnOnce(Option<&Error>) + Send;
+
+impl Witness {
+    fn tell(&mut self, refusal: Option<&Error>) {
+        if let Some(hear) = self.0.take() {
+            hear(refusal);
+        }
+    }
+}
+
+impl Drop for Witness {
+    fn drop(&mut self) {
+        self.tell(None);
+    }
+}
+
 impl Due {
     pub(crate) fn new(doubt: Duration) -> Self {
-        Self { deadline: Arc::default(), doubt }
+        Self { doubt, ..Self::default() }
     }
 
     pub fn set(&self, deadline: Instant) {
@@ -33,13 +54,25 @@ impl Due {
     /// For a request that turns out to have come up to `doubt` before it was thought to.
     pub(crate) fn sooner_by(self, doubt: Duration) -> Self {
         let deadline = self.deadline.lock().unwrap().map(|deadline| deadline - doubt);
-        Self { deadline: Arc::new(Mutex::new(deadline)), doubt: self.doubt + doubt }
+        Self { deadline: Arc::new(Mutex::new(deadline)), doubt: self.doubt + doubt, ..self }
     }
 
     /// Gives the refusal that must take an answer's place, if it is too late for one.
     pub fn check(&self) -> Result<(), Error> {
         let is_late = self.deadline.lock().unwrap().is_some_and(|it| it <= Instant::now());
         if is_late { Err(self.explain(Error::too_late("answered"))) } else { Ok(()) }
+    }
+
+    /// Calls `hear` once it is known whether a refusal takes the answer's place.
+    pub fn on_leaving(&self, hear: impl FnOnce(Option<&Error>) + Send + 'static) {
+        self.witness.lock().unwrap().0 = Some(Box::new(hear));
+    }
+
+    /// The [`check`](Self::check) that comes just before the write.
+    pub(crate) fn last_look(&self) -> Result<(), Error> {
+        let outcome = self.check();
+        self.witness.lock().unwrap().tell(outcome.as_ref().err());
+        outcome
     }
 
     /// Whether the request may have had time left, for all that we know.

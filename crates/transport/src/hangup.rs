@@ -17,10 +17,13 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::line::{Line, Unsent};
+use crate::memory::Lease;
 
 const RESPONSE_START: &[u8] = b"HTTP/1.";
 /// All of a small request, so that it takes no second read.
 const PEEK_BYTES: usize = 4 << 10;
+/// A head is counted once it has outgrown this, the buffer that hyper starts with.
+const USUAL_HEAD_BYTES: usize = 8 << 10;
 
 /// A socket that hyper and [`gone`](Self::gone) share, within one task.
 pub struct SharedSocket<S>(Mutex<State<S>>);
@@ -28,6 +31,8 @@ pub struct SharedSocket<S>(Mutex<State<S>>);
 /// How far hyper may read.
 #[derive(Clone, Copy)]
 pub enum Wanted {
+    /// As `Lines`, of a head of which so many bytes have been read.
+    Head(usize),
     /// To the next empty line in each read. A head ends with one, and so does a body in chunks.
     Lines,
     Bytes(u64),
@@ -45,13 +50,27 @@ struct State<S> {
     /// Hyper holds bytes that the socket would not take.
     backed_up: Option<Unsent>,
     is_shut: bool,
+    /// For the current request's head, if that is long.
+    head: Option<Lease>,
+    head_found_no_room: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
     pub(crate) fn new(socket: S, line: Arc<Line>) -> Self {
         let (wanted, (read_early, sent_early, backed_up, is_shut)) =
             (Wanted::Lines, Default::default());
-        Self(Mutex::new(State { socket, line, wanted, read_early, sent_early, backed_up, is_shut }))
+        let (head, head_found_no_room) = (None, false);
+        Self(Mutex::new(State {
+            socket,
+            line,
+            wanted,
+            read_early,
+            sent_early,
+            backed_up,
+            is_shut,
+            head,
+            head_found_no_room,
+        }))
     }
 
     /// The first byte of the next request, which hyper will read again, if there is one.
@@ -61,6 +80,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
 
     pub fn want(&self, wanted: Wanted) {
         self.0.lock().unwrap().wanted = wanted;
+    }
+
+    /// Hyper has let go of a request.
+    pub fn forget_head(&self) {
+        self.0.lock().unwrap().head = None;
+    }
+
+    pub fn head_found_no_room(&self) -> bool {
+        self.0.lock().unwrap().head_found_no_room
     }
 
     /// Whether another request has been read behind a body of this `length`.
@@ -102,7 +130,7 @@ impl Wanted {
                 *left -= length;
                 length as usize
             }
-            Self::Lines => {
+            Self::Head(_) | Self::Lines => {
                 // The line before may have ended in an earlier read.
                 let is_empty = |&end: &usize| {
                     matches!(bytes[..end], [] | [b'\r'] | [.., b'\n'] | [.., b'\n', b'\r'])
@@ -116,6 +144,18 @@ impl Wanted {
 impl<S> State<S> {
     fn is_backed_up(&self) -> bool {
         self.backed_up.is_some() || self.is_shut
+    }
+
+    /// Fails if these `bytes` belong to a long head, and there is no room for it.
+    fn note_read(&mut self, bytes: usize) -> io::Result<()> {
+        self.line.bytes_came();
+        let Wanted::Head(length) = &mut self.wanted else { return Ok(()) };
+        *length += bytes;
+        if *length > USUAL_HEAD_BYTES {
+            let lease = self.head.get_or_insert_with(|| self.line.spare_bytes.lease());
+            self.head_found_no_room = lease.grow_to(*length).is_err();
+        }
+        if self.head_found_no_room { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(()) }
     }
 
     fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
@@ -162,11 +202,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SharedSocket<S> {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock().unwrap();
+        let start = buf.filled().len();
         if let Wanted::Bytes(0) = state.wanted {
             // Nobody need wake hyper, which is dropped once it has written its response.
             return Poll::Pending;
         } else if state.read_early.is_empty() {
-            let start = buf.filled().len();
             ready!(Pin::new(&mut state.socket).poll_read(cx, buf))?;
             let end = start + state.wanted.take(&buf.filled()[start..]);
             state.read_early = Bytes::copy_from_slice(&buf.filled()[end..]);
@@ -176,8 +216,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SharedSocket<S> {
             let length = state.wanted.take(&state.read_early[..fitting]);
             buf.put_slice(&state.read_early.split_to(length));
         }
-        state.line.bytes_came();
-        Poll::Ready(Ok(()))
+        Poll::Ready(state.note_read(buf.filled().len() - start))
     }
 }
 

@@ -61,7 +61,9 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
                     self.line.gate.turn(arrival.of_last().earliest).await
                 }
             };
-            if !Box::pin(self.exchange(arrival, turn)).await {
+            let is_open = Box::pin(self.exchange(arrival, turn)).await;
+            self.socket.forget_head();
+            if !is_open {
                 return;
             }
         }
@@ -69,7 +71,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
 
     /// Serves one request, and returns whether the connection is open for another.
     async fn exchange(&self, arrival: Arrival, turn: Turn) -> bool {
-        self.socket.want(Wanted::Lines);
+        self.socket.want(Wanted::Head(0));
         self.has_responded.store(false, Relaxed);
         let service = service_fn(|request: Request<Incoming>| {
             let length = request.body().size_hint().exact();
@@ -126,7 +128,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         self.is_upgraded.store(is_upgraded, Relaxed);
         self.is_last.store(is_last, Relaxed);
         self.has_responded.store(true, Relaxed);
-        if let (true, Err(late)) = (response.status().is_success(), due.check()) {
+        if let (true, Err(late)) = (response.status().is_success(), due.last_look()) {
             response = http::describe(&late);
         }
         if is_last && !is_upgraded { http::closing(response) } else { response }

@@ -22,7 +22,8 @@ use hyper_util::rt::TokioIo;
 use tailcut_core::frontend::Refusal;
 
 use crate::error::{Error, Reason};
-use crate::line::{Line, OpenCall, Unsent};
+use crate::line::{Line, OpenCall, STRANGERS_CALLS, Unsent};
+use crate::memory::Lease;
 use crate::runtime::Owned;
 use crate::{Io, Origin, Service, grpc};
 
@@ -32,13 +33,14 @@ const STREAMS: u32 = 4096;
 const LAST_CALLS: Duration = Duration::from_secs(1);
 /// How much is read in one turn: from a stranger, and from anyone else.
 const TURN_BYTES: (usize, usize) = (8 << 10, 64 << 10);
-/// Refusals take memory too, until they are read. So a client is hung up on if more of its calls are
-/// turned away in one turn than that could hold of requests of this size. Real ones are larger.
-const SMALLEST_REQUEST: usize = 256;
+/// Hyper keeps about this much for each call that a connection has had at once, even a refused one.
+const CALL_BYTES: usize = 2 << 10;
+/// So many calls may be turned away in one turn, beyond those that are open, before that is counted.
+const FEW_REFUSALS: usize = 4;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
     let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
-    let turned_away = AtomicUsize::new(0);
+    let (turned_away, mut for_refusals) = (AtomicUsize::new(0), line.spare_bytes.lease());
     let connection = http2::Builder::new(begun.clone())
         .auto_date_header(false)
         .max_concurrent_streams(STREAMS)
@@ -59,7 +61,7 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
         line.intake.begin_turn(bytes);
         let ended = connection.as_mut().poll(cx);
         let new = std::mem::take(&mut *begun.0.lock().unwrap());
-        if turned_away.swap(0, Relaxed) > bytes / SMALLEST_REQUEST {
+        if !has_room(line, turned_away.swap(0, Relaxed), &mut for_refusals) {
             return Poll::Ready(());
         } else if !new.is_empty() {
             writers.extend(new);
@@ -71,6 +73,14 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
     tokio::task::unconstrained(turns).await;
 }
 
+/// Whether there is room for the `refusals` of one turn. If not, the client is hung up on.
+fn has_room(line: &Line, refusals: usize, lease: &mut Lease) -> bool {
+    if !line.is_known() {
+        return refusals <= STRANGERS_CALLS;
+    }
+    lease.grow_to(refusals.saturating_sub(line.open_calls() + FEW_REFUSALS) * CALL_BYTES).is_ok()
+}
+
 /// Starts the work at once, while the last turn is still the one that brought the call.
 fn call<S: Service>(
     service: Arc<S>,
@@ -79,12 +89,13 @@ fn call<S: Service>(
     turned_away: &AtomicUsize,
 ) -> impl Future<Output = Result<Response<Outgoing>, Infallible>> + use<S> {
     let unavailable = |advice| Error::new(Reason::Refused(Refusal::Unavailable), advice);
-    line.introduce(|| service.is_welcome(request.headers()));
+    let (head, body) = request.into_parts();
+    line.introduce(|| service.is_welcome(&head.headers));
     let open = match line.closing_since() {
         Some(since) if line.intake.last().earliest > since + LAST_CALLS => {
             Err(unavailable("this connection is closing; open another"))
         }
-        _ => line.open_call(),
+        _ => line.open_call_with(&head),
     };
     turned_away.fetch_add(open.is_err().into(), Relaxed);
     if let (true, Err(error)) = (line.is_known(), &open) {
@@ -93,7 +104,7 @@ fn call<S: Service>(
     let started = open.map(|open| {
         let origin = Origin::new(Some(&line), line.intake.last());
         let (due, busy) = (origin.due.clone(), line.busy());
-        let work = async move { service.grpc(request, origin).await };
+        let work = async move { service.grpc(Request::from_parts(head, body), origin).await };
         (Owned(tokio::spawn(work)), due, open, busy)
     });
     async move {
@@ -104,7 +115,7 @@ fn call<S: Service>(
                 // A failure is a head and nothing else.
                 let in_time = |it: grpc::Response| match it.body().is_end_stream() {
                     true => Ok(it),
-                    false => due.check().map(|()| it),
+                    false => due.last_look().map(|()| it),
                 };
                 (response.and_then(in_time), Some(Arc::new(open)))
             }

@@ -5,14 +5,19 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use hyper::http::request::Parts;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
+use crate::memory::{Lease, Memory};
 use crate::socket::Intake;
 
 /// The calls that a connection may have open before it has shown a token.
 pub const STRANGERS_CALLS: usize = 32;
+/// A call's head is counted if it takes more than this, with so much for each header besides its text.
+const USUAL_CALL_HEAD_BYTES: usize = 4 << 10;
+const HEADER_BYTES: usize = 100;
 
 pub struct Line {
     pub(crate) intake: Arc<Intake>,
@@ -28,6 +33,7 @@ pub struct Line {
     open_calls: AtomicUsize,
     /// All connections share these.
     spare_calls: Arc<Semaphore>,
+    pub(crate) spare_bytes: Arc<Memory>,
     /// Since when it has been finishing what it has, in order to close.
     closing: watch::Sender<Option<Instant>>,
 }
@@ -53,10 +59,20 @@ pub(crate) struct Unsent(Arc<Line>);
 pub struct OpenCall {
     line: Arc<Line>,
     _spare: Option<OwnedSemaphorePermit>,
+    _head: Option<Lease>,
+}
+
+pub(crate) fn no_room_for_head() -> Error {
+    Error::overloaded("this process holds too many long headers; retry later, or send shorter ones")
 }
 
 impl Line {
-    pub(crate) fn new(intake: Arc<Intake>, gate: Arc<Gate>, spare_calls: Arc<Semaphore>) -> Self {
+    pub(crate) fn new(
+        intake: Arc<Intake>,
+        gate: Arc<Gate>,
+        spare_calls: Arc<Semaphore>,
+        spare_bytes: Arc<Memory>,
+    ) -> Self {
         Self {
             intake,
             gate,
@@ -66,6 +82,7 @@ impl Line {
             unsent: Mutex::new((0, Instant::now())),
             open_calls: AtomicUsize::new(0),
             spare_calls,
+            spare_bytes,
             closing: watch::Sender::new(None),
         }
     }
@@ -95,15 +112,30 @@ impl Line {
             })?),
         };
         self.open_calls.fetch_add(1, Relaxed);
-        Ok(OpenCall { line: self.clone(), _spare: spare })
+        Ok(OpenCall { line: self.clone(), _spare: spare, _head: None })
+    }
+
+    /// As [`open_call`](Self::open_call), for one that keeps this `head` while it is open.
+    pub(crate) fn open_call_with(self: &Arc<Self>, head: &Parts) -> Result<OpenCall, Error> {
+        let mut call = self.open_call()?;
+        let lines = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target = head.uri.path_and_query().map_or(0, |it| it.as_str().len());
+        let bytes = lines.map(|bytes| bytes + HEADER_BYTES).sum::<usize>() + target;
+        if bytes > USUAL_CALL_HEAD_BYTES {
+            call._head
+                .insert(self.spare_bytes.lease())
+                .grow_to(bytes)
+                .map_err(|_| no_room_for_head())?;
+        }
+        Ok(call)
     }
 
     pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {
         self.spare_calls.clone().try_acquire_owned().ok()
     }
 
-    pub(crate) fn has_open_calls(&self) -> bool {
-        self.open_calls.load(Relaxed) > 0
+    pub(crate) fn open_calls(&self) -> usize {
+        self.open_calls.load(Relaxed)
     }
 
     /// What it is doing, and for how long it has.

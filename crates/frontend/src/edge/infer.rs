@@ -22,6 +22,25 @@ const SMALL_WRITING: Duration = Duration::from_millis(5);
 /// So its rows are given up on sooner, by one part in this many of its time.
 const PARTIAL_MARGIN: u32 = 32;
 
+impl Caller {
+    /// Counts the `rows` of a response. An answer is counted only as it leaves, since it may yet be late.
+    fn count<T>(
+        &self,
+        rows: Vec<Result<Prediction, Miss>>,
+        response: Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (entry, took) = (self.entry.clone(), self.arrived.elapsed());
+        match response {
+            Ok(_) => self.due.on_leaving(move |refusal| match refusal {
+                Some(late) => entry.fail(late),
+                None => entry.end(&rows, took),
+            }),
+            Err(_) => entry.end(&rows, took),
+        }
+        response
+    }
+}
+
 impl Edge {
     /// Gives the response that `write` makes of the reply to a request, which came in `body`.
     pub(super) async fn answer<T: Send + 'static>(
@@ -95,12 +114,12 @@ impl Edge {
         }
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
-            // The connection will look again, but could not count the miss.
+            // The connection will look again, but by then the ballot has been cast.
             if rows.iter().any(Result::is_ok) {
                 caller.due.check().inspect_err(|_| ballot.iter_mut().for_each(Ballot::spoil))?;
             }
-            caller.entry.end(&rows, caller.arrived.elapsed());
-            return Reply::new(request, rows, lease).map(write).map_err(explain);
+            let response = Reply::new(request, rows.clone(), lease).map(write);
+            return caller.count(rows, response).map_err(explain);
         };
 
         let answered = rows.clone();
@@ -109,8 +128,7 @@ impl Edge {
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
-                caller.entry.end(&rows, caller.arrived.elapsed());
-                response.map_err(explain)
+                caller.count(rows, response).map_err(explain)
             }
             _ => {
                 ballot.iter_mut().for_each(Ballot::spoil);

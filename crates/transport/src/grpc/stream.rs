@@ -52,7 +52,7 @@ struct Finished {
 impl Finished {
     /// It may have waited behind others, so it is held to its deadline as it leaves.
     fn leave(self) -> Frame<Bytes> {
-        match self.due.check() {
+        match self.due.last_look() {
             Err(late) if self.frame.data_ref().is_some_and(|it| reason_in(it).is_none()) => {
                 Frame::data(response(self.id, Err(late)))
             }
