@@ -12,3 +12,5 @@ few. TCP's keep-alive finds machines that have gone.
 
 **The test.** In `tests/test_idle_clients.py`, the tests of an unread HTTP response and of silent streams failed without the fix. In the
 review's reproductions a photo was answered after 14 s, and a new client after 12 s.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

@@ -10,3 +10,5 @@ is waited for, until a last moment: the longest `timeout` and the read timeout, 
 
 **The test.** Both tests of drains in `tests/test_idle_clients.py` failed without the fix. In the review's reproductions both doors had
 exited after 4 s, and the whole response came.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

@@ -9,3 +9,5 @@ counts each response too, and refuses if its memory is full. So many outputs of 
 
 **The test.** `test_grpc_responses_count_against_memory_until_they_are_read` failed without the fix, at both doors. In the review's
 reproduction a frontend grew by 32 MB and a proxy by 65 MB.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

@@ -8,3 +8,5 @@
 
 **The test.** `test_a_revoked_token_ends_its_streams` failed without the fix. In the review's reproduction no stream stayed open, and the
 other tenant got every answer.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

@@ -12,3 +12,5 @@ timeout sooner. An answer that only this last look refuses is still counted as a
 
 **The test.** `test_a_partial_batch_is_not_answered_after_a_freeze` in `tests/test_late_answers.py` failed three times of three without the
 fix. In the review's reproduction, none of 120 batches that met a freeze was answered.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

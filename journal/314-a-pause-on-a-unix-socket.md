@@ -14,3 +14,5 @@ reproduction none of ten was answered late.
 
 The first form of this fix counted a proxy's first connection from the proxy's start, which a rerun of the reproduction showed. That is mended, and
 `test_the_first_request_on_a_unix_socket_does_not_count_from_the_proxys_start` failed before.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

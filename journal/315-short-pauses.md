@@ -12,3 +12,5 @@ an otherwise idle process 2.3% of a core on a virtual machine.
 
 **The test.** `a_short_pause_counts_too` in `crates/transport/src/socket.rs`. It uses the new types, so it could not be run without the fix.
 The review's check of short pauses found 73 to 124 late answers before, and none now.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

@@ -9,3 +9,5 @@ check, on a busy machine, they were about 35 ms late at the median.
 would break `tests/test_drain.py`, where patient requests must be answered after a freeze.
 
 **The test.** `test_a_frontend_that_wakes_refuses_its_backlog_at_once` in `tests/test_late_refusals.py` is expected to fail.
+
+**The attack.** No fix was tried. The expected failure could pass by chance, and was mended (493).

@@ -16,3 +16,5 @@ busy machine, late refusals fell from 4,642 to 59. `test_an_overloaded_frontend_
 
 **Streams in overload.** [The other fixes](315-short-pauses.md) made each message a little dearer. At 90,000 a second on one core, where nearly all of the CPU goes to refusals, answers fell from between 7,500 and
 17,000 in a run to under 3,000. So a stream's message is now shed before it is parsed, which brought them to 19,000 and 21,000. The metrics count such a message as one query of no model.
+
+**The attack.** An independent attempt only read this fix. Its expected failure no longer depends on the sender's speed (493).

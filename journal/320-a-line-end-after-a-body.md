@@ -7,3 +7,5 @@
 **The fix.** Line ends before a request are dropped before hyper, or the watch for stalls, sees them. It costs nothing.
 
 **The test.** `test_a_line_end_after_a_body_draws_no_second_response` failed without the fix. The review's reproduction gets one response.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

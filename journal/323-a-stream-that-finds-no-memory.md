@@ -12,3 +12,5 @@ messages have been read and find no room either. See also [313](313-a-streams-la
 
 **The test.** `test_a_message_that_finds_no_memory_costs_its_stream_no_other` failed without the fix. The review's flood of photos showed no
 late answer.
+
+**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.

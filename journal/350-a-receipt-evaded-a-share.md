@@ -9,3 +9,5 @@ back and run.
 
 **The test.** `a_query_takes_as_much_room_with_a_receipt_as_without` in `crates/core/tests/frontend/collection.rs` failed without the fix.
 In the review's reproduction the tenant ran 44 rows a second with receipts and 42 without.
+
+**The attack.** This was not attacked.

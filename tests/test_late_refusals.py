@@ -73,7 +73,9 @@ def test_a_frontend_that_wakes_refuses_its_backlog_at_once(start_fleet, images):
                 connection.sendall(query)
             time.sleep(0.1)
             woke = time.monotonic()
-        crowd[-1].recv(1)
+        # No one connection will do: the last to be opened may be the first to be read.
+        for connection in crowd[::100]:
+            connection.recv(1)
         assert time.monotonic() - woke < TIMEOUT_S + GRACE_S
 
 
