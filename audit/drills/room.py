@@ -109,7 +109,8 @@ async def _offer(fleet: Fleet, load: float, seconds: float, doors: list):
 
 def _check(fleet: Fleet):
     fleet.check_answers()
-    fleet.expect(check_reconstructions(fleet), "the overload was to bring reconstructions")
+    if not check_reconstructions(fleet):
+        fleet.breaches.append("the overload brought no reconstruction")
 
 
 def check_reconstructions(fleet: Fleet) -> int:
