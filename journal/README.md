@@ -164,3 +164,151 @@ The rows and scripts beside an entry have its number.
 - [193](193-attacking-release-0.3.md) Attacking release 0.3, twice
 - [194](194-release-0.3-as-a-new-user.md) Release 0.3 as a new user
 - [135](135-attacking-the-quarantine.md) Breaking the quarantine from outside, and what else gave way *(partly replaced by 140)*
+
+## Bugs: lost data
+- [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
+- [202](202-weights-left-outside.md) A bundle was confirmed without its weights
+- [203](203-undeploy-took-another-version.md) `undeploy` of one version took another
+- [204](204-deploy-confirmed-a-private-copy.md) `deploy` confirmed a copy that no node could see
+- [205](205-status-deleted-files.md) `status` deleted a user's files
+- [206](206-the-cache-swept-the-bundle-store.md) The cache swept the bundle store
+- [207](207-undeploy-wiped-later-settings.md) `undeploy` wiped settings that were given after it
+- [208](208-an-etcd-that-loses-writes.md) `deploy` confirmed on an etcd that loses writes
+- [209](209-a-rotated-audit-log.md) A rotated audit log lost every later line
+- [210](210-a-glued-audit-line.md) An audit line was glued to a torn one
+- [211](211-older-command-dropped-most-rebuilt.md) Release 0.2's commands dropped `--most-rebuilt`
+- [212](212-slow-deploy-reused-a-name.md) A slow `deploy` reused a retired name
+- [213](213-an-unsynced-state-folder.md) A new state folder was not synced
+
+## Bugs: wrong answers
+- [221](221-the-client-after-a-fork.md) The Python client mixed up answers after a fork
+- [222](222-labels-guessed-from-folders.md) `train` guessed labels from the folders' order
+- [223](223-the-floor-went-unchecked.md) The floor went unchecked when every answer was rebuilt
+- [224](224-a-slow-model-had-no-limit.md) A slow model had no limit on its reconstructions
+- [225](225-classify-rescaled-scores.md) `/classify` rescaled a model's probabilities
+- [226](226-an-upgrade-ejected-healthy-servers.md) An upgrade ejected healthy servers
+- [227](227-an-upgrade-moved-classify.md) An upgrade moved `/classify`
+- [228](228-a-backend-came-back-with-old-weights.md) A backend came back with old weights
+- [229](229-other-weights-passed-every-probe.md) Other weights passed every probe
+- [230](230-a-flip-that-no-probe-showed.md) A flip that no probe showed
+- [231](231-a-caught-server-stayed.md) A server that had been caught stayed in service
+- [232](232-a-busy-server-put-off-its-check.md) A busy server put off its check
+- [233](233-wrong-until-the-next-probe.md) Wrong until the next probe
+- [234](234-clamped-rows-in-groups.md) Rows that the encoder clamps joined groups
+- [235](235-a-member-whose-disk-hangs.md) A member whose disk hung froze a node's view
+- [236](236-rollback-confirmed-but-not-done.md) A rollback was confirmed and not done
+- [237](237-cut-off-frontend-served-a-withdrawn-version.md) A frontend that was cut off served a withdrawn version
+- [238](238-helm-rollback-during-a-canary.md) `helm rollback` during a canary promoted it
+- [239](239-rollback-did-nothing-after-a-failed-fix.md) `rollback` did nothing after a fix had failed
+- [240](240-a-failed-input-was-rebuilt.md) An input that had failed was rebuilt
+- [241](241-a-rare-class-drifted-unseen.md) A rare class drifted unseen
+- [242](242-a-paused-backend-mixed-rows.md) A paused backend mixed two clients' rows
+- [243](243-a-parameter-in-the-url.md) `exact_only` in the URL of `/infer` was ignored
+- [244](244-a-cut-jpeg-was-labelled.md) A JPEG that was cut off got a label
+- [245](245-good-inputs-called-model-failed.md) Good inputs were called `model_failed`
+- [246](246-checks-allowed-more-than-the-promise.md) Checks allowed more than the promise
+
+## Bugs: crashes, hangs and outages
+- [251](251-a-wedged-proxy.md) A panic wedged the proxy for good
+- [252](252-a-replaced-server-vanished.md) A replaced server vanished from the fleet
+- [253](253-copies-each-had-three-servers.md) Copies of a harmful input each had three servers
+- [254](254-canary-blind-to-errors.md) A canary was blind to requests that it turned away
+- [255](255-failing-canary-promoted-on-stale-counts.md) A failing canary was promoted on stale counts
+- [256](256-mirror-gate-forgot.md) A mirror's gate forgot
+- [257](257-undeploy-moved-to-other-tensors.md) `undeploy --force` moved traffic to other tensors
+- [258](258-a-dead-link-was-kept.md) A proxy kept a dead link
+- [259](259-a-full-backend-was-taken-for-broken.md) A full backend was taken for a broken one
+- [260](260-photos-refused-for-ever.md) A slow first timing refused photos for ever
+- [261](261-clients-that-do-not-read-or-send.md) Clients that read or sent nothing kept memory and places
+- [262](262-a-drain-without-an-end.md) A drain never ended, or cut a response short
+- [263](263-a-setting-crashed-every-frontend.md) A setting crashed every frontend
+- [264](264-the-budget-for-resends-refused.md) The budget for re-sends refused what cost nothing
+- [265](265-a-batch-cut-its-link.md) A batch of photos cut its link
+- [266](266-rows-too-large-for-a-link.md) A row of over 16 MiB cut every link
+- [267](267-a-cut-off-frontend-was-believed.md) A proxy believed a cut-off frontend
+- [268](268-close-left-callers-waiting.md) `Client.close()` left other threads waiting
+- [269](269-good-inputs-in-quarantine.md) Good inputs stayed in quarantine
+- [270](270-a-quiet-frontend-after-a-suspension.md) A quiet frontend was refused after a suspension
+- [271](271-a-deleted-cache-stranded-a-backend.md) A deleted cache stranded a backend
+- [272](272-a-slow-bundle-never-came.md) A slow bundle never came from S3
+- [273](273-a-move-stranded-a-frontend.md) A move stranded a frontend, and could stall
+- [274](274-the-surveys-relay.md) The survey's relay lost requests
+- [275](275-a-second-up.md) A second `up` deployed the demo again
+- [276](276-a-masked-class.md) A masked class failed every query
+- [277](277-a-large-answer-was-never-read.md) A large answer was never read
+- [278](278-a-model-looped-as-it-loaded.md) A model looped as it loaded
+- [279](279-a-clock-set-back.md) A clock that was set back kept dead servers
+- [280](280-parm-kept-unfilled-groups.md) `parm` kept groups that never filled
+- [281](281-a-share-refused-a-batch-for-ever.md) A share refused a large batch for ever
+- [282](282-a-frontend-tried-only-80-servers.md) A frontend tried only 80 servers
+- [380](380-a-stale-frontend-set-the-deadlines.md) A stale frontend set a proxy's deadlines
+
+## Bugs: security
+- [291](291-photos-took-gigabytes.md) Small photos took gigabytes
+- [292](292-open-calls-took-memory.md) A stranger filled memory with open calls
+- [293](293-a-model-read-secrets.md) A model could read secrets
+- [294](294-a-new-harmful-input-each-time.md) A new harmful input each time
+- [295](295-a-stranger-held-every-connection.md) A stranger held every connection, or the thread
+- [296](296-strangers-held-the-side-doors.md) Strangers held the side doors
+- [297](297-an-etcd-whose-roles-can-be-bypassed.md) Any certificate could change a version
+- [299](299-unread-grpc-responses.md) Unread gRPC responses filled memory
+- [300](300-one-tenants-photos.md) One tenant's photos held up another's
+- [301](301-the-client-trusted-the-system.md) The Python client trusted the system's authorities
+- [302](302-the-config-file-escaped-the-rules.md) The config file escaped the flags' rules
+- [303](303-a-body-run-as-a-request.md) A body that was left unread was run as a request
+- [304](304-a-revoked-tokens-streams.md) A revoked token kept its streams
+- [305](305-a-huge-stored-file.md) A huge stored file filled every node's memory
+- [306](306-a-proxy-opened-the-fleet.md) A proxy opened a fleet that had no tokens
+- [307](307-inputs-could-be-made-to-collide.md) Inputs could be made to collide
+- [308](308-what-a-relay-and-a-proxy-hold.md) A relay held a half-sent frame for ten minutes
+- [330](330-a-receipt-rolled-back-a-canary.md) A made-up receipt rolled back a canary
+- [350](350-a-receipt-evaded-a-share.md) Made-up receipts evaded a tenant's share
+
+## Bugs: deadlines
+- [311](311-a-partial-batch-after-a-freeze.md) A partial batch was answered after a freeze
+- [312](312-pipelined-requests.md) Pipelined requests were answered late, and dropped at SIGTERM
+- [313](313-a-streams-late-answers.md) A stream answered late if a message had no id, or was compressed
+- [314](314-a-pause-on-a-unix-socket.md) A proxy on a Unix socket answered late after a pause
+- [315](315-short-pauses.md) gRPC was answered late after a short pause
+- [316](316-deadline-said-untruly.md) Fresh gRPC calls were refused as `deadline`
+- [317](317-a-waking-frontend-still-refuses-late.md) A waking frontend still refuses its backlog late
+- [318](318-late-refusals-under-load.md) Refusals came late beside compressed bodies, at the start, and in overload
+- [319](319-timeouts-that-were-missed.md) Two ways to lose a `timeout`
+- [320](320-a-line-end-after-a-body.md) A line end after a body drew a second response
+- [321](321-a-second-group-after-a-lost-parity.md) A second group after a lost parity
+- [322](322-a-model-named-stats.md) A model named `stats` had no metadata
+- [323](323-a-stream-that-finds-no-memory.md) A stream ended when one message found no memory
+
+## Bugs: found by attacking the mends
+- [331](331-a-client-can-aim-at-the-canary.md) A client can aim bad requests at the canary
+- [381](381-two-sweeps-at-once.md) Two sweeps at once left a retired bundle in the cache
+- [400](400-a-rollout-took-an-open-requests-version.md) A rollout took an open request's version away
+- [401](401-malformed-requests-rolled-back-a-canary.md) Malformed requests rolled back a sound canary
+- [402](402-one-lost-run-condemned-a-canary.md) One frontend's lost run condemned a canary
+- [403](403-a-rollback-confirmed-as-one-was-given-up.md) A rollback was confirmed as the last one was given up
+- [404](404-a-refused-start-abandoned-a-rollout.md) A refused start abandoned a rollout
+- [405](405-a-promotion-that-was-held-was-confirmed.md) A promotion that was held was confirmed
+- [420](420-an-allocation-that-failed-killed-the-server.md) An allocation that failed killed the server
+- [421](421-near-ties-took-a-healthy-backend-out.md) Near ties took a healthy backend out
+- [422](422-a-full-backend-that-said-503.md) A full backend that said 503 was taken for dead
+- [423](423-an-outvoted-server-came-back-still-wrong.md) An outvoted server came back still wrong
+- [424](424-weights-that-are-no-tensors.md) Weights that are no tensors are not sealed
+- [440](440-progressive-jpeg-cut-at-a-marker.md) A progressive JPEG that was cut off at a marker got a label
+- [441](441-a-secret-beside-the-model.md) A model could take in a secret that lay beside it
+- [442](442-download-cache-refused.md) A model in Hugging Face's cache was refused
+- [443](443-model-ready-through-a-proxy.md) A proxy believed a cut-off frontend's `ModelReady`
+- [444](444-a-child-waited-for-its-parents-call.md) A fork's child waited for its parent's call
+- [460](460-a-hard-class-stopped-a-thousand.md) A hard class stopped the reconstructions of a thousand
+- [461](461-an-ordinary-fault-starved-a-tenant.md) An ordinary fault starved a tenant for ten minutes
+- [462](462-copies-showed-what-others-had-sent.md) Copies showed what another tenant had sent
+- [490](490-long-heads-and-refused-calls-took-memory.md) Long heads and refused calls took gigabytes
+- [491](491-a-burst-of-small-calls-ended-a-connection.md) A burst of small calls ended an honest connection
+- [492](492-a-refused-answer-was-counted-as-answered.md) An answer that was refused as it left was counted as answered
+- [494](494-the-gate-and-the-pulse-could-end-silently.md) The gate and the pulse could end silently
+
+## Bugs: the checks, and what the mends cost
+- [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
+- [480](480-the-audit-let-breaches-pass.md) The audit was laxer than the promises
+- [481](481-what-bench-did-not-check.md) `bench` checked neither `digest` nor `confidence`, and excused too much
+- [493](493-the-drill-of-frozen-streams-failed.md) The drill of frozen streams failed on a ping
+- [512](512-what-the-mends-cost.md) What the mends cost
