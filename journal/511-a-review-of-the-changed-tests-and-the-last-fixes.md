@@ -26,7 +26,7 @@ No other assertion in `tests/` or a crate's `tests/` was removed or loosened wit
 All four were reproduced on real processes.
 
 1. **[422](422-a-full-backend-that-said-503.md) lets wrong reconstructions out.** A stand-in backend that always said it was ready answered one 503, and then had a wrong parity model. That 503 no longer
-   counts as a break, so the other connections stay proven, and probation compares only the model's own outputs. In 5 of 12 runs some servers took 28 to 69 wrong parity outputs each, for up to 1.4 s. The one such run
+   counts as a break, so the other connections stay proven, and probation compares only the model's own outputs. In 5 of 11 runs some servers took 28 to 69 wrong parity outputs each, for up to 1.4 s. The one such run
    that could tell a wrong reconstruction at the client got the planted class in 39 of 93, and in 1 of 234 before. With a backend that said it was not ready, which is the path from before 422, no server
    took more than 2 in 6 runs. By reading, a model that draws random numbers has the same gap for exact answers.
 2. **[490](490-long-heads-and-refused-calls-took-memory.md) lets strangers shut out tenants with long heads.** 610 connections with no token, each with an unfinished head, filled the shared 32 MiB. A tenant was then refused as `overloaded`
