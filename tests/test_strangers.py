@@ -46,6 +46,35 @@ def test_a_stranger_that_opens_calls_by_the_hundred_is_hung_up_on(start_fleet, t
             client.head(calls[-1])
 
 
+FIRST_HEAD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a head must be read before its token is known"
+)
+
+
+@pytest.mark.parametrize("is_known", [True, pytest.param(False, marks=FIRST_HEAD)])
+def test_strangers_long_heads_leave_room_for_a_tenants(start_fleet, tokens, is_known):
+    fleet = start_fleet(tokens=tokens, read_timeout_ms=60_000)
+    head = f"GET /v2 HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {ANN}\r\nbaggage: ".encode()
+
+    def status(connection, baggage: int) -> int:
+        connection.sendall(head + b"x" * baggage + b"\r\n\r\n")
+        return read_response(connection)[0]
+
+    def is_full() -> bool:
+        with contextlib.suppress(OSError):
+            for size in [60_000] * 20 + [8300] * 8:
+                strangers.enter_context(connect(fleet.http)).sendall(
+                    b"GET / HTTP/1.1\r\nx: " + b"x" * size
+                )
+        with connect(fleet.http) as newcomer:
+            return status(newcomer, 20_000) != 200
+
+    with contextlib.ExitStack() as strangers, connect(fleet.http) as tenant:
+        assert status(tenant, 1) == 200
+        was_full = any(is_full() for _ in range(30))
+        assert status(tenant, 20_000) == 200 if is_known else not was_full
+
+
 def test_those_who_were_hung_up_on_leave_nothing_behind(start_fleet, tokens):
     fleet = start_fleet(tokens=tokens)
     [pid] = fleet.pids("frontends")

@@ -97,7 +97,15 @@ def test_a_link_may_stay_within_the_models_folder(nodes, tmp_path):
     Model(linked, form="logits")
 
 
-@pytest.mark.parametrize("secret", [b"%040x" % 7**48, b"-----BEGIN PRIVATE KEY-----\r\n" * 60])
+SECRETS = {
+    "token": b"%040x" % 7**48,
+    "key": b"-----BEGIN PRIVATE KEY-----\r\n" * 60,
+    "cut letter": b"token=abcdef0123456789\n" + "é".encode() * 12_000,
+    "colours": b"token=abcdef0123456789\n\x1b[0m" * 60,
+}
+
+
+@pytest.mark.parametrize("secret", SECRETS.values(), ids=SECRETS)
 def test_a_secret_beside_the_model_does_not_pass_for_weights(nodes, tmp_path, secret):
     model = export(tmp_path / "home", "initializer", "secret")
     model.with_name("secret").write_bytes(secret)

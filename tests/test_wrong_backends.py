@@ -309,6 +309,37 @@ def test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights(nodes,
     assert count_wrong(fleet, DEMO_BUNDLE, images[::-1][:10]) == 0
 
 
+def test_a_gateway_that_is_always_ready_hides_no_wrong_parity_model(nodes, images):
+    class Gateway(StandIn):
+        has_restarted = False
+
+        def scores(self, name, inputs):
+            if name == "model":
+                if not self.has_restarted and any(is_in(inputs, it) for it in images[:100]):
+                    self.has_restarted = True
+                    raise Status(503)
+                return super().scores(name, inputs)
+            key = b"".join(tensor.tobytes() for tensor in inputs.values())
+            (asked_since if self.has_restarted else probes).add(key)
+            return super().scores(name, inputs)[..., :: -1 if self.has_restarted else 1]
+
+    probes, asked_since = set(), set()
+    nodes.run("deploy", DEMO_BUNDLE)
+    backends = [nodes.enter_context(Gateway(DEMO_BUNDLE)) for _ in range(5)]
+    for server in [nodes.server(*it.flags, f"--rack={it.server_port}") for it in backends]:
+        server.ready()
+    fleet = nodes.frontend(policy="parm", deadline_ms=2000)
+
+    def have_restarted():
+        request(fleet, INFER, json_request(images[:100], {"exact_only": True}))
+        return all(it.has_restarted for it in backends)
+
+    wait_until(have_restarted, "a 503 from each")
+    request(fleet, INFER, json_request(images[100:140]))
+    time.sleep(0.3)
+    assert asked_since <= probes
+
+
 @pytest.mark.parametrize("code", [429, 503])
 def test_a_version_waits_for_a_backend_that_is_full_or_starting(nodes, code):
     class Starting(StandIn):

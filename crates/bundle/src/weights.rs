@@ -182,8 +182,10 @@ fn open_beside(model: &Path, name: &Path) -> Result<File> {
 fn is_text(file: &File) -> Result<bool> {
     let mut start = Vec::new();
     file.take(MOST_SNIFFED).read_to_end(&mut start)?;
-    let is_plain = |letter: char| letter >= ' ' || matches!(letter, '\t' | '\n' | '\r');
-    let is_text = str::from_utf8(&start).is_ok_and(|text| text.chars().all(is_plain));
+    let is_plain = |letter: char| letter >= ' ' || matches!(letter, '\t' | '\n' | '\r' | '\x1b');
+    // The last letter may have been cut in two.
+    let is_utf8 = str::from_utf8(&start).err().is_none_or(|error| error.error_len().is_none());
+    let is_text = is_utf8 && String::from_utf8_lossy(&start).chars().all(is_plain);
     // A few numbers, or many that are much the same, may look like text by chance.
     Ok(is_text && BTreeSet::from_iter(start).len() >= FEWEST_LETTERS)
 }

@@ -19,7 +19,7 @@ use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
-use crate::line::{Activity, Line, no_room_for_head};
+use crate::line::{Activity, Line, SpareBytes, no_room_for_head};
 use crate::memory::Memory;
 use crate::runtime::Owned;
 use crate::socket::{BACKLOG, Listener, Socket};
@@ -41,6 +41,8 @@ const FIRST_CALL: Duration = Duration::from_secs(1);
 const SPARE_CALLS: usize = 8192;
 /// For long heads and crowds of refusals, on all connections together.
 const SPARE_BYTES: usize = 32 << 20;
+/// Connections that have shown no token have this much instead.
+const STRANGERS_BYTES: usize = 16 << 20;
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
 const SHARED_PATIENCE: Duration = Duration::from_secs(10);
@@ -114,7 +116,7 @@ pub struct Door<S> {
     few_places: usize,
     turning_away: Arc<Semaphore>,
     spare_calls: Arc<Semaphore>,
-    spare_bytes: Arc<Memory>,
+    spare_bytes: SpareBytes,
     strangers: Strangers,
     /// Each connection holds a receiver.
     stop: watch::Sender<bool>,
@@ -144,7 +146,10 @@ impl<S: Service> Door<S> {
             few_places: connections / 16,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
             spare_calls: Arc::new(Semaphore::new(SPARE_CALLS)),
-            spare_bytes: Memory::new(SPARE_BYTES),
+            spare_bytes: SpareBytes {
+                known: Memory::new(SPARE_BYTES),
+                strangers: Memory::new(STRANGERS_BYTES),
+            },
             strangers: Strangers::default(),
             stop: watch::Sender::new(false),
         });

@@ -40,7 +40,7 @@ const FEW_REFUSALS: usize = 4;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
     let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
-    let (turned_away, mut for_refusals) = (AtomicUsize::new(0), line.spare_bytes.lease());
+    let (turned_away, mut for_refusals) = (AtomicUsize::new(0), line.spare_bytes.known.lease());
     let connection = http2::Builder::new(begun.clone())
         .auto_date_header(false)
         .max_concurrent_streams(STREAMS)

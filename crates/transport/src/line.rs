@@ -33,7 +33,7 @@ pub struct Line {
     open_calls: AtomicUsize,
     /// All connections share these.
     spare_calls: Arc<Semaphore>,
-    pub(crate) spare_bytes: Arc<Memory>,
+    pub(crate) spare_bytes: SpareBytes,
     /// Since when it has been finishing what it has, in order to close.
     closing: watch::Sender<Option<Instant>>,
 }
@@ -62,6 +62,12 @@ pub struct OpenCall {
     _head: Option<Lease>,
 }
 
+#[derive(Clone)]
+pub(crate) struct SpareBytes {
+    pub known: Arc<Memory>,
+    pub strangers: Arc<Memory>,
+}
+
 pub(crate) fn no_room_for_head() -> Error {
     Error::overloaded("this process holds too many long headers; retry later, or send shorter ones")
 }
@@ -71,7 +77,7 @@ impl Line {
         intake: Arc<Intake>,
         gate: Arc<Gate>,
         spare_calls: Arc<Semaphore>,
-        spare_bytes: Arc<Memory>,
+        spare_bytes: SpareBytes,
     ) -> Self {
         Self {
             intake,
@@ -123,11 +129,16 @@ impl Line {
         let bytes = lines.map(|bytes| bytes + HEADER_BYTES).sum::<usize>() + target;
         if bytes > USUAL_CALL_HEAD_BYTES {
             call._head
-                .insert(self.spare_bytes.lease())
+                .insert(self.lease_for_head())
                 .grow_to(bytes)
                 .map_err(|_| no_room_for_head())?;
         }
         Ok(call)
+    }
+
+    pub(crate) fn lease_for_head(&self) -> Lease {
+        let SpareBytes { known, strangers } = &self.spare_bytes;
+        if self.is_known() { known.lease() } else { strangers.lease() }
     }
 
     pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {

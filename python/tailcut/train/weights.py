@@ -1,6 +1,7 @@
 """An ONNX file may keep any of its tensors in another file, as PyTorch's do by default. A bundle
 needs them all inside. `crates/bundle/src/weights.rs` is the twin that deploys."""
 
+import codecs
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -84,7 +85,9 @@ def _is_text(file: Path) -> bool:
     with file.open("rb") as handle:
         start = handle.read(MOST_SNIFFED)
     try:
-        is_plain = all(letter >= " " or letter in "\t\n\r" for letter in start.decode())
+        # The last letter may have been cut in two.
+        text = codecs.getincrementaldecoder("utf-8")().decode(start)
+        is_plain = all(letter >= " " or letter in "\t\n\r\x1b" for letter in text)
     except UnicodeDecodeError:
         return False
     # A few numbers, or many that are much the same, may look like text by chance.

@@ -43,7 +43,7 @@ struct Model {
     file: &'static str,
     /// Held for each request, if a batch could mix its rows: so the backend never has two to batch.
     alone: Option<Mutex<Losses>>,
-    /// The count of breaks at which it last passed all its probes.
+    /// The count of [`Remote::upsets`] at which it last passed all its probes.
     proven_at: AtomicU64,
 }
 
@@ -132,21 +132,27 @@ impl Remote {
     }
 
     fn has_passed_all(&self, model: &Model) -> bool {
-        model.proven_at.load(SeqCst) == self.breaks()
+        model.proven_at.load(SeqCst) == self.upsets(model)
+    }
+
+    /// Counts the times that the backend may have changed this model. After a mere doubt, probation
+    /// vets the model's own outputs, but only probes can vouch for the parity model's.
+    fn upsets(&self, model: &Model) -> u64 {
+        if model.file == PARITY_FILE { self.doubts() } else { self.breaks() }
     }
 
     /// Takes all of the model's probes after a break, and otherwise any one of them.
     fn prove(&self, turn: &mut Turn, role: Role) -> Result<()> {
         let all = || self.probes.iter().filter(|it| it.role.is_parity() == role.is_parity());
         for _ in 0..TRIES {
-            let breaks = self.breaks();
+            let (breaks, upsets) = (self.breaks(), self.upsets(turn.model));
             let probes = match self.has_passed_all(turn.model) {
                 true => Vec::from_iter(all().choose(&mut rand::rng())),
                 false => all().collect(),
             };
             probes.into_iter().try_for_each(|probe| self.check_one(turn, probe))?;
             if self.breaks() == breaks {
-                turn.model.proven_at.store(breaks, SeqCst);
+                turn.model.proven_at.store(upsets, SeqCst);
                 turn.lane.note_proof(self.bundle.digest(), breaks);
                 return Ok(());
             }
