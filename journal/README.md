@@ -305,10 +305,14 @@ The rows and scripts beside an entry have its number.
 - [491](491-a-burst-of-small-calls-ended-a-connection.md) A burst of small calls ended an honest connection
 - [492](492-a-refused-answer-was-counted-as-answered.md) An answer that was refused as it left was counted as answered
 - [494](494-the-gate-and-the-pulse-could-end-silently.md) The gate and the pulse could end silently
+- [513](513-a-503-hid-a-wrong-parity-model.md) A 503 hid a wrong parity model
+- [514](514-strangers-took-the-room-for-long-heads.md) Strangers took the room for long heads
+- [515](515-some-text-passed-for-weights.md) Some text passed for weights
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
 - [480](480-the-audit-let-breaches-pass.md) The audit was laxer than the promises
 - [481](481-what-bench-did-not-check.md) `bench` checked neither `digest` nor `confidence`, and excused too much
 - [493](493-the-drill-of-frozen-streams-failed.md) The drill of frozen streams failed on a ping
+- [511](511-a-review-of-the-changed-tests-and-the-last-fixes.md) A review of the changed tests, and of the last fixes
 - [512](512-what-the-mends-cost.md) What the mends cost

@@ -311,33 +311,42 @@ def test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights(nodes,
 
 def test_a_gateway_that_is_always_ready_hides_no_wrong_parity_model(nodes, images):
     class Gateway(StandIn):
-        has_restarted = False
+        """It is slow enough that most checks leave its parity model out. The first does not."""
+
+        outages = 0
 
         def scores(self, name, inputs):
+            time.sleep(0.02)
             if name == "model":
-                if not self.has_restarted and any(is_in(inputs, it) for it in images[:100]):
-                    self.has_restarted = True
+                if self.outages < wanted and any(is_in(inputs, it) for it in images[:10]):
+                    self.outages += 1
                     raise Status(503)
                 return super().scores(name, inputs)
             key = b"".join(tensor.tobytes() for tensor in inputs.values())
-            (asked_since if self.has_restarted else probes).add(key)
-            return super().scores(name, inputs)[..., :: -1 if self.has_restarted else 1]
+            (asked_since if self.outages == 2 else asked_before).add(key)
+            return super().scores(name, inputs) + 1000 * (self.outages == 2)
 
-    probes, asked_since = set(), set()
+    asked_before, asked_since, wanted = set(), set(), 0
     nodes.run("deploy", DEMO_BUNDLE)
     backends = [nodes.enter_context(Gateway(DEMO_BUNDLE)) for _ in range(5)]
-    for server in [nodes.server(*it.flags, f"--rack={it.server_port}") for it in backends]:
+    flags = [[*it.flags, f"--rack={it.server_port}", "--lanes=1"] for it in backends]
+    for server in [nodes.start("server", "--listen=127.0.0.1:0", *it) for it in flags]:
         server.ready()
     fleet = nodes.frontend(policy="parm", deadline_ms=2000)
 
     def have_restarted():
-        request(fleet, INFER, json_request(images[:100], {"exact_only": True}))
-        return all(it.has_restarted for it in backends)
+        request(fleet, INFER, json_request(images[:10], {"exact_only": True}))
+        return all(it.outages == wanted for it in backends)
 
-    wait_until(have_restarted, "a 503 from each")
-    request(fleet, INFER, json_request(images[100:140]))
+    for _ in range(2):
+        time.sleep(0.5)
+        wanted += 1
+        wait_until(have_restarted, "a 503 from each")
+    # The model passes its probes, which says nothing of the parity model.
+    have_restarted()
+    request(fleet, INFER, json_request(images[100:120]))
     time.sleep(0.3)
-    assert asked_since <= probes
+    assert asked_since <= asked_before, "it was sent more than its probes"
 
 
 @pytest.mark.parametrize("code", [429, 503])
