@@ -56,7 +56,7 @@ class Pauses:
         for first, last, _ in sorted(pauses.tolist()):
             paused_s += max(0.0, last - max(first, reached))
             reached = max(reached, last)
-        return min(end - start, waited_s + paused_s)
+        return max(0.0, min(end - start, waited_s + paused_s))
 
     def _cut(self, pid, start, end) -> np.ndarray:
         table = self.of.get(pid, np.empty((0, 3)))

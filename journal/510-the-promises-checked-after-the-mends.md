@@ -72,4 +72,4 @@ That is [317](317-a-waking-frontend-still-refuses-late.md), which is open.
 
 **It also reported three breaches of `nothing stale`, and the record shows that they are none.** Those answers came 153, 163 and 206 ms into a deadline of 300 ms. Each was written in the few milliseconds between a freeze's recorded start
 and the frontend's stopping. For such an answer `audit/timing.py` asks for the pauses in a stretch that ends before it begins, gets a negative time, and by subtracting it makes an early answer late.
-The seven other answers that it counted as caught by a freeze were in time too. The mistake can only add breaches. The check was not changed for this run.
+The seven other answers that it counted as caught by a freeze were in time too. The mistake can only add breaches. The check was not changed for this run. That time has since been held at zero, and the same record, judged again, has only the 25 late refusals.

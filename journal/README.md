@@ -314,5 +314,6 @@ The rows and scripts beside an entry have its number.
 - [480](480-the-audit-let-breaches-pass.md) The audit was laxer than the promises
 - [481](481-what-bench-did-not-check.md) `bench` checked neither `digest` nor `confidence`, and excused too much
 - [493](493-the-drill-of-frozen-streams-failed.md) The drill of frozen streams failed on a ping
+- [510](510-the-promises-checked-after-the-mends.md) The promises, checked after the mends
 - [511](511-a-review-of-the-changed-tests-and-the-last-fixes.md) A review of the changed tests, and of the last fixes
 - [512](512-what-the-mends-cost.md) What the mends cost
