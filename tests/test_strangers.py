@@ -12,11 +12,11 @@ import pytest
 
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, pour
 from clients import INFER, connect, json_request, post_head, read_response, request
+from crowds import PREFACE
 from fleets import frozen, wait_until
 from proxies import Relay, counted, running_proxy, varint
 from test_overload import memory_kb
 
-PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 ANN, BO = "a" * 16, "b" * 16
 
 
@@ -46,12 +46,7 @@ def test_a_stranger_that_opens_calls_by_the_hundred_is_hung_up_on(start_fleet, t
             client.head(calls[-1])
 
 
-FIRST_HEAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a head must be read before its token is known"
-)
-
-
-@pytest.mark.parametrize("is_known", [True, pytest.param(False, marks=FIRST_HEAD)])
+@pytest.mark.parametrize("is_known", [True, False])
 def test_strangers_long_heads_leave_room_for_a_tenants(start_fleet, tokens, is_known):
     fleet = start_fleet(tokens=tokens, read_timeout_ms=60_000)
     head = f"GET /v2 HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {ANN}\r\nbaggage: ".encode()
@@ -73,6 +68,18 @@ def test_strangers_long_heads_leave_room_for_a_tenants(start_fleet, tokens, is_k
         assert status(tenant, 1) == 200
         was_full = any(is_full() for _ in range(30))
         assert status(tenant, 20_000) == 200 if is_known else not was_full
+
+
+def test_the_oldest_strangers_long_heads_make_room_for_newer_ones(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens, read_timeout_ms=600_000)
+    with contextlib.ExitStack() as stack:
+        strangers = [stack.enter_context(connect(fleet.http)) for _ in range(1000)]
+        for stranger in strangers:
+            stranger.sendall(b"GET / HTTP/1.1\r\nx: " + b"x" * 60_000)
+        with contextlib.suppress(ConnectionError):
+            assert strangers[0].recv(1) == b""
+        strangers[-1].sendall(f"\r\nauthorization: Bearer {ANN}\r\n\r\n".encode())
+        assert read_response(strangers[-1])[0] == 404
 
 
 def test_those_who_were_hung_up_on_leave_nothing_behind(start_fleet, tokens):

@@ -8,10 +8,11 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tailcut_bundle::Metered;
+use tailcut_transport::Charging;
 
-/// Its count is what holds a photo's decoder to the memory that it was given.
+/// Its counts are what hold a photo's decoder, and connections, to the memory that they were given.
 #[global_allocator]
-static ALLOCATOR: Metered<mimalloc::MiMalloc> = Metered(mimalloc::MiMalloc);
+static ALLOCATOR: Metered<Charging<mimalloc::MiMalloc>> = Metered(Charging(mimalloc::MiMalloc));
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(4);
 /// Other threads give back only what has been free for this long.

@@ -25,6 +25,9 @@ pub async fn read(
     lease: Lease,
     origin: &mut Origin,
 ) -> Result<Bytes, Error> {
+    if let (Some(line), false) = (&origin.line, body.is_end_stream()) {
+        line.spare.room.admit()?;
+    }
     // While we read nothing the client can send nothing, so a fresh last byte proves little.
     let mut longest_wait = origin.arrived.elapsed();
     let reading = collect(body, limits.max_body_bytes(), lease, || {
@@ -70,10 +73,13 @@ async fn collect(
         if whole.is_empty() && body.is_end_stream() {
             return lease.attach(chunk);
         }
-        // Growing by steps would copy it again and again. Much is set aside only once much has come.
-        let most = if whole.len() > SMALL_BYTES { limit } else { SMALL_BYTES };
-        if whole.len() + chunk.len() > whole.capacity() {
-            whole.reserve(chunk.len() + most.min(body.size_hint().lower() as usize));
+        // Growing by small steps would copy it again and again. What is set aside is counted, since
+        // it may be memory that was in use before, and so much is set aside only once much has come.
+        let needed = whole.len() + chunk.len();
+        if let (true, Some(left)) = (needed > whole.capacity(), body.size_hint().exact()) {
+            let room = needed + (left as usize).min(3 * needed);
+            lease.grow_to(room)?;
+            whole.reserve_exact(room - whole.len());
         }
         whole.extend_from_slice(&chunk);
         if whole.len() > SMALL_BYTES {

@@ -19,12 +19,12 @@ use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
-use crate::line::{Activity, Line, SpareBytes, no_room_for_head};
-use crate::memory::Memory;
+use crate::line::{Activity, Line, Spare, no_room_for_head};
+use crate::room::Room;
 use crate::runtime::Owned;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
-use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, http, http2, runtime};
+use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, charged, grpc, http, http2, runtime};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
@@ -37,12 +37,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const LINGER: Duration = Duration::from_millis(250);
 /// How long a new connection has for its first request, even in a drain.
 const FIRST_CALL: Duration = Duration::from_secs(1);
-/// Open calls on all gRPC connections and relays together, besides the first of each.
-const SPARE_CALLS: usize = 8192;
-/// For long heads and crowds of refusals, on all connections together.
-const SPARE_BYTES: usize = 32 << 20;
-/// Connections that have shown no token have this much instead.
-const STRANGERS_BYTES: usize = 16 << 20;
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
 const SHARED_PATIENCE: Duration = Duration::from_secs(10);
@@ -115,8 +109,7 @@ pub struct Door<S> {
     /// With no more places than this left, idle connections give theirs up.
     few_places: usize,
     turning_away: Arc<Semaphore>,
-    spare_calls: Arc<Semaphore>,
-    spare_bytes: SpareBytes,
+    spare: Arc<Spare>,
     strangers: Strangers,
     /// Each connection holds a receiver.
     stop: watch::Sender<bool>,
@@ -145,11 +138,7 @@ impl<S: Service> Door<S> {
             places: Arc::new(Semaphore::new(connections)),
             few_places: connections / 16,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
-            spare_calls: Arc::new(Semaphore::new(SPARE_CALLS)),
-            spare_bytes: SpareBytes {
-                known: Memory::new(SPARE_BYTES),
-                strangers: Memory::new(STRANGERS_BYTES),
-            },
+            spare: Spare::new(Room::new(limits.connections_bytes())),
             strangers: Strangers::default(),
             stop: watch::Sender::new(false),
         });
@@ -197,11 +186,10 @@ impl<S: Service> Door<S> {
             return self.turn_away(socket, port);
         };
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
-        let (calls, bytes) = (self.spare_calls.clone(), self.spare_bytes.clone());
-        let line = Line::new(socket.intake.clone(), self.gate.clone(), calls, bytes);
+        let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone());
         let (line, awaited_by_drain) = (Arc::new(line), self.stop.subscribe());
         line.introduce(|| self.service.is_welcome(&HeaderMap::new()));
-        tokio::spawn(async move {
+        tokio::spawn(self.spare.room.enter(line.clone()).run(async move || {
             let mut conversation = pin!(async {
                 match tls {
                     None => door.converse(socket, &line, protocol).await,
@@ -217,7 +205,7 @@ impl<S: Service> Door<S> {
                 conversation.await;
             }
             drop((place, awaited_by_drain));
-        });
+        }));
     }
 
     /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
@@ -253,7 +241,7 @@ impl<S: Service> Door<S> {
             tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
         };
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
-        let handshake = timeout(self.limits.read_timeout(), handshake);
+        let handshake = charged(timeout(self.limits.read_timeout(), handshake));
         if let Ok(Ok(Some(socket))) = Owned(runtime::handshakes().spawn(handshake)).await {
             self.converse(socket, line, protocol).await;
         }

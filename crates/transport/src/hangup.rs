@@ -152,8 +152,7 @@ impl<S> State<S> {
         let Wanted::Head(length) = &mut self.wanted else { return Ok(()) };
         *length += bytes;
         if *length > USUAL_HEAD_BYTES {
-            let lease = self.head.get_or_insert_with(|| self.line.lease_for_head());
-            self.head_found_no_room = lease.grow_to(*length).is_err();
+            self.head_found_no_room = self.line.count_head(&mut self.head, *length).is_err();
         }
         if self.head_found_no_room { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(()) }
     }

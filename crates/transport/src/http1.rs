@@ -57,7 +57,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
                 // Health checks never wait.
                 Some(b'G') => Turn::default(),
                 Some(_) => {
-                    let _busy = self.line.busy();
+                    let _waiting = (self.line.busy(), self.line.wait());
                     self.line.gate.turn(arrival.of_last().earliest).await
                 }
             };

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
@@ -22,10 +22,10 @@ use hyper_util::rt::TokioIo;
 use tailcut_core::frontend::Refusal;
 
 use crate::error::{Error, Reason};
-use crate::line::{Line, OpenCall, STRANGERS_CALLS, Unsent};
+use crate::line::{Line, OpenCall, STRANGERS_CALLS, Standing, Unsent};
 use crate::memory::Lease;
 use crate::runtime::Owned;
-use crate::{Io, Origin, Service, grpc};
+use crate::{Io, Origin, Service, charged, grpc};
 
 /// One gRPC connection may carry all of a frontend's traffic.
 const STREAMS: u32 = 4096;
@@ -40,7 +40,7 @@ const FEW_REFUSALS: usize = 4;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
     let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
-    let (turned_away, mut for_refusals) = (AtomicUsize::new(0), line.spare_bytes.known.lease());
+    let (turned_away, mut for_refusals) = (AtomicUsize::new(0), line.spare.refusals.second_lease());
     let connection = http2::Builder::new(begun.clone())
         .auto_date_header(false)
         .max_concurrent_streams(STREAMS)
@@ -78,7 +78,9 @@ fn has_room(line: &Line, refusals: usize, lease: &mut Lease) -> bool {
     if !line.is_known() {
         return refusals <= STRANGERS_CALLS;
     }
-    lease.grow_to(refusals.saturating_sub(line.open_calls() + FEW_REFUSALS) * CALL_BYTES).is_ok()
+    let bytes = refusals.saturating_sub(line.open_calls() + FEW_REFUSALS) * CALL_BYTES;
+    // Others' old bursts must not break the requests that this one has under way.
+    lease.grow_to(bytes).is_ok() || line.standing(Instant::now()) == Standing::Working
 }
 
 /// Starts the work at once, while the last turn is still the one that brought the call.
@@ -105,7 +107,7 @@ fn call<S: Service>(
         let origin = Origin::new(Some(&line), line.intake.last());
         let (due, busy) = (origin.due.clone(), line.busy());
         let work = async move { service.grpc(Request::from_parts(head, body), origin).await };
-        (Owned(tokio::spawn(work)), due, open, busy)
+        (Owned(tokio::spawn(charged(work))), due, open, busy)
     });
     async move {
         let (response, open) = match started {

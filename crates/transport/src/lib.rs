@@ -6,7 +6,8 @@
 //! 1. Its time counts from the `arrival` of its bytes at the `socket`.
 //! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client stalls. Until it shows a
 //!    token, it is among the `strangers`. When the client goes, the request's future is dropped, which
-//!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP.
+//!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP. All connections share a
+//!    `room` in memory, and each has an `account` of what it holds.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU.
 //! 4. Its [`body`] is read, within bounds of size, time and [`memory`].
 //! 5. If it fails, [`http`] or [`grpc`] describes the [`error`].
@@ -14,6 +15,7 @@
 //!
 //! A proxy passes it on to a frontend by the [`relay`].
 
+mod account;
 mod arrival;
 pub mod body;
 mod connection;
@@ -30,15 +32,18 @@ mod line;
 pub mod memory;
 mod origin;
 pub mod relay;
+mod room;
 pub mod runtime;
 mod socket;
 mod strangers;
 
+pub use account::Charging;
 pub use connection::{Door, Io, Port, Service};
 pub use due::Due;
 pub use limits::{Limits, MAX_TIMEOUT};
 pub use line::{Line, STRANGERS_CALLS};
 pub use origin::Origin;
+pub use room::charged;
 pub use socket::{Listener, Reserved};
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

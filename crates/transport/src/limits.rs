@@ -16,7 +16,8 @@ pub struct Limits {
     #[arg(default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
     max_body_mb: u32,
 
-    /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused
+    /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused.
+    /// Connections may hold 200, or two and a half times this if that is more
     /// [default: 80, or five times `--max-body-mb` if that is more]
     #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -45,6 +46,11 @@ impl Limits {
     pub fn max_buffered_bytes(&self) -> usize {
         // One body of the largest size must not leave no room for anyone else's.
         self.max_buffered_mb.unwrap_or((5 * self.max_body_mb).max(80)) as usize * MIB
+    }
+
+    /// For all that connections hold besides bodies and responses.
+    pub(crate) fn connections_bytes(&self) -> usize {
+        self.max_buffered_bytes().max(80 * MIB) / 2 * 5
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::memory::{Lease, Memory};
+use crate::room::Room;
 use crate::socket::Intake;
 
 /// The calls that a connection may have open before it has shown a token.
@@ -18,6 +19,12 @@ pub const STRANGERS_CALLS: usize = 32;
 /// A call's head is counted if it takes more than this, with so much for each header besides its text.
 const USUAL_CALL_HEAD_BYTES: usize = 4 << 10;
 const HEADER_BYTES: usize = 100;
+/// Open calls on all gRPC connections and relays together, besides the first of each.
+const SPARE_CALLS: usize = 8192;
+/// For long heads, and again for crowds of refusals, on all connections together.
+const SPARE_BYTES: usize = 32 << 20;
+/// A connection keeps its [`Standing`] for this long after it was opened, or last had work.
+const MOMENT: Duration = Duration::from_secs(1);
 
 pub struct Line {
     pub(crate) intake: Arc<Intake>,
@@ -31,9 +38,10 @@ pub struct Line {
     /// How many hold an [`Unsent`], and when the client last took any of that.
     unsent: Mutex<(usize, Instant)>,
     open_calls: AtomicUsize,
-    /// All connections share these.
-    spare_calls: Arc<Semaphore>,
-    pub(crate) spare_bytes: SpareBytes,
+    opened: Instant,
+    /// How many hold a [`Work`], and when the last of them ended.
+    work: Mutex<(usize, Option<Instant>)>,
+    pub(crate) spare: Arc<Spare>,
     /// Since when it has been finishing what it has, in order to close.
     closing: watch::Sender<Option<Instant>>,
 }
@@ -62,10 +70,37 @@ pub struct OpenCall {
     _head: Option<Lease>,
 }
 
-#[derive(Clone)]
-pub(crate) struct SpareBytes {
-    pub known: Arc<Memory>,
-    pub strangers: Arc<Memory>,
+/// Stands for a request that is owed a response.
+pub struct Work {
+    line: Arc<Line>,
+    /// It was seen to be whole.
+    is_proven: bool,
+}
+
+/// When memory runs out, connections are closed in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Stranger,
+    /// Or stalled: within a request, or by not reading its response.
+    Idle,
+    New,
+    Working,
+}
+
+/// What all connections share.
+pub(crate) struct Spare {
+    calls: Arc<Semaphore>,
+    heads: Arc<Memory>,
+    /// Apart from the heads' memory, since a connection keeps its part of this for life.
+    pub refusals: Arc<Memory>,
+    pub room: Arc<Room>,
+}
+
+impl Spare {
+    pub fn new(room: Arc<Room>) -> Arc<Self> {
+        let [heads, refusals] = [SPARE_BYTES; 2].map(Memory::new);
+        Arc::new(Self { calls: Arc::new(Semaphore::new(SPARE_CALLS)), heads, refusals, room })
+    }
 }
 
 pub(crate) fn no_room_for_head() -> Error {
@@ -73,12 +108,7 @@ pub(crate) fn no_room_for_head() -> Error {
 }
 
 impl Line {
-    pub(crate) fn new(
-        intake: Arc<Intake>,
-        gate: Arc<Gate>,
-        spare_calls: Arc<Semaphore>,
-        spare_bytes: SpareBytes,
-    ) -> Self {
+    pub(crate) fn new(intake: Arc<Intake>, gate: Arc<Gate>, spare: Arc<Spare>) -> Self {
         Self {
             intake,
             gate,
@@ -87,8 +117,9 @@ impl Line {
             activity: Mutex::new((Activity::Idle, Instant::now())),
             unsent: Mutex::new((0, Instant::now())),
             open_calls: AtomicUsize::new(0),
-            spare_calls,
-            spare_bytes,
+            opened: Instant::now(),
+            work: Mutex::default(),
+            spare,
             closing: watch::Sender::new(None),
         }
     }
@@ -128,21 +159,47 @@ impl Line {
         let target = head.uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = lines.map(|bytes| bytes + HEADER_BYTES).sum::<usize>() + target;
         if bytes > USUAL_CALL_HEAD_BYTES {
-            call._head
-                .insert(self.lease_for_head())
-                .grow_to(bytes)
-                .map_err(|_| no_room_for_head())?;
+            self.count_head(&mut call._head, bytes)?;
         }
         Ok(call)
     }
 
-    pub(crate) fn lease_for_head(&self) -> Lease {
-        let SpareBytes { known, strangers } = &self.spare_bytes;
-        if self.is_known() { known.lease() } else { strangers.lease() }
+    /// A stranger's head is never refused, as it may yet show a token. The [`Room`] closes older
+    /// strangers instead.
+    pub(crate) fn count_head(&self, lease: &mut Option<Lease>, bytes: usize) -> Result<(), Error> {
+        if !self.is_known() {
+            return Ok(());
+        }
+        let lease = lease.get_or_insert_with(|| self.spare.heads.second_lease());
+        lease.grow_to(bytes).map_err(|_| no_room_for_head())
+    }
+
+    pub fn work(self: &Arc<Self>) -> Work {
+        let mut work = self.wait();
+        work.is_proven = true;
+        work
+    }
+
+    /// For a request that we leave unread for now. It may yet stall.
+    pub(crate) fn wait(self: &Arc<Self>) -> Work {
+        self.work.lock().unwrap().0 += 1;
+        Work { line: self.clone(), is_proven: false }
+    }
+
+    pub(crate) fn standing(&self, now: Instant) -> Standing {
+        let (count, ended) = *self.work.lock().unwrap();
+        let is_working = count > 0 || ended.is_some_and(|it| now - it < MOMENT);
+        match (self.is_known(), is_working) {
+            (true, true) => Standing::Working,
+            // A request that waits at the gate may yet show a token.
+            _ if count > 0 || now - self.opened < MOMENT => Standing::New,
+            (true, false) => Standing::Idle,
+            (false, _) => Standing::Stranger,
+        }
     }
 
     pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {
-        self.spare_calls.clone().try_acquire_owned().ok()
+        self.spare.calls.clone().try_acquire_owned().ok()
     }
 
     pub(crate) fn open_calls(&self) -> usize {
@@ -206,6 +263,16 @@ impl Drop for Busy {
         match &mut *self.0.activity.lock().unwrap() {
             (Activity::Busy(count @ 2..), _) => *count -= 1,
             last => *last = (Activity::Idle, Instant::now()),
+        }
+    }
+}
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        let (count, ended) = &mut *self.line.work.lock().unwrap();
+        *count -= 1;
+        if self.is_proven {
+            *ended = Some(Instant::now());
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
+use crate::account::Account;
 use crate::error::Error;
 
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
@@ -23,6 +24,8 @@ pub struct Memory {
 pub struct Lease {
     memory: Arc<Memory>,
     bytes: usize,
+    /// Of the connection that took it, which need not count these bytes again.
+    account: Option<&'static Account>,
 }
 
 /// Bytes, and the lease that ends when the last slice of them is dropped.
@@ -41,7 +44,12 @@ impl Memory {
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
-        Lease { memory: self.clone(), bytes: 0 }
+        Lease { memory: self.clone(), bytes: 0, account: Account::current() }
+    }
+
+    /// For bytes that their connection's account counts as well.
+    pub(crate) fn second_lease(self: &Arc<Self>) -> Lease {
+        Lease { memory: self.clone(), bytes: 0, account: None }
     }
 
     /// Counts `bytes` for as long as they live: a worker, a job or a group may outlast their request.
@@ -82,8 +90,13 @@ impl Lease {
     pub fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
         let Some(more @ 1..) = bytes.checked_sub(self.bytes) else { return Ok(()) };
         self.memory.take(more, bytes <= SMALL_BYTES)?;
-        self.bytes = bytes;
+        self.add(more);
         Ok(())
+    }
+
+    fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.account.inspect(|it| _ = it.leased.fetch_add(bytes, Relaxed));
     }
 
     /// As [`Memory::hold`], for bytes that were counted while they grew.
@@ -99,7 +112,7 @@ impl Lease {
         for memory in [&self.memory].into_iter().chain(&self.memory.whole) {
             memory.held.fetch_add(more, Relaxed);
         }
-        self.bytes += more;
+        self.add(more);
         Bytes::from_owner(Leased { bytes, _lease: self })
     }
 }
@@ -109,6 +122,7 @@ impl Drop for Lease {
         for memory in [&self.memory].into_iter().chain(&self.memory.whole) {
             memory.held.fetch_sub(self.bytes, Relaxed);
         }
+        self.account.inspect(|it| _ = it.leased.fetch_sub(self.bytes, Relaxed));
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 use crate::Due;
 use crate::arrival::Arrival;
 use crate::gate::Turn;
-use crate::line::{Busy, Line};
+use crate::line::{Busy, Line, Work};
 
 /// Goes with one request.
 pub struct Origin {
@@ -20,13 +20,14 @@ pub struct Origin {
     /// `None` if it came by a relay.
     pub(crate) line: Option<Arc<Line>>,
     _busy: Option<Busy>,
+    work: Option<Work>,
 }
 
 impl Origin {
     pub(crate) fn new(line: Option<&Arc<Line>>, arrival: Arrival) -> Self {
         let (arrived, due) = (arrival.earliest, Due::new(arrival.doubt()));
         let (line, _busy) = (line.cloned(), line.map(Line::busy));
-        Self { arrived, uploaded: arrived, turn: Turn::default(), due, line, _busy }
+        Self { arrived, uploaded: arrived, turn: Turn::default(), due, line, _busy, work: None }
     }
 
     pub fn relayed(arrived: Instant) -> Self {
@@ -38,14 +39,16 @@ impl Origin {
         self.line.as_ref().map_or(self.arrived, |line| line.intake.last().of_last().earliest)
     }
 
-    pub(crate) fn body_was_read(&self) {
+    pub(crate) fn body_was_read(&mut self) {
         self.line.as_ref().inspect(|line| line.body_was_read.store(true, Relaxed));
+        self.work = self.line.as_ref().map(Line::work);
     }
 
     /// Waits at the [gate](crate::gate). An HTTP request has done so before its service sees it.
     /// A gRPC call must be read first, or its bytes would fill the window that all calls share.
     pub async fn take_turn(&mut self) {
         if let Some(line) = &self.line {
+            self.work.get_or_insert_with(|| line.work());
             self.turn = line.gate.turn(self.arrived).await;
         }
     }

@@ -24,6 +24,8 @@ pub const PROTOCOL: &str = "tailcut-relay/2";
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;
+/// More than either HTTP lets a caller send. Each costs far more memory and time than its bytes.
+const MOST_HEADERS: usize = 512;
 const READ_BYTES: usize = 16 << 10;
 /// A body is read in pieces of up to this, and is copied into a shared write if it is no larger.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -100,6 +102,9 @@ impl Headers {
     pub fn parse(&self) -> io::Result<HeaderMap> {
         let mut headers = HeaderMap::new();
         for line in self.0.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()) {
+            if headers.len() == MOST_HEADERS {
+                return Err(malformed("a frame has too many headers"));
+            }
             let mut parts = line.splitn(2, |&byte| byte == b':');
             let name = HeaderName::from_bytes(parts.next().unwrap_or_default());
             let value = HeaderValue::from_bytes(parts.next().unwrap_or_default());

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,9 @@ use tailcut_transport::relay::{
     Deadlines, FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed,
     write_all,
 };
-use tailcut_transport::{Io, Line, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service};
+use tailcut_transport::{
+    Io, Line, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service, charged,
+};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
@@ -149,7 +151,11 @@ impl Session<'_> {
         let open = self.line.open_call().inspect_err(|error| self.edge.turned_away(error));
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
-        let call = tokio::spawn(async move {
+        // It is work only once its body has come.
+        let work = Arc::new(OnceLock::new());
+        let held = work.clone();
+        let call = tokio::spawn(charged(async move {
+            let _work = held;
             let (proxy_call, never) = (Some(Arc::new(proxy_call)), std::future::pending());
             let is_stream = request.uri().path().ends_with(stream::METHOD);
             let (response, body) = match (head.protocol, &open) {
@@ -168,7 +174,7 @@ impl Session<'_> {
             };
             calls.lock().unwrap().remove(&id);
             _ = outbox.send(Outgoing::Frame(ToProxy::Response { id, response }, body, place));
-        });
+        }));
         if let Some(twin) = self.calls.lock().unwrap().insert(id, call.abort_handle()) {
             twin.abort();
         }
@@ -183,6 +189,7 @@ impl Session<'_> {
                 self.pinged.notify_one();
             }
         }
+        _ = work.set(self.line.work());
         Ok(())
     }
 

@@ -16,8 +16,8 @@ use super::proto::infer_parameter::Choice;
 use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
 pub use super::reader::{Reader, Received};
 use super::{PREFIX_BYTES, RequestBody, Response, ending, framed, respond};
-use crate::Due;
 use crate::error::{Error, Reason};
+use crate::{Due, charged};
 
 pub const METHOD: &str = "ModelStreamInfer";
 /// Beyond this many requests without a response, the next is left unread.
@@ -71,9 +71,8 @@ pub fn serve<F: Future<Output = Frame<Bytes>> + Send>(
 ) -> Response {
     let (sender, mut responses) = mpsc::channel(16);
     // On a task of its own, since hyper stops polling the body of a client that does not read.
-    let serving =
-        tokio::spawn(async { run(reader, answer, forbidden, sender).await.inspect_err(failed) });
-    let last = serving.map(|outcome| {
+    let serving = async { run(reader, answer, forbidden, sender).await.inspect_err(failed) };
+    let last = tokio::spawn(charged(serving)).map(|outcome| {
         let advice = "the stream has failed; open another";
         let panicked = |_| Err(Error::new(Reason::Refused(Refusal::Unavailable), advice));
         ending(outcome.unwrap_or_else(panicked).as_ref().copied())
