@@ -5,7 +5,7 @@
 **The cause.** `Reload` took the tag 14 in wire version 3, where 0.2 reads `Eject`. It went to both servers of a pair that differed.
 
 **The fix.** Disputes have a message of their own in a new version 4, and a link leaves out what its version lacks. Tag 14 is still read, as a request to reload.
-So an older server is never told of a dispute, and one that is wrong stays until it is upgraded.
+So an older server is never told of a dispute, and [frontends shun it instead](540-an-outvoted-server-is-shunned.md).
 
 We compared every other tag and field with 0.2's, and three differ. Its flag for running a job alone is ignored. Its flag for holding a frontend's jobs is always off, so a frontend of 0.2 drops a link
 with a long overdue job sooner. It takes `Failed` as confirmed, which a backend's [now is](245-good-inputs-called-model-failed.md).

@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -53,6 +54,31 @@ def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous, imag
 
     wait_until(is_out, "the wrong server to leave")
     assert is_out()
+
+
+def test_no_frontend_uses_an_outvoted_server_of_the_previous_release(
+    nodes, previous, images
+):
+    nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
+    meddler = nodes.enter_context(Meddler(by=99))
+    flags = ["--listen=127.0.0.1:0", f"--advertise={meddler.address}"]
+    meddler.server = nodes.start("server", *flags, program=previous).ready()["address"]
+    assert all(server.ready() for server in [nodes.server(), nodes.server()])
+    first, batch = nodes.frontend(), json_request(images[:100])
+
+    def has_wrong_rows(frontend) -> bool:
+        status, body = request(frontend, INFER, batch)
+        return status != 200 or max(body["outputs"][0]["data"]) > 50
+
+    def is_always_right(frontend, requests: int) -> bool:
+        return not any(has_wrong_rows(frontend) for _ in range(requests))
+
+    wait_until(lambda: has_wrong_rows(first), "a wrong answer")
+    wait_until(lambda: is_always_right(first, 30), "a spot check")
+    # Three requests are too few for a spot check of its own.
+    second = nodes.frontend()
+    time.sleep(2)
+    assert is_always_right(second, 3) and is_always_right(first, 30)
 
 
 def test_status_names_the_release_of_each_node(nodes, previous, tmp_path):

@@ -195,6 +195,10 @@ impl Code for Bundle {
         likeness::fingerprint(self.digest(), input.as_ref())
     }
 
+    fn detach(&self, input: &Input) -> Input {
+        bytes::Bytes::copy_from_slice(input.as_ref()).into()
+    }
+
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
     fn encode(&self, size: SizeId, members: &[Input]) -> Input {
         Input::parity(&self.queries[size.index()], members)

@@ -66,6 +66,11 @@ pub trait Code {
     /// clients choose the queries, so it must be a hash that nobody can make collide.
     fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
+    /// A copy to keep for long, which holds on to nothing else of its request.
+    fn detach(&self, input: &Self::Input) -> Self::Input {
+        input.clone()
+    }
+
     /// The parity query of as many members as `size` is for, in slot order.
     fn encode(&self, size: SizeId, members: &[Self::Input]) -> Self::Input;
 

@@ -1,3 +1,5 @@
+use serde::{Deserialize, Serialize};
+
 /// Each client draws this many at random. With fewer, some frontends would be drawn far more often
 /// than others. An idle connection carries nothing, so more cost only descriptors.
 pub const MOST_CONNECTIONS: usize = 64;
@@ -26,7 +28,7 @@ impl Point {
 
 /// Stands for a server's address in a receipt, so that a client can neither learn one nor name one
 /// outside the fleet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ServerId(pub u64);
 
 impl ServerId {

@@ -8,6 +8,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Time;
 
 /// A server queues no more jobs than this. Only very long deadlines let a queue come near it.
@@ -29,7 +31,7 @@ impl Version {
 }
 
 /// The SHA-256 that names a bundle by its content.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
 
 impl fmt::Display for Digest {
@@ -239,6 +241,9 @@ pub enum Update<O> {
         tag: Tag,
         found: Option<(Digest, O)>,
     },
+    /// Its operator has said that a sound server's outputs may be at this [distance](crate::Code::distance)
+    /// from its own. It follows the first [`Serving`](Self::Serving), if there is any such.
+    Tolerates(f32),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

@@ -65,6 +65,7 @@ impl Driver {
         Self {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
                 .measuring_outputs(Output::bytes)
+                .tolerating(settings.tolerance().between_servers())
                 .queueing_at_most(room, |work: &Work| work.input.len()),
             links,
             send_queue: SendQueue::new(room.max(MAX_OUTPUT_BYTES)),

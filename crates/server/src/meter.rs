@@ -21,7 +21,10 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
                 jobs.failed += 1
             }
             Update::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
-            Update::Serving { .. } | Update::Collected { .. } | Update::Heartbeat => {}
+            Update::Serving { .. }
+            | Update::Collected { .. }
+            | Update::Tolerates(_)
+            | Update::Heartbeat => {}
         },
     }
 }

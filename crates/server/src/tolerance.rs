@@ -36,7 +36,11 @@ impl Tolerance {
 
     /// Whether two servers with this tolerance could be this far apart.
     pub fn explains(self, distance: f32) -> bool {
-        matches!(self, Self::Share(most) if distance <= 2.0 * most)
+        self.between_servers().is_some_and(|most| distance <= most)
+    }
+
+    pub fn between_servers(self) -> Option<f32> {
+        if let Self::Share(most) = self { Some(2.0 * most) } else { None }
     }
 }
 

@@ -48,6 +48,7 @@ const COLLECTED: u8 = 21;
 const RELOAD: u8 = 14;
 const DONE_WITH_OTHERS: u8 = 15;
 const DISPUTED: u8 = 30;
+const TOLERATES: u8 = 31;
 /// In place of a flag that only release 0.2 has a use for.
 const UNUSED: u8 = 0;
 
@@ -146,6 +147,10 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
+    fn since(&self) -> Version {
+        if let Update::Tolerates(_) = self.update { Version::V4 } else { Version::V3 }
+    }
+
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
         put_load(out, &self.load);
         match &self.update {
@@ -185,6 +190,10 @@ impl Encode for ToFrontend<Output> {
                     // An older frontend would hold a failure against the input.
                     DropReason::Faulty => 2,
                 });
+            }
+            Update::Tolerates(distance) => {
+                out.put_u8(TOLERATES);
+                out.put_f32_le(*distance);
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
@@ -230,6 +239,7 @@ impl Decode for ToFrontend<Output> {
                     _ => return Err(LinkError::Malformed),
                 },
             },
+            TOLERATES if version >= Version::V4 => Update::Tolerates(rest.try_get_f32_le()?),
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };

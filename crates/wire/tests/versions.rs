@@ -170,6 +170,16 @@ fn a_frontend_of_release_0_2_blames_no_input_for_a_backends_fault() {
 }
 
 #[test]
+fn a_frontend_of_release_0_2_hears_of_no_tolerance() {
+    let (reply, mut bytes) =
+        (Reply { update: Update::Tolerates(0.5), ..old(HEARTBEAT) }, Vec::new());
+    reply.encode(Version::V4, &mut bytes);
+    assert_eq!(Reply::decode(Version::V4, &bytes).unwrap(), reply);
+    let (_, wrote) = converse::<Request>(Link::accepted, said(3, &[]), reply).unwrap();
+    assert_eq!(wrote, said(3, &["0400 00 00  06"]));
+}
+
+#[test]
 fn a_server_speaks_version_3_to_a_frontend_of_release_0_2() {
     let (_, wrote) =
         converse::<Request>(Link::accepted, said(3, &[]), old::<Reply>(SERVING)).unwrap();

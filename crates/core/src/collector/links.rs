@@ -27,7 +27,8 @@ const LINGERS: Duration = Duration::from_secs(5);
 pub struct Link {
     pub id: LinkId,
     pub greeted: bool,
-    server: ServerId,
+    pub server: ServerId,
+    pub tolerance: f32,
     close_at: Time,
 }
 
@@ -86,7 +87,7 @@ impl Links {
             self.last_link += 1;
             let id = LinkId(self.last_link);
             self.to_dial.push((id, address.clone()));
-            self.open.push(Link { id, greeted: false, server, close_at });
+            self.open.push(Link { id, greeted: false, server, tolerance: 0.0, close_at });
             self.next_sweep = Some(self.next_sweep.map_or(close_at, |at| at.min(close_at)));
             self.open.len() - 1
         });

@@ -99,6 +99,17 @@ impl<Q> Collector<Q> {
         }
     }
 
+    pub fn tolerates(&mut self, id: LinkId, distance: f32) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.tolerance = distance;
+        }
+    }
+
+    /// The server at the end of a link, and the distance that it tolerates.
+    pub fn server(&mut self, id: LinkId) -> Option<(ServerId, f32)> {
+        self.links.get_mut(id).map(|link| (link.server, link.tolerance))
+    }
+
     /// The server has said its last word on this tag. Returns the query, if that answers it.
     pub fn settle(&mut self, link: LinkId, tag: Tag, answers: impl Fn(&Q) -> bool) -> Option<Q> {
         self.links.get_mut(link)?;

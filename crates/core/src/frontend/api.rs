@@ -73,7 +73,7 @@ pub enum Action<C: Code, T> {
     },
     /// A version's reconstructions have just been stopped or resumed. Only the operator cares.
     CrossedFloor(VersionStatus<C>),
-    /// The inputs that other frontends should beware of. It replaces the last list.
+    /// The inputs and servers that other frontends should beware of. It replaces the last list.
     Share(Vec<Suspect>),
     /// Two servers gave different outputs for one input, and have been told to reload.
     Differed {

@@ -31,6 +31,7 @@ pub use servers::{Disconnect, Health, Ring, Room, ServerInfo};
 pub use status::{JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
 pub use trust::{Checks, Suspect};
+use trust::{Culprit, Witness};
 
 pub use crate::collector::Claim;
 use crate::collector::{self, Collector};
@@ -81,6 +82,8 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.upkeep(now);
             }
             Event::Suspects(suspects) => {
+                tasks.probation.hear(suspects.iter().filter_map(Suspect::culprit).collect());
+                tasks.apply_probation();
                 tasks.strikes.hear(suspects, now);
                 tasks.wake_all_copies(now);
             }
@@ -95,13 +98,22 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Another frontend's output is checked as if we had asked for it ourselves.
     fn collect(&mut self, link: LinkId, update: Update<C::Output>, now: Time) {
-        let Update::Collected { tag, found } = update else { return self.collector.hear(link) };
+        let (tag, found) = match update {
+            Update::Collected { tag, found } => (tag, found),
+            Update::Tolerates(distance) => return self.collector.tolerates(link, distance),
+            _ => return self.collector.hear(link),
+        };
+        let Some((server, tolerance)) = self.collector.server(link) else { return };
+        let found =
+            found.filter(|&(bundle, _)| !self.tasks.probation.has(Culprit { server, bundle }));
         let answers = |Query { code, .. }: &Query<C, T>| {
             found
                 .as_ref()
                 .is_some_and(|it| it.0 == code.digest() && code.is_plausible(Role::Model, &it.1))
         };
         if let Some((query, (_, output))) = self.collector.settle(link, tag, answers).zip(found) {
+            let witness = Witness { link, server, tolerance, ran_our_job: false };
+            self.tasks.spot_check_collected(&query, witness, &output, now);
             self.tasks.stats.collected += u64::from(now <= query.deadline);
             let answer = Answer { output, reconstruction: None };
             self.tasks.actions.push_back(Action::respond(

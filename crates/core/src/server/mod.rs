@@ -34,6 +34,7 @@ pub struct Server<I, O> {
     queue: VecDeque<Queued<I>>,
     /// The most that queued inputs may weigh, and how to weigh one.
     room: (usize, fn(&I) -> usize),
+    tolerance: Option<f32>,
     lanes: Lanes,
     retained: Retained<O>,
     outbox: VecDeque<Action<I, O>>,
@@ -92,6 +93,7 @@ impl<I, O: Clone> Server<I, O> {
             peers: Vec::new(),
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
+            tolerance: None,
             lanes,
             retained: Retained::new(),
             outbox: VecDeque::new(),
@@ -109,6 +111,11 @@ impl<I, O: Clone> Server<I, O> {
         Self { room: (bytes, bytes_of), ..self }
     }
 
+    /// Tells each frontend that [so large a distance](Update::Tolerates) is no fault, if any is not.
+    pub fn tolerating(self, distance: Option<f32>) -> Self {
+        Self { tolerance: distance, ..self }
+    }
+
     /// `now` must never go backwards.
     pub fn handle(&mut self, event: Event<I, O>, now: Time) {
         match event {
@@ -116,6 +123,9 @@ impl<I, O: Clone> Server<I, O> {
                 let clock = PeerClock::default();
                 self.peers.push(Peer { id, clock, heartbeat: None });
                 self.announce(id, now);
+                if let Some(distance) = self.tolerance {
+                    self.tell(id, Update::Tolerates(distance), now);
+                }
             }
             Event::Disconnected(id) => {
                 self.peers.retain(|peer| peer.id != id);

@@ -31,9 +31,7 @@ fn the_output_comes_from_whichever_server_has_it_and_nothing_runs() {
     assert_eq!((harness.outcome(10), harness.sent.len()), (Some(&Outcome::Exact(10)), 0));
 }
 
-/// A frontend cannot tell that a collected output is of the input that came with the receipt.
 #[test]
-#[should_panic(expected = "none was compared")]
 fn collected_outputs_are_spot_checked() {
     let mut harness = Harness::new(Policy::Plain, 5, 5);
     for input in 1..=2000 {

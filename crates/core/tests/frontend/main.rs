@@ -9,6 +9,7 @@ mod evidence;
 mod harness;
 mod network;
 mod planning;
+mod probation;
 mod recovery;
 mod rescue;
 mod routing;

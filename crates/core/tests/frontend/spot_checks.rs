@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
-use tailcut_core::Code;
 use tailcut_core::frontend::Policy;
-use tailcut_core::protocol::Update;
 
 use crate::harness::{Harness, Multiply};
 
@@ -47,28 +45,6 @@ fn a_third_server_settles_a_dispute_against_the_odd_one_alone() {
     let h = &mut Harness::new(Policy::Plain, 5, 5);
     serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
     assert!(!h.outvoted.is_empty() && h.outvoted.iter().all(|&server| server == 3));
-}
-
-#[test]
-fn an_outvoted_server_that_comes_back_still_wrong_is_outvoted_on_its_first_answer() {
-    let h = &mut Harness::new(Policy::Plain, 5, 5);
-    serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
-    let link = *h.servers.iter().find(|(_, server)| **server == 3).unwrap().0;
-    for bundles in [vec![], vec![h.versions[0].digest()]] {
-        h.tell(link, Update::Serving { lanes: 1, bundles });
-    }
-    h.outvoted.clear();
-    for input in 100_000.. {
-        h.query(input);
-        let is_wrong = h.sent[0].server == 3;
-        while let Some(sent) = h.sent.pop() {
-            h.reply(&sent, sent.job.bundle, if sent.server == 3 { 2 * input } else { input });
-        }
-        if is_wrong {
-            break;
-        }
-    }
-    assert_eq!(h.outvoted, [3]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::flight::{Flight, Watch};
 use super::queue::{Pace, Queue};
 use super::ring::ServerInfo;
-use crate::frontend::trust::Held;
+use crate::frontend::trust::{Culprit, Held};
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
 use crate::{Digest, Time};
@@ -38,7 +38,9 @@ pub struct Link {
     pub server: ServerInfo,
     /// A number for the server's rack, which is cheaper to compare than its name.
     pub rack: u32,
-    pub point: u64,
+    pub server_id: ServerId,
+    /// See [`Update::Tolerates`](crate::protocol::Update::Tolerates).
+    pub tolerance: f32,
     pub state: State,
     /// An unwanted link takes no new jobs, and closes once its last one ends.
     pub wanted: bool,
@@ -126,7 +128,8 @@ impl Link {
     pub fn new(id: LinkId, server: ServerInfo, rack: u32, now: Time) -> Self {
         Self {
             id,
-            point: ServerId::of(&server.address).point().0,
+            server_id: ServerId::of(&server.address),
+            tolerance: 0.0,
             server,
             rack,
             state: State::Down { retry_at: now },
@@ -157,6 +160,17 @@ impl Link {
 
     pub fn serves(&self, bundle: Digest) -> bool {
         self.is_up() && self.bundles.contains(&bundle)
+    }
+
+    pub fn point(&self) -> u64 {
+        self.server_id.point().0
+    }
+
+    /// Takes all that its server offers, but what that is `shunned` for.
+    pub fn take_offer(&mut self, shunned: &[Culprit]) {
+        self.bundles.clone_from(&self.offered);
+        let server = self.server_id;
+        self.bundles.retain(|&mut bundle| !shunned.contains(&Culprit { server, bundle }));
     }
 
     /// Whether it would turn one more job away, however patient.

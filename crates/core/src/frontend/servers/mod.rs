@@ -2,25 +2,27 @@
 
 mod flight;
 mod homes;
+mod known;
 mod link;
 mod queue;
 mod ring;
 mod routing;
+mod shunning;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use flight::{Flight, Watch};
+pub use known::{Room, Usage};
 pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
 pub use queue::Pace;
 use rand::Rng;
-use rand::seq::IteratorRandom;
 pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
 use rustc_hash::FxHashMap;
 
-use super::trust::Held;
+use super::trust::{Culprit, Held};
 use crate::backoff::retry_after;
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Time};
@@ -38,9 +40,7 @@ const SEARCH: (usize, Duration) = (128, Duration::from_secs(2));
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
-const LEAST_STALL_RISK: f32 = 0.003;
-/// The share that does is measured over about this many jobs.
+/// The share of jobs that meet a stall is measured over about this many jobs.
 const STALL_WINDOW: f32 = 8192.0;
 
 /// Links to a subset of the ring: as many servers as this frontend's load needs.
@@ -54,6 +54,9 @@ pub struct Servers {
     hands: Vec<Vec<ServerInfo>>,
     /// The names of the racks that links have used; a rack's number is its place here.
     racks: Vec<Arc<str>>,
+    /// Those that get no queries, and the ones among them that we need a link to, to try them again.
+    shunned: Vec<Culprit>,
+    accused: Vec<Culprit>,
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
     is_searching: bool,
@@ -70,28 +73,6 @@ pub enum Chore {
     Close(LinkId, Disconnect),
 }
 
-/// The lanes that can run one bundle.
-#[derive(Clone, Copy, Debug)]
-pub struct Room {
-    /// This frontend's part of them, if all frontends had equal parts.
-    pub lanes: f32,
-    /// Those of the servers that we use, which other frontends may use too.
-    pub reached: f32,
-    /// Everyone's jobs for each lane, at the servers that we use.
-    pub in_use: f32,
-}
-
-/// The recent shares of the healthy servers' lane time.
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    pub busy: f32,
-    /// On redundant jobs.
-    pub extra: f32,
-    /// By what share a query slows for each share of lanes in use.
-    pub crowding: f32,
-    pub runs_batches: bool,
-}
-
 /// Choosing servers, and keeping links to them open.
 impl Servers {
     pub fn new(frontend: Arc<str>) -> Self {
@@ -102,6 +83,8 @@ impl Servers {
             ring: Arc::default(),
             hands: Vec::new(),
             racks: Vec::new(),
+            shunned: Vec::new(),
+            accused: Vec::new(),
             peak_flights: 0.0,
             is_searching: false,
             last_link: 0,
@@ -174,7 +157,7 @@ impl Servers {
         self.last_link += 1;
         link.id = LinkId(self.last_link);
         self.index.insert(link.id, index);
-        link.state = State::Down { retry_at: now + wait };
+        (link.state, link.tolerance) = (State::Down { retry_at: now + wait }, 0.0);
         link.failures = link.failures.saturating_add(1);
         link.lose_flights()
     }
@@ -216,6 +199,7 @@ impl Servers {
             }
         }
         self.hands = hands;
+        self.keep_accused(now);
     }
 
     /// Keeps those of the `further` servers that have been found to serve, and tries the next few.
@@ -295,9 +279,9 @@ impl Servers {
 
     /// Notes what a server can run. Returns whether another should stand in for it.
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
-        let Some(link) = self.link_mut(id) else { return false };
+        let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return false };
         (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
-        link.bundles.clone_from(&link.offered);
+        link.take_offer(&self.shunned);
         link.is_out()
     }
 
@@ -340,93 +324,6 @@ impl Servers {
     /// The inputs of the jobs that have gone overdue since the last call.
     pub fn take_overdue_inputs(&mut self, now: Time) -> Vec<Held> {
         self.links.iter_mut().flat_map(|link| link.take_overdue_inputs(now)).collect()
-    }
-}
-
-/// What is known of them.
-impl Servers {
-    /// How many connected servers hold this bundle.
-    pub fn holding(&self, bundle: Digest) -> usize {
-        self.links.iter().filter(|link| link.serves(bundle)).count()
-    }
-
-    /// The same servers' places on the circle.
-    pub fn points(&self, bundle: Digest) -> Vec<u64> {
-        self.links.iter().filter(|link| link.serves(bundle)).map(|link| link.point).collect()
-    }
-
-    pub fn up(&self) -> usize {
-        self.links.iter().filter(|link| link.is_up()).count()
-    }
-
-    fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
-        self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
-    }
-
-    /// One at random, whatever its load, so that each is checked as often as another.
-    pub fn any_healthy(
-        &self,
-        bundle: Digest,
-        but: &[LinkId],
-        rng: &mut impl Rng,
-    ) -> Option<LinkId> {
-        self.healthy(bundle).map(|link| link.id).filter(|id| !but.contains(id)).choose(rng)
-    }
-
-    pub fn is_silent(&self, id: LinkId) -> bool {
-        self.link(id).is_some_and(|link| link.state == State::Silent)
-    }
-
-    /// The chance that a job's server stalls under it, until it is too late.
-    pub fn stall_risk(&self) -> f32 {
-        self.stall_risk.max(LEAST_STALL_RISK)
-    }
-
-    /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
-    pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
-        self.link(id).is_some_and(|link| !link.is_suspect())
-            || self.healthy(bundle).count() * 2 < self.holding(bundle)
-    }
-
-    pub fn usage(&self, bundle: Digest, now: Time) -> Usage {
-        let healthy = || self.healthy(bundle);
-        let count = healthy().count().max(1) as f32;
-        let mean = |percent: fn(Load) -> f32| {
-            healthy().filter_map(|link| link.recent_load(now)).map(percent).sum::<f32>()
-                / count
-                / 100.0
-        };
-        Usage {
-            busy: mean(|load| load.busy_percent.into()),
-            extra: mean(|load| load.extra_percent.into()),
-            runs_batches: healthy().any(Link::runs_batches),
-            crowding: mean(|load| load.crowding_percent.into()),
-        }
-    }
-
-    pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
-        let (mut lanes, mut jobs) = (0.0, 0.0);
-        for link in self.healthy(bundle) {
-            let others = link.recent_load(now).map_or(0, |load| load.others);
-            lanes += f32::from(link.lanes);
-            jobs += f32::from(others) + link.flights().len() as f32;
-        }
-        // Our servers are a sample of the fleet's.
-        let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
-        (lanes > 0.0).then(|| Room { lanes: lanes * ours, reached: lanes, in_use: jobs / lanes })
-    }
-
-    pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {
-        Some(&self.link(id)?.server)
-    }
-
-    pub fn health(&self) -> Vec<(ServerInfo, Health)> {
-        self.links.iter().map(|link| (link.server.clone(), link.health())).collect()
-    }
-
-    /// Times that a server fell silent, let a job go overdue or kept failing jobs.
-    pub fn suspicions(&self) -> u64 {
-        self.suspicions
     }
 }
 

@@ -13,7 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use crate::Digest;
-use crate::point::stable_hash;
+use crate::point::{ServerId, stable_hash};
 
 /// The first stretch is at least this long, so that every frontend has this many racks if there are.
 const FIRST_STRETCH: usize = 8;
@@ -85,6 +85,10 @@ impl Ring {
 
     pub(crate) fn addresses(&self) -> impl Iterator<Item = &Arc<str>> {
         self.servers.iter().map(|server| &server.address)
+    }
+
+    pub(super) fn find(&self, server: ServerId) -> Option<&ServerInfo> {
+        self.servers.iter().find(|it| ServerId::of(&it.address) == server)
     }
 
     pub(super) fn size(&self) -> usize {

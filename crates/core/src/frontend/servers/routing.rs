@@ -102,7 +102,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
     let mut rated = links
         .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link.id))
-        .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point)))
+        .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point())))
         .map(&mut cost);
     let mut best = rated.next()?;
     for (compared, next) in (2..).zip(rated) {

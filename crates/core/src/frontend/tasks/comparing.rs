@@ -1,61 +1,148 @@
-//! The jobs of spot checks, and what servers are told of them.
+//! The jobs of spot checks and of trials, and what servers are told of them.
 
 use smallvec::smallvec;
 
 use super::Tasks;
 use super::sending::CHECK_TIME;
 use super::task::Task;
-use crate::frontend::api::Action;
+use crate::frontend::api::{Action, Query};
 use crate::frontend::servers::Flight;
-use crate::frontend::trust::{Case, Finding};
+use crate::frontend::trust::{Case, Culprit, Finding, Suspect, Witness};
 use crate::protocol::{Dispute, Job, JobId, LinkId, ToServer};
-use crate::{Code, Role, Time};
+use crate::{Code, Digest, Role, Time};
 
 impl<C: Code, T> Tasks<C, T> {
     /// Runs a task that has just been answered, and so is known to be harmless, on one more server:
-    /// a slow one that gets no other way to show that it has recovered, or now and then any.
+    /// one that gets no other way to show that it has recovered, or now and then any.
     pub(super) fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
         let Some(Task { code, role, input, .. }) = self.table.get(&id) else { return };
+        let Some(witness) = self.servers.witness(link) else { return };
         let (code, role, bundle) = (code.clone(), *role, code.digest());
+        let trial = (self.probation.on_trial())
+            .filter(|it| it.bundle == bundle && role == Role::Model)
+            .find_map(|it| Some((it, self.servers.ready_for_trial(it)?)));
         let slow =
             self.servers.due_a_probe(bundle, now).filter(|&it| it != link && role == Role::Model);
-        let other = match slow {
-            Some(slow) if self.versions.get_or_add(&code).budget.spend_probe() => {
+        let other = match (trial, slow) {
+            (Some((_, on_trial)), _) => Some(on_trial),
+            (_, Some(slow)) if self.versions.get_or_add(&code).budget.spend_probe() => {
                 self.servers.probed(slow, now);
                 Some(slow)
             }
-            _ if self.spot_checks.is_due(link) => {
-                self.servers.any_healthy(bundle, &[link], &mut self.rng)
+            _ if self.spot_checks.is_due() => {
+                self.servers.any_healthy(bundle, &[witness.server], &mut self.rng)
             }
             _ => None,
         };
         let Some(other) = other else { return };
-        let answers = smallvec![(link, output.clone())];
-        self.ask_about(Case { code, role, input: input.clone(), answers }, other, now);
+        let (answers, on_trial) = (smallvec![(witness, output.clone())], trial.map(|it| it.0));
+        self.ask_about(Case { code, role, input: input.clone(), answers, on_trial }, other, now);
+    }
+
+    /// The same, now and then, for an output that was collected.
+    pub fn spot_check_collected(
+        &mut self,
+        query: &Query<C, T>,
+        witness: Witness,
+        output: &C::Output,
+        now: Time,
+    ) {
+        if self.spot_checks.is_due()
+            && let Some(other) =
+                self.servers.any_healthy(query.code.digest(), &[witness.server], &mut self.rng)
+        {
+            let (code, input) = (query.code.clone(), query.input.clone());
+            let answers = smallvec![(witness, output.clone())];
+            self.ask_about(
+                Case { code, role: Role::Model, input, answers, on_trial: None },
+                other,
+                now,
+            );
+        }
     }
 
     /// Takes any job's output, in case a spot check waits for it.
     pub(super) fn compare(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
-        let tell = |link, code: &C, by, is_outvoted| {
-            let dispute = Dispute { bundle: code.digest(), by, is_outvoted };
-            Action::Send { link, message: ToServer::Disputed(dispute) }
-        };
-        match self.spot_checks.ended(id, link, Some(output)) {
-            Some(Finding::Differed(case, by)) => {
-                let (links, code) = (case.links(), case.code.clone());
-                self.actions.extend(links.iter().map(|&link| tell(link, &code, by, false)));
-                let third = self.servers.any_healthy(code.digest(), &links, &mut self.rng);
-                let servers = links.iter().filter_map(|&it| self.servers.info(it).cloned());
-                self.actions.push_back(Action::Differed { servers: servers.collect(), code });
-                // A reconstruction is approximate anyway, so no server leaves over its parity model.
-                if let (Some(third), Role::Model) = (third, case.role) {
-                    self.ask_about(case, third, now);
-                }
+        let Some(witness) = self.servers.witness(link) else { return };
+        let Some((case, finding)) = self.spot_checks.ended(id, witness, output) else { return };
+        match (finding, case.on_trial) {
+            (Finding::Agreed, None) => {}
+            (Finding::Differed(by), None) => {
+                let witnesses = case.answers.iter().map(|(witness, _)| witness.link);
+                let servers = witnesses.clone().filter_map(|it| self.servers.info(it).cloned());
+                let differed =
+                    Action::Differed { servers: servers.collect(), code: case.code.clone() };
+                witnesses.for_each(|link| self.dispute(link, case.code.digest(), by, false));
+                self.actions.push_back(differed);
+                self.ask_a_third(case, now);
             }
-            Some(Finding::Outvoted(code, odd, by)) => {
-                self.actions.push_back(tell(odd, &code, by, true));
+            (Finding::Differed(by), Some(culprit)) if by > witness.tolerance => {
+                self.probation.differed(culprit);
+                self.ask_a_third(case, now);
             }
-            None => {}
+            (Finding::Outvoted(odd, by), None) => self.outvote(case, odd, by, now),
+            (Finding::Outvoted(odd, by), Some(culprit)) if odd.server == culprit.server => {
+                self.outvote(case, odd, by, now)
+            }
+            (_, Some(culprit)) => self.probation.was_right(culprit, &case.input),
+        }
+    }
+
+    fn ask_a_third(&mut self, case: Case<C>, now: Time) {
+        let third = self.servers.any_healthy(case.code.digest(), &case.servers(), &mut self.rng);
+        // A reconstruction is approximate anyway, so no server leaves over its parity model.
+        if let (Some(third), Role::Model) = (third, case.role) {
+            self.ask_about(case, third, now);
+        }
+    }
+
+    fn outvote(&mut self, mut case: Case<C>, odd: Witness, by: f32, now: Time) {
+        let bundle = self.versions.get_or_add(&case.code).code.digest();
+        if by <= odd.tolerance {
+            return;
+        }
+        // No client's receipt can make a server pause. It is told if it gets our own job wrong too.
+        if odd.ran_our_job {
+            self.dispute(odd.link, bundle, by, true);
+        }
+        let (input, answer) = (case.code.detach(&case.input), case.answers.remove(1));
+        self.probation.accuse(Culprit { server: odd.server, bundle }, input, answer, now);
+        self.apply_probation();
+    }
+
+    fn dispute(&mut self, link: LinkId, bundle: Digest, by: f32, is_outvoted: bool) {
+        let message = ToServer::Disputed(Dispute { bundle, by, is_outvoted });
+        self.actions.push_back(Action::Send { link, message });
+    }
+
+    /// Tries each accused server again on the input that it got wrong, and lets those back that may be.
+    pub(super) fn review_probation(&mut self, now: Time) {
+        for culprit in Vec::from_iter(self.probation.accused()) {
+            if let Some(link) = self.servers.ready_for_trial(culprit)
+                && let Some(version) = self.versions.get(culprit.bundle)
+                && let Some((input, answer)) = self.probation.retry(culprit, now)
+            {
+                let (code, answers, on_trial) =
+                    (version.code.clone(), smallvec![answer], Some(culprit));
+                self.ask_about(
+                    Case { code, role: Role::Model, input, answers, on_trial },
+                    link,
+                    now,
+                );
+            }
+        }
+        self.probation.review(&self.servers, |bundle| self.versions.get(bundle).is_some());
+        self.apply_probation();
+    }
+
+    /// Keeps queries from those that are on probation, and tells the other frontends what is new.
+    pub fn apply_probation(&mut self) {
+        self.servers.shun(self.probation.shunned().collect(), self.probation.accused().collect());
+        let accused = self.probation.accused().map(Suspect::server);
+        let suspects = Vec::from_iter(self.strikes.to_share().iter().cloned().chain(accused));
+        if suspects != self.shared {
+            self.shared.clone_from(&suspects);
+            self.actions.push_back(Action::Share(suspects));
         }
     }
 

@@ -16,7 +16,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
         match message.update {
             Update::Serving { lanes, bundles, .. } => {
-                self.spot_checks.announced(link);
                 if self.servers.serving(link, lanes, bundles) {
                     self.upkeep(now);
                 }
@@ -27,7 +26,12 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 let flight = self.servers.land(link, job, now).expect("it has been checked");
                 self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
-                self.job_done(link, &flight, output, now);
+                // It may have been outvoted since it was sent the job.
+                if self.servers.is_shunned(link, bundle) && !self.spot_checks.is_trial(job) {
+                    self.job_dropped(link, &flight, DropReason::Faulty, now);
+                } else {
+                    self.job_done(link, &flight, output, now);
+                }
                 self.wake_copies(&flight.inputs, now);
             }
             Update::Dropped { job, why } => match self.servers.land(link, job, now) {
@@ -37,6 +41,7 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
+            Update::Tolerates(distance) => self.servers.tolerates(link, distance),
             Update::Heartbeat | Update::Collected { .. } => {}
         }
     }
@@ -202,13 +207,13 @@ impl<C: Code, T> Tasks<C, T> {
     fn pardon(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.pardon(held, now));
         self.check_with(flight, None, now);
-        self.spot_checks.ended(flight.job, link, None);
+        self.spot_checks.forget(flight.job);
     }
 
     /// The server was lost with this job.
     fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.strike(held, true, now));
         self.check_with(flight, None, now);
-        self.spot_checks.ended(flight.job, link, None);
+        self.spot_checks.forget(flight.job);
     }
 }

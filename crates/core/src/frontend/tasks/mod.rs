@@ -38,7 +38,7 @@ use super::groups::{Group, Groups};
 use super::plan::{Rules, Schedule, Use};
 use super::servers::{Chore, Disconnect, Flight, Place, Servers};
 use super::status::{JobStatus, Stats, Status};
-use super::trust::{Failures, Leave, Pen, SpotChecks, Strikes};
+use super::trust::{Failures, Leave, Pen, Probation, SpotChecks, Strikes, Suspect};
 use super::versions::{Occasion, Versions};
 use crate::protocol::{JobId, LinkId};
 use crate::{Code, Role, Time};
@@ -51,6 +51,7 @@ pub struct Tasks<C: Code, T> {
     pub servers: Servers,
     pub versions: Versions<C>,
     pub strikes: Strikes,
+    pub probation: Probation<C>,
     pub actions: VecDeque<Action<C, T>>,
     pub stats: Stats,
     rules: Rules,
@@ -62,6 +63,8 @@ pub struct Tasks<C: Code, T> {
     pen: Pen,
     unchecked: FxHashMap<JobId, Unchecked<C>>,
     spot_checks: SpotChecks<C>,
+    /// What the other frontends were last told.
+    shared: Vec<Suspect>,
     timers: Timers,
     /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
     woke_at: Time,
@@ -80,6 +83,7 @@ impl<C: Code, T> Tasks<C, T> {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(&config),
             strikes: Strikes::new(),
+            probation: Probation::new(),
             actions: VecDeque::new(),
             rules,
             table: FxHashMap::default(),
@@ -90,6 +94,7 @@ impl<C: Code, T> Tasks<C, T> {
             pen: Pen::default(),
             unchecked: FxHashMap::default(),
             spot_checks: SpotChecks::new(),
+            shared: Vec::new(),
             timers: Timers::default(),
             stats: Stats::default(),
             woke_at: Time::ZERO,
@@ -189,8 +194,10 @@ impl<C: Code, T> Tasks<C, T> {
     pub fn next_tick(&self) -> Option<Time> {
         let timer = self.timers.first().map(|(at, _)| at);
         // An idle frontend whose links are all up never wakes.
-        let is_settled =
-            self.servers.are_settled() && self.strikes.is_settled() && self.copies.is_empty();
+        let is_settled = self.servers.are_settled()
+            && self.strikes.is_settled()
+            && self.probation.accused().next().is_none()
+            && self.copies.is_empty();
         let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
         [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
     }
@@ -252,7 +259,8 @@ impl<C: Code, T> Tasks<C, T> {
         }
         self.wake_all_copies(now);
         self.pen.review(now);
-        self.actions.extend(self.strikes.review(now).map(Action::Share));
+        self.strikes.review(now);
+        self.review_probation(now);
         self.versions.review(|bundle| self.servers.usage(bundle, now));
     }
 

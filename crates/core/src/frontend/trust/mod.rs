@@ -3,12 +3,14 @@
 mod answers;
 mod failures;
 mod pen;
+mod probation;
 mod spot_checks;
 mod strikes;
 mod takers;
 
 pub use failures::Failures;
 pub use pen::{Fence, Pen};
-pub use spot_checks::{Case, Checks, Finding, SpotChecks};
+pub use probation::{Culprit, Probation};
+pub use spot_checks::{Case, Checks, Finding, SpotChecks, Witness};
 pub use strikes::{Leave, Strikes, Suspect};
 pub use takers::Held;

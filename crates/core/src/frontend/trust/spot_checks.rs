@@ -4,20 +4,18 @@
 //! from the start, or only on other inputs. Two that differ both reload, which costs a healthy one
 //! little. Only one that two others outvote leaves service, so disputes never empty a fleet.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::probation::Culprit;
+use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId};
-use crate::{Code, Fingerprint, Role};
+use crate::{Code, Role};
 
 const JOBS_PER_CHECK: u64 = 1000;
-const VERDICTS_KEPT: usize = 16;
-/// Of a server that comes back after it was outvoted, this many outputs in a row are checked.
-const WATCHED_JOBS: u32 = 100;
 
 /// How comparisons have ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,41 +24,51 @@ pub struct Checks {
     pub differed: u64,
 }
 
+/// A server that has given an output.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub link: LinkId,
+    pub server: ServerId,
+    /// See [`Update::Tolerates`](crate::protocol::Update::Tolerates).
+    pub tolerance: f32,
+    /// If not, the output was collected, and only a receipt says which input it was for.
+    pub ran_our_job: bool,
+}
+
 /// An input, and what servers have answered to it so far.
 pub struct Case<C: Code> {
     pub code: Arc<C>,
     pub role: Role,
     pub input: C::Input,
-    pub answers: SmallVec<[(LinkId, C::Output); 2]>,
+    pub answers: SmallVec<[(Witness, C::Output); 2]>,
+    /// The second to be asked, if it is on [probation](super::Probation).
+    pub on_trial: Option<Culprit>,
 }
 
 impl<C: Code> Case<C> {
-    pub fn links(&self) -> SmallVec<[LinkId; 2]> {
-        self.answers.iter().map(|(link, _)| *link).collect()
+    pub fn servers(&self) -> SmallVec<[ServerId; 2]> {
+        self.answers.iter().map(|(witness, _)| witness.server).collect()
     }
 }
 
-/// Each has the [distance](Code::distance) between the two outputs.
-pub enum Finding<C: Code> {
-    Differed(Case<C>, f32),
-    Outvoted(Arc<C>, LinkId, f32),
+/// With the [distance](Code::distance) between the two outputs, where they differ.
+pub enum Finding {
+    Agreed,
+    Differed(f32),
+    /// The odd one is no longer among the case's answers.
+    Outvoted(Witness, f32),
 }
 
 pub struct SpotChecks<C: Code> {
     /// By the job that will give the next output.
     pending: FxHashMap<JobId, Case<C>>,
-    /// One input may be a near tie, so it counts against a server once however often it is sent.
-    verdicts: VecDeque<(LinkId, Fingerprint)>,
-    /// Servers that were outvoted and have come back, with how many outputs are still to be checked.
-    watched: FxHashMap<LinkId, u32>,
     jobs: u64,
     checks: Checks,
 }
 
 impl<C: Code> SpotChecks<C> {
     pub fn new() -> Self {
-        let (pending, verdicts, watched, checks) = Default::default();
-        Self { pending, verdicts, watched, jobs: 0, checks }
+        Self { pending: FxHashMap::default(), jobs: 0, checks: Checks::default() }
     }
 
     pub fn checks(&self) -> Checks {
@@ -68,17 +76,9 @@ impl<C: Code> SpotChecks<C> {
     }
 
     /// Counts a job that has given an output, and says whether to run it again.
-    pub fn is_due(&mut self, link: LinkId) -> bool {
+    pub fn is_due(&mut self) -> bool {
         self.jobs += 1;
-        let left = self.watched.get_mut(&link).filter(|left| **left > 0);
-        left.map(|left| *left -= 1).is_some() || self.jobs.is_multiple_of(JOBS_PER_CHECK)
-    }
-
-    /// A server has said what it serves. Its own checks passed while it was wrong, so if it was
-    /// outvoted, they do not show that it has been mended.
-    pub fn announced(&mut self, link: LinkId) {
-        self.watched.insert(link, WATCHED_JOBS);
-        self.watched.retain(|link, _| self.verdicts.iter().any(|(odd, _)| odd == link));
+        self.jobs.is_multiple_of(JOBS_PER_CHECK)
     }
 
     /// `job` runs the case's input again.
@@ -88,37 +88,41 @@ impl<C: Code> SpotChecks<C> {
         }
     }
 
-    /// Takes the end of any job, with its output if it gave one.
+    /// Whether this is the job of a server that is on trial.
+    pub fn is_trial(&self, job: JobId) -> bool {
+        self.pending.get(&job).is_some_and(|it| it.on_trial.is_some() && it.answers.len() == 1)
+    }
+
+    /// Takes the end of any job that gave no output.
+    pub fn forget(&mut self, job: JobId) {
+        self.pending.remove(&job);
+    }
+
+    /// Takes the output of any job.
     pub fn ended(
         &mut self,
         job: JobId,
-        link: LinkId,
-        output: Option<&C::Output>,
-    ) -> Option<Finding<C>> {
-        let (mut case, output) = (self.pending.remove(&job)?, output?);
-        let differs = |(_, other): &&(_, C::Output)| !case.code.is_same(case.role, other, output);
-        let dissent = SmallVec::<[_; 2]>::from_iter(case.answers.iter().filter(differs));
-        let odd = match dissent[..] {
-            [(link, other)] => Some((*link, case.code.distance(other, output))),
-            _ => None,
+        witness: Witness,
+        output: &C::Output,
+    ) -> Option<(Case<C>, Finding)> {
+        let mut case = self.pending.remove(&job)?;
+        let differs = |at: &usize| !case.code.is_same(case.role, &case.answers[*at].1, output);
+        let dissent = SmallVec::<[_; 2]>::from_iter((0..case.answers.len()).filter(differs));
+        let finding = match (case.answers.len(), &dissent[..]) {
+            (1, []) => Finding::Agreed,
+            (1, _) => Finding::Differed(case.code.distance(&case.answers[0].1, output)),
+            (_, &[at]) => {
+                let (odd, other) = case.answers.remove(at);
+                Finding::Outvoted(odd, case.code.distance(&other, output))
+            }
+            _ => return None,
         };
-        drop(dissent);
-        if case.answers.len() > 1 {
-            return odd.and_then(|(odd, by)| self.outvote(case, odd, by));
+        match finding {
+            Finding::Agreed if case.on_trial.is_none() => self.checks.agreed += 1,
+            Finding::Differed(_) if case.on_trial.is_none() => self.checks.differed += 1,
+            _ => {}
         }
-        *if odd.is_some() { &mut self.checks.differed } else { &mut self.checks.agreed } += 1;
-        let (_, by) = odd?;
-        case.answers.push((link, output.clone()));
-        Some(Finding::Differed(case, by))
-    }
-
-    fn outvote(&mut self, case: Case<C>, odd: LinkId, by: f32) -> Option<Finding<C>> {
-        let verdict = (odd, case.code.fingerprint(&case.input));
-        if self.verdicts.contains(&verdict) {
-            return None;
-        }
-        self.verdicts.truncate(VERDICTS_KEPT - 1);
-        self.verdicts.push_front(verdict);
-        Some(Finding::Outvoted(case.code, odd, by))
+        case.answers.push((witness, output.clone()));
+        Some((case, finding))
     }
 }

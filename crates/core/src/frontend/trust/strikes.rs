@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::answers::Answers;
+use super::probation::Culprit;
 use super::takers::{Held, Takers};
 use crate::frontend::api::Tenant;
 use crate::protocol::LinkId;
@@ -55,6 +56,24 @@ pub struct Suspect {
     /// Jobs that are late, and have had no strike yet.
     #[serde(default)]
     late: u8,
+    /// In place of an input, a server that has been outvoted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    culprit: Option<Culprit>,
+}
+
+impl Suspect {
+    fn blank(input: Fingerprint) -> Self {
+        Self { input, strikes: 0, is_news: false, late: 0, culprit: None }
+    }
+
+    /// An older frontend takes it for an input that there is nothing against.
+    pub(crate) fn server(culprit: Culprit) -> Self {
+        Self { culprit: Some(culprit), ..Self::blank(Fingerprint::new(0u8)) }
+    }
+
+    pub(crate) fn culprit(&self) -> Option<Culprit> {
+        self.culprit
+    }
 }
 
 /// Whether an input may reach one more server.
@@ -251,7 +270,7 @@ impl Strikes {
     /// Replaces what the other frontends have shared.
     pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
         let mut sums: FxHashMap<Fingerprint, (usize, bool, usize)> = FxHashMap::default();
-        for &Suspect { input, strikes, is_news, late } in &suspects {
+        for &Suspect { input, strikes, is_news, late, .. } in &suspects {
             let sum = sums.entry(input).or_default();
             *sum = (sum.0 + usize::from(strikes), sum.1 || is_news, sum.2 + usize::from(late));
             self.records.entry(input).or_default();
@@ -308,13 +327,20 @@ impl Strikes {
         self.review_at.is_none() && self.late.is_empty()
     }
 
-    /// Forgets what no longer matters. Returns the list to share, if that has changed.
-    pub fn review(&mut self, now: Time) -> Option<Vec<Suspect>> {
+    /// What other frontends should know, as of the last review.
+    pub fn to_share(&self) -> &[Suspect] {
+        &self.shared
+    }
+
+    /// Forgets what no longer matters, and draws up the list to share.
+    pub fn review(&mut self, now: Time) {
         let late = self.takers.late(now, MOST_SHARED / 2);
         if late != self.late {
             (self.late, self.review_at) = (late, Some(now));
         }
-        self.review_at.take_if(|at| *at <= now)?;
+        if self.review_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
         self.records.retain(|_, record| record.matters(now));
         let mut ours = Vec::from_iter(self.records.iter().filter(|(_, it)| !it.own.is_empty()));
         ours.sort_unstable_by_key(|&(&input, record)| (record.rank(), input));
@@ -322,7 +348,7 @@ impl Strikes {
         let is_acquitted = |it: &Record| it.is_acquitted && it.heard > 0 && it.own.is_empty();
         let acquitted =
             self.records.iter().filter(|(_, record)| is_acquitted(record)).take(MOST_SHARED / 2);
-        let blank = |input| Suspect { input, strikes: 0, is_news: false, late: 0 };
+        let blank = Suspect::blank;
         let mut suspects = Vec::from_iter(acquitted.map(|(&input, _)| blank(input)));
         for &(&input, record) in &ours {
             let is_urgent = record.quarantine().is_some();
@@ -341,9 +367,6 @@ impl Strikes {
         for input in Vec::from_iter(ours.iter().skip(MOST_REMEMBERED).map(|&(&input, _)| input)) {
             self.records.remove(&input);
         }
-        (suspects != self.shared).then(|| {
-            self.shared.clone_from(&suspects);
-            suspects
-        })
+        self.shared = suspects;
     }
 }

@@ -1,0 +1,121 @@
+//! What is known of the servers: which hold a bundle, how they are, and how full.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::link::{Link, State};
+use super::{Health, ServerInfo, Servers};
+use crate::point::ServerId;
+use crate::protocol::{LinkId, Load};
+use crate::{Digest, Time};
+
+/// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
+const LEAST_STALL_RISK: f32 = 0.003;
+
+/// The lanes that can run one bundle.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// This frontend's part of them, if all frontends had equal parts.
+    pub lanes: f32,
+    /// Those of the servers that we use, which other frontends may use too.
+    pub reached: f32,
+    /// Everyone's jobs for each lane, at the servers that we use.
+    pub in_use: f32,
+}
+
+/// The recent shares of the healthy servers' lane time.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub busy: f32,
+    /// On redundant jobs.
+    pub extra: f32,
+    /// By what share a query slows for each share of lanes in use.
+    pub crowding: f32,
+    pub runs_batches: bool,
+}
+
+impl Servers {
+    /// How many connected servers hold this bundle.
+    pub fn holding(&self, bundle: Digest) -> usize {
+        self.links.iter().filter(|link| link.serves(bundle)).count()
+    }
+
+    /// The same servers' places on the circle.
+    pub fn points(&self, bundle: Digest) -> Vec<u64> {
+        self.links.iter().filter(|link| link.serves(bundle)).map(Link::point).collect()
+    }
+
+    pub fn up(&self) -> usize {
+        self.links.iter().filter(|link| link.is_up()).count()
+    }
+
+    fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
+    }
+
+    /// One at random, whatever its load, so that each is checked as often as another.
+    pub fn any_healthy(
+        &self,
+        bundle: Digest,
+        but: &[ServerId],
+        rng: &mut impl Rng,
+    ) -> Option<LinkId> {
+        Some(self.healthy(bundle).filter(|link| !but.contains(&link.server_id)).choose(rng)?.id)
+    }
+
+    pub fn is_silent(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.state == State::Silent)
+    }
+
+    /// The chance that a job's server stalls under it, until it is too late.
+    pub fn stall_risk(&self) -> f32 {
+        self.stall_risk.max(LEAST_STALL_RISK)
+    }
+
+    /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
+    pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
+        self.link(id).is_some_and(|link| !link.is_suspect())
+            || self.healthy(bundle).count() * 2 < self.holding(bundle)
+    }
+
+    pub fn usage(&self, bundle: Digest, now: Time) -> Usage {
+        let healthy = || self.healthy(bundle);
+        let count = healthy().count().max(1) as f32;
+        let mean = |percent: fn(Load) -> f32| {
+            healthy().filter_map(|link| link.recent_load(now)).map(percent).sum::<f32>()
+                / count
+                / 100.0
+        };
+        Usage {
+            busy: mean(|load| load.busy_percent.into()),
+            extra: mean(|load| load.extra_percent.into()),
+            runs_batches: healthy().any(Link::runs_batches),
+            crowding: mean(|load| load.crowding_percent.into()),
+        }
+    }
+
+    pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
+        let (mut lanes, mut jobs) = (0.0, 0.0);
+        for link in self.healthy(bundle) {
+            let others = link.recent_load(now).map_or(0, |load| load.others);
+            lanes += f32::from(link.lanes);
+            jobs += f32::from(others) + link.flights().len() as f32;
+        }
+        // Our servers are a sample of the fleet's.
+        let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
+        (lanes > 0.0).then(|| Room { lanes: lanes * ours, reached: lanes, in_use: jobs / lanes })
+    }
+
+    pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {
+        Some(&self.link(id)?.server)
+    }
+
+    pub fn health(&self) -> Vec<(ServerInfo, Health)> {
+        self.links.iter().map(|link| (link.server.clone(), link.health())).collect()
+    }
+
+    /// Times that a server fell silent, let a job go overdue or kept failing jobs.
+    pub fn suspicions(&self) -> u64 {
+        self.suspicions
+    }
+}

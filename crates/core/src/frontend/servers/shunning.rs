@@ -1,0 +1,55 @@
+//! Keeping queries from the servers that are on [probation](crate::frontend::trust::Probation).
+
+use super::Servers;
+use crate::frontend::trust::{Culprit, Witness};
+use crate::point::ServerId;
+use crate::protocol::LinkId;
+use crate::{Digest, Time};
+
+impl Servers {
+    /// Replaces those that get no queries. We keep a link to each of the `accused`.
+    pub fn shun(&mut self, shunned: Vec<Culprit>, accused: Vec<Culprit>) {
+        self.accused = accused;
+        if shunned != self.shunned {
+            self.shunned = shunned;
+            self.prefer_homes();
+        }
+    }
+
+    /// They may be none of our subset, and the other frontends wait for us to try them again.
+    pub(super) fn keep_accused(&mut self, now: Time) {
+        let ring = self.ring.clone();
+        for Culprit { server, .. } in self.accused.clone() {
+            if let Some(server) = ring.find(server) {
+                self.link_to(server, now).wanted = true;
+            }
+        }
+    }
+
+    pub fn is_shunned(&self, id: LinkId, bundle: Digest) -> bool {
+        let is_it = |it: &Culprit| self.link(id).is_some_and(|link| link.server_id == it.server);
+        self.shunned.iter().any(|it| it.bundle == bundle && is_it(it))
+    }
+
+    /// The link on which it could be tried at once.
+    pub fn ready_for_trial(&self, Culprit { server, bundle }: Culprit) -> Option<LinkId> {
+        let mut links = self.links.iter().filter(|link| link.server_id == server && link.is_up());
+        Some(links.find(|link| link.offered.contains(&bundle) && link.flights().is_empty())?.id)
+    }
+
+    pub fn is_linked_to(&self, server: ServerId) -> bool {
+        self.links.iter().any(|link| link.server_id == server)
+    }
+
+    pub fn tolerates(&mut self, id: LinkId, distance: f32) {
+        if let Some(link) = self.link_mut(id) {
+            link.tolerance = distance;
+        }
+    }
+
+    pub fn witness(&self, id: LinkId) -> Option<Witness> {
+        let link = self.link(id)?;
+        let (server, tolerance) = (link.server_id, link.tolerance);
+        Some(Witness { link: id, server, tolerance, ran_our_job: true })
+    }
+}
