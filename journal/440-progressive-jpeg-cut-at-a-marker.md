@@ -8,7 +8,7 @@ cut within a run of codes.
 
 **The fix.** `photo/scans.rs` counts, on the walk to the end marker that was made already. The scans must give every coefficient its last bit,
 and each must have all of its restart markers. The cost is that a progressive file which was shortened on purpose is refused too.
-A JPEG of any kind whose last scan is made up with enough zeros, and an end marker, is still answered, since zeros are sound codes. A test that is expected to fail shows it.
+A JPEG of any kind whose last scan is made up with enough zeros, and an end marker, was still answered, until [620](620-zeros-stood-in-for-a-photos-end.md).
 
 **The test.** `test_a_progressive_jpeg_that_was_cut_off_at_a_marker_is_refused` failed without the fix. Of 88 sample photos from cameras and editors,
 and 504 that `cjpeg` made with many samplings, scripts of scans and restart intervals, the fix refuses none that was answered before.

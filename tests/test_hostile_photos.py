@@ -190,7 +190,51 @@ def test_photos_are_answered_once_a_slow_model_is_quick_again(nodes):
     wait_until(lambda: request(fleet, "/classify?timeout=3080000", photo)[0] == 200, "an answer")
 
 
-@pytest.mark.xfail(strict=True, reason="zeros are sound codes, and a JPEG has no checksum")
 def test_a_jpeg_that_was_cut_off_and_made_up_with_zeros_is_refused(fleet):
     whole = saved("JPEG", picture((203, 151)))
     assert request(fleet, PATIENT, whole[:-500] + bytes(8 * len(whole)) + b"\xff\xd9")[0] == 400
+
+
+KINDS = {
+    "JPEG": ("JPEG", {}),
+    "optimised JPEG": ("JPEG", {"optimize": True}),
+    "progressive JPEG": ("JPEG", {"progressive": True}),
+    "WebP": ("WEBP", {}),
+    "lossless WebP": ("WEBP", {"lossless": True}),
+    "hasty lossless WebP": ("WEBP", {"lossless": True, "method": 0}),
+    "WebP with a profile": ("WEBP", {"icc_profile": b"profile"}),
+    "PNG": ("PNG", {}),
+}
+
+
+@pytest.mark.parametrize(("kind", "options"), KINDS.values(), ids=KINDS)
+def test_zeros_do_not_stand_in_for_the_end_of_a_photo(fleet, kind, options):
+    grain = np.random.default_rng(0).normal(0, 9, (300, 400, 3))
+    photo = (picture((400, 300)) + grain).clip(0, 255).astype(np.uint8)
+    whole = saved(kind, Image.fromarray(photo), quality=90, **options)
+    end = b"\xff\xd9" if kind == "JPEG" else b""
+    for lost in range(4096, len(whole) // 2, 4096):
+        filled = whole[:-lost] + bytes(lost - len(end)) + end
+        assert request(fleet, PATIENT, filled)[0] == 400, lost
+
+
+@pytest.mark.parametrize(("kind", "options"), KINDS.values(), ids=KINDS)
+def test_a_photo_may_have_zeros_for_a_flat_area_or_as_padding(fleet, kind, options):
+    for shade in [0, 128, 255]:
+        photo = Image.new("RGB", (900, 1500), (shade,) * 3)
+        for height in [0, 100, 1000]:
+            photo.paste(picture((900, height or 1)))
+            whole = saved(kind, photo, **options)
+            assert request(fleet, PATIENT, whole)[0] == 200
+            padded = (
+                whole[:-2] + bytes(5000) + whole[-2:] if kind == "JPEG" else whole + bytes(5000)
+            )
+            assert request(fleet, PATIENT, padded)[0] == 200
+
+
+@pytest.mark.xfail(strict=True, reason="a flat area is zeros too, and a WebP has no checksum")
+def test_zeros_do_not_stand_in_for_the_middle_of_a_webp(fleet):
+    noise = np.random.default_rng(0).integers(0, 256, (300, 400, 3), np.uint8)
+    holed = bytearray(saved("WEBP", Image.fromarray(noise)))
+    holed[20_000:24_096] = bytes(4096)
+    assert request(fleet, PATIENT, bytes(holed))[0] == 400

@@ -164,12 +164,6 @@ pub fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     })
 }
 
-/// The decoder takes an early end of a progressive scan for blank blocks. So we follow the last
-/// scan with ones, which no code consists of. A whole scan has no need to read them.
-pub fn jpeg_with_tripwire(before_end: &[u8]) -> Vec<u8> {
-    [before_end, [[0xFF, 0]; 1024].as_flattened(), &[0xFF, END_OF_IMAGE]].concat()
-}
-
 /// Each chunk's name and content.
 pub fn png_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let length = |rest| bytes_at(rest, 0).map(|length| u32::from_be_bytes(length) as usize);

@@ -9,8 +9,8 @@ mod fit;
 mod meter;
 mod orientation;
 mod scans;
+mod zeros;
 
-use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -132,11 +132,8 @@ impl<'a> Photo<'a> {
         let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => self.decode_jpeg(allowance)?,
-            Encoding::Png => self.decode_as(ImageFormat::Png, allowance)?,
-            _ if file::webp_begins_again(self.file) => return Err(damaged(CUT_OFF)),
-            Encoding::WebP | Encoding::LosslessWebP => {
-                self.decode_as(ImageFormat::WebP, allowance)?
-            }
+            Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance)?,
+            Encoding::WebP | Encoding::LosslessWebP => self.decode_webp(allowance)?,
         };
         let size = (self.header.width, self.header.height);
         Ok(fit(image, size, self.reduction(), orientation, self.spec))
@@ -157,12 +154,8 @@ impl<'a> Photo<'a> {
     fn decode_jpeg(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
         let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
-        let Some(end) = scans::end_if_whole(self.file).filter(|_| !is_too_short) else {
+        let Some(file) = scans::with_tripwires(self.file).filter(|_| !is_too_short) else {
             return Err(damaged(CUT_OFF));
-        };
-        let file = match self.header.encoding {
-            Encoding::ProgressiveJpeg => Cow::Owned(file::jpeg_with_tripwire(&self.file[..end])),
-            _ => Cow::Borrowed(self.file),
         };
         let (Header { width, height, .. }, reduction) = (self.header, self.reduction());
         let options = DecoderOptions::default()
@@ -198,9 +191,20 @@ impl<'a> Photo<'a> {
         image.ok_or_else(|| damaged("its headers disagree about its size"))
     }
 
+    fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
+        let decode = |file| self.decode_as(ImageFormat::WebP, file, allowance);
+        if file::webp_begins_again(self.file)
+            || zeros::webp_with_fewer(self.file).is_some_and(|shorter| decode(shorter).is_ok())
+        {
+            return Err(damaged(CUT_OFF));
+        }
+        decode(self.file)
+    }
+
     fn decode_as(
         &self,
         format: ImageFormat,
+        file: &[u8],
         allowance: Allowance,
     ) -> Result<DynamicImage, PhotoError> {
         let Header { width, height, depth, .. } = self.header;
@@ -211,7 +215,7 @@ impl<'a> Photo<'a> {
             u64::from(depth) * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
         limits.max_alloc = Some(needed.min(MAX_DECODED_BYTES));
         (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
-        let mut file = Rationed::new(self.file, allowance);
+        let mut file = Rationed::new(file, allowance);
         let mut reader = ImageReader::with_format(&mut file, format);
         reader.limits(limits);
         match reader.decode() {
