@@ -145,8 +145,22 @@ def test_a_bundle_that_refers_to_another_file_is_refused(nodes, tmp_path, place)
     assert 'weights are in another file, "tls.key"' in said
 
 
-@pytest.mark.xfail(strict=True, reason="a binary file beside a model cannot be told from weights")
-def test_a_binary_secret_beside_the_model_does_not_pass_for_weights(nodes, tmp_path):
-    model = export(tmp_path / "home", "initializer", "key.der")
-    model.with_name("key.der").write_bytes(bytes(range(48)))
+@pytest.mark.parametrize("name", ["key.der", "client.P12", ".gnupg/private", ".random"])
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_binary_secret_beside_the_model_does_not_pass_for_weights(
+    nodes, tmp_path, name, is_linked
+):
+    model = export(tmp_path / "home", "initializer", "weights.bin" if is_linked else name)
+    (secret := model.parent / name).parent.mkdir(exist_ok=True)
+    secret.write_bytes(bytes(range(48)))
+    model.with_name("weights.bin").symlink_to(name)
+    assert "may be a secret" in nodes.run("deploy", model, "--form=logits", check=False).stderr
+    with pytest.raises(Unusable, match="may be a secret"):
+        Model(model, form="logits")
+
+
+@pytest.mark.xfail(strict=True, reason="such a file is just what a model's own weights may be")
+def test_a_binary_secret_with_a_plain_name_does_not_pass_for_weights(nodes, tmp_path):
+    model = export(tmp_path / "home", "initializer", "secret.bin")
+    model.with_name("secret.bin").write_bytes(bytes(range(48)))
     assert nodes.run("deploy", model, "--form=logits", check=False).returncode != 0

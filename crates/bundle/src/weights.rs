@@ -21,6 +21,10 @@ const MOST_DEPTH: usize = 100;
 const MOST_SNIFFED: u64 = 16 << 10;
 const FEWEST_LETTERS: usize = 9;
 
+/// How the names of binary keys and stores of secrets end.
+const SECRETS: [&str; 12] =
+    ["der", "key", "p8", "p12", "pfx", "pk8", "jks", "keystore", "keytab", "gpg", "kdbx", "db"];
+
 const OPERATOR: u32 = 4;
 const RAW_DATA: u32 = 9;
 const EXTERNAL_DATA: u32 = 13;
@@ -174,11 +178,22 @@ fn open_beside(model: &Path, name: &Path) -> Result<File> {
         "its weights are outside its folder, since {name:?} leads to {path:?}\n\
          hint: if those are its weights, copy them in place of the link, as `cp -rL` does"
     );
+    ensure!(
+        !is_named_as_secret(path.strip_prefix(&folder).unwrap_or(Path::new(""))),
+        "it takes {path:?} for weights, but that is hidden or named as a key, and may be a secret\n\
+         hint: distrust the model. If those are its weights, save it as one file with `onnx.save`"
+    );
     ensure!(path.is_file(), "its weights in {name:?} are not a plain file");
     File::open(path).with_context(unreadable)
 }
 
-/// A download often lands beside tokens and keys. Those are text, which no run of weights is.
+fn is_named_as_secret(path: &Path) -> bool {
+    let ending = path.extension().unwrap_or_default();
+    SECRETS.iter().any(|secret| ending.eq_ignore_ascii_case(secret))
+        || path.iter().any(|part| part.as_encoded_bytes().starts_with(b"."))
+}
+
+/// A download often lands beside tokens and keys. Most are text, which no run of weights is.
 fn is_text(file: &File) -> Result<bool> {
     let mut start = Vec::new();
     file.take(MOST_SNIFFED).read_to_end(&mut start)?;

@@ -16,6 +16,22 @@ MOST_BYTES = 2**31 - 1
 MOST_SNIFFED, FEWEST_LETTERS = 16 << 10, 9
 """A file is judged to be text by this many bytes, if it has this many different ones."""
 
+SECRETS = [
+    "der",
+    "key",
+    "p8",
+    "p12",
+    "pfx",
+    "pk8",
+    "jks",
+    "keystore",
+    "keytab",
+    "gpg",
+    "kdbx",
+    "db",
+]
+"""How the names of binary keys and stores of secrets end."""
+
 
 def as_one_file(path: Path) -> bytes:
     """The model with all its weights inside. One that has them there comes back unchanged."""
@@ -56,10 +72,17 @@ def _read(model: Path, place: dict[str, str], room: int) -> bytes:
     file = (model.parent / name).resolve()
     # Hugging Face's cache keeps all of a model's files in one such folder, and links to them.
     is_cached = file.parent.name == "blobs" and file.parent == model.resolve().parent
-    if not (file.is_relative_to(model.parent.resolve()) or is_cached):
+    is_inside = file.is_relative_to(folder := model.parent.resolve())
+    if not (is_inside or is_cached):
         raise ValueError(
             f"its weights are outside its folder, since {name!r} leads to `{file}`. If those are "
             "its weights, copy them in place of the link, as `cp -rL` does"
+        )
+    if is_inside and _is_named_as_secret(file.relative_to(folder)):
+        raise ValueError(
+            f"it takes `{file}` for weights, but that is hidden or named as a key, and may be a "
+            "secret. Distrust the model. If those are its weights, save it as one file with "
+            "`onnx.save`"
         )
     if not file.is_file():
         raise ValueError(f"its weights in {name!r} are missing, or are not a plain file")
@@ -80,8 +103,12 @@ def _read(model: Path, place: dict[str, str], room: int) -> bytes:
         return handle.read(length)
 
 
+def _is_named_as_secret(path: Path) -> bool:
+    return path.suffix[1:].lower() in SECRETS or any(part.startswith(".") for part in path.parts)
+
+
 def _is_text(file: Path) -> bool:
-    """A download often lands beside tokens and keys. Those are text, which no run of weights is."""
+    """A download often lands beside tokens and keys. Most are text, which no run of weights is."""
     with file.open("rb") as handle:
         start = handle.read(MOST_SNIFFED)
     try:
