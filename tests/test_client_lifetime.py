@@ -1,6 +1,7 @@
 """The Python client across a fork and a close, and settings that it cannot honour."""
 
 import asyncio
+import concurrent.futures
 import multiprocessing
 import ssl
 import threading
@@ -40,14 +41,17 @@ def test_a_blocking_client_raises_in_a_child_and_serves_its_parent_on(fleet, ima
 def test_a_child_does_not_wait_for_its_parents_call(fleet, images):
     def child():
         assert answered.result().kind == "exact"
-        for wait in (pending.result, pending.exception):
-            with pytest.raises(RuntimeError, match="before a fork"):
-                wait(timeout=1)
+        assert concurrent.futures.wait([pending], timeout=1).done
+        assert not called_back
+        with pytest.raises(RuntimeError, match="before a fork"):
+            pending.result(timeout=1)
+        assert "before a fork" in str(pending.exception(timeout=1))
 
     with Client(fleet.http, "fashion", deadline=60) as client:
         (answered := client.submit(images[:1])).result()
         with frozen(*fleet.pids("frontends")):
-            pending = client.submit(images[1:2])
+            pending, called_back = client.submit(images[1:2]), []
+            pending.add_done_callback(called_back.append)
             assert passes_in_a_child(child)
         assert pending.result().kind == "exact"
 

@@ -1,6 +1,5 @@
 """Open bugs whose tests stand nowhere else. Each fails the suite if it starts to pass."""
 
-import concurrent.futures
 import select
 import time
 
@@ -8,8 +7,6 @@ import pytest
 
 from clients import connect, json_request
 from fleets import DEMO_BUNDLE, SECOND, frozen
-from tailcut.client import Client
-from test_client_lifetime import passes_in_a_child
 from test_gone_clients import post
 from test_withdrawals import answer, cut_off, distant_frontend
 
@@ -64,15 +61,3 @@ def test_a_pipelined_request_is_refused_in_time_behind_a_patient_one(start_fleet
     with connect(fleet.http) as connection, frozen(*fleet.pids("servers")):
         connection.sendall(patient + hasty)
         assert select.select([connection], [], [], 0.5)[0]
-
-
-@known("`concurrent.futures.wait` does not ask the future")
-def test_a_child_does_not_wait_among_futures_for_its_parents_call(fleet, images):
-    def child():
-        assert concurrent.futures.wait([pending], timeout=1).done
-
-    with Client(fleet.http, "fashion", deadline=60) as client:
-        client.infer(images[:1])
-        with frozen(*fleet.pids("frontends")):
-            pending = client.submit(images[1:2])
-            assert passes_in_a_child(child)

@@ -1,35 +1,35 @@
 """The client for code without an event loop."""
 
 import asyncio
+import os
 from collections.abc import Coroutine
 from concurrent.futures import Future
-from threading import RLock, Thread, current_thread
+from threading import Condition, RLock, Thread, current_thread
 from time import monotonic
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
+from weakref import WeakSet
 
 import numpy as np
 
 from .asynchronous import AsyncClient
 from .outcomes import Answer
-from .owner import Owner
+from .owner import FORKED, Owner
 
 T = TypeVar("T")
 
+_OUTCOMES: WeakSet[Future[Answer]] = WeakSet()
 
-class _Outcome(Future[Answer]):
-    """The thread that would complete it does not exist in the child of a fork."""
 
-    owner: Owner
+def _abandon_outcomes() -> None:
+    """The threads that would complete them, or that hold their locks, are not in a fork's child."""
+    for outcome in _OUTCOMES:
+        # The callbacks are the parent's to run.
+        vars(outcome).update(_condition=Condition(), _done_callbacks=[], _waiters=[])
+        if not outcome.done():
+            outcome.set_exception(RuntimeError(FORKED))
 
-    def result(self, timeout: float | None = None) -> Answer:
-        if not self.done():
-            self.owner.check()
-        return super().result(timeout)
 
-    def exception(self, timeout: float | None = None) -> BaseException | None:
-        if not self.done():
-            self.owner.check()
-        return super().exception(timeout)
+os.register_at_fork(after_in_child=_abandon_outcomes)
 
 
 class Client:
@@ -69,9 +69,8 @@ class Client:
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the client is closed")
-            outcome = cast(_Outcome, self._run(self._client.infer(batch, **options)))
-        # asyncio makes the future itself, and ties its cancellation to the call's.
-        outcome.__class__, outcome.owner = _Outcome, self._owner
+            outcome = self._run(self._client.infer(batch, **options))
+        _OUTCOMES.add(outcome)
         return outcome
 
     def close(self) -> None:

@@ -2,6 +2,8 @@
 
 import os
 
+FORKED = "this client was opened before a fork; make one in each process"
+
 
 class Owner:
     """A fork's child shares its parent's sockets, and each could read the other's answers there."""
@@ -15,4 +17,4 @@ class Owner:
 
     def check(self) -> None:
         if not self.is_this_process:
-            raise RuntimeError("this client was opened before a fork; make one in each process")
+            raise RuntimeError(FORKED)
