@@ -11,4 +11,4 @@ class now needs `--labels`.
 **The test.** `test_folders_name_the_classes_only_if_the_model_bears_out_each`. It failed without the fix, and the review's reproduction no
 longer shows the bug.
 
-**The attack.** An independent attempt only read this fix, and found no way to a wrong label. The reported `base_top1` still goes by the folders' order.
+**The attack.** An independent attempt only read this fix, and found no way to a wrong label. The reported `base_top1` still went by the folders' order, until [623](623-accuracy-against-folders-out-of-order.md).

@@ -63,6 +63,16 @@ def test_an_exact_code_rebuilds_all_but_near_ties(export, tmp_path):
         assert summary[share] > 0.96
 
 
+def test_folders_in_alphabetical_order_are_classes_only_if_the_model_bears_out_each(tmp_path):
+    photos = save_photos(tmp_path / "photos", 200, labelled=True)
+    for folder in list(photos.iterdir()):
+        folder.rename(photos / f"class {folder.name}")
+    bundle = EXPORTS[0].write(tmp_path / "bundle")
+    assert evaluate(bundle, photos)["base_top1"] == 1
+    (photos / f"class {CLASSES - 2}").rename(photos / "the last")
+    assert evaluate(bundle, photos)["base_top1"] is None
+
+
 def test_unlabelled_photos_are_measured_and_a_broken_one_is_skipped(tmp_path):
     photos = save_photos(tmp_path / "photos", 60, labelled=False)
     (photos / "broken.jpg").write_bytes(b"not a photo")

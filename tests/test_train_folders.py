@@ -88,3 +88,18 @@ def test_folders_name_the_classes_only_if_the_model_bears_out_each(photos, model
     (data / "verdant").rename(data / "green")
     train(model, data, tmp_path / "named", **QUICK)
     assert manifest(tmp_path / "named")["output"]["labels"] == list(COLOURS)
+
+
+def test_accuracy_is_not_measured_against_folders_that_are_out_of_order(photos, model, tmp_path):
+    data = tmp_path / "data"
+    for colour, name, count in [
+        ("blue", "blue", 100),
+        ("green", "verdant", 22),
+        ("red", "red", 22),
+    ]:
+        (data / name).mkdir(parents=True)
+        for index in range(count):
+            shutil.copy(photos / colour / f"{index}.png", data / name)
+    assert train(model, data, tmp_path / "guessed", **QUICK).base_top1 is None
+    labels = ["blue", "verdant", "red"]
+    assert train(model, data, tmp_path / "told", labels=labels, **QUICK).base_top1 == 1

@@ -5,6 +5,7 @@ import hashlib
 import math
 import mmap
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -40,6 +41,7 @@ class Images:
         self.folder, self.shape, self.resize, self.bgr = folder, shape, resize, bgr
         self.labels: np.ndarray | None = None
         self.class_names: list[str] | None = None
+        """The folders' names, for as long as their alphabetical order is taken for the classes'."""
         self.unreadable: set[Path] = set()
         self._sources = self._open_idx() if any(folder.glob("*idx3-ubyte*")) else self._list_files()
         cached = min(len(self), CACHE_BYTES // int(np.prod(shape)))
@@ -82,6 +84,12 @@ class Images:
             names, self.labels = np.unique([place[0] for place in places], return_inverse=True)
             self.class_names = names.tolist()
         return files
+
+    def match_folders(self, labels: Sequence[str]) -> None:
+        """If every folder is named after one of the model's labels, that is its class."""
+        if self.class_names and set(self.class_names) <= set(labels):
+            self.labels = np.array([labels.index(name) for name in self.class_names])[self.labels]
+            self.class_names = None
 
     def fingerprint(self) -> str:
         """Changes when images are added, removed or renamed."""

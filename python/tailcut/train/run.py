@@ -94,6 +94,7 @@ def train(
         return ExactOnly(out)
     _check_fit(model, k, labels)
     images = Images(Path(data), model.image_shape, resize, model.is_bgr)
+    images.match_folders(labels or [])
     say(f"{model}; {len(images)} images")
 
     held_out, training = hold_out(model, images, threads, seconds=3 * minutes)
@@ -105,11 +106,12 @@ def train(
             "leave out `--code`",
         )
     doubts = []
-    has_folders = held_out.truth is not None and len(images.class_names or ()) == model.classes
-    if labels is None and has_folders:
+    if held_out.truth is not None and images.class_names:
+        could_name_them = labels is None and len(images.class_names) == model.classes
         if misnamed := first_misnamed(model, images, threads):
-            doubts.append(_unnamed(misnamed))
-        else:
+            held_out.truth = None
+            doubts += [_unnamed(misnamed)] if could_name_them else []
+        elif could_name_them:
             labels = images.class_names
 
     settings = {

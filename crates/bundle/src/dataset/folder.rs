@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use super::{Found, Image, entries, name};
+use super::{Found, Image, Labels, entries, name};
 use crate::manifest::OutputSpec;
 
 const EXTENSIONS: [&str; 4] = ["jpg", "jpeg", "png", "webp"];
@@ -21,11 +21,12 @@ pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     }
 
     let names: Vec<&str> = folders.iter().map(|(path, _)| name(path)).collect();
-    let labels = classes(&names, output).map(|classes| {
-        let counts = folders.iter().map(|(_, count)| *count);
-        classes.into_iter().zip(counts).flat_map(|(class, n)| vec![class; n]).collect::<Vec<_>>()
+    let counts = || folders.iter().map(|(_, count)| *count);
+    let is_all_in_folders = counts().sum::<usize>() == photos.len();
+    let labels = classes(&names, output).filter(|_| is_all_in_folders).map(|folders| {
+        let classes = folders.classes.iter().zip(counts()).flat_map(|(&class, n)| vec![class; n]);
+        Labels { classes: classes.collect(), ..folders }
     });
-    let labels = labels.filter(|labels| labels.len() == photos.len());
     Ok((photos, labels))
 }
 
@@ -48,11 +49,13 @@ fn collect_photos(path: &Path, photos: &mut Vec<Image>) -> Result<()> {
 
 /// Each folder's class: by the model's labels, else by number, else by alphabetical order (as in
 /// torchvision) if there is a folder for every class. Otherwise the folders are not classes.
-fn classes(folders: &[&str], output: &OutputSpec) -> Option<Vec<usize>> {
+fn classes(folders: &[&str], output: &OutputSpec) -> Option<Labels> {
     let by_label = |folder: &&str| output.labels.as_ref()?.iter().position(|label| label == folder);
     let by_number = |folder: &&str| folder.parse().ok().filter(|&class| class < output.classes);
     let labelled: Option<Vec<usize>> = folders.iter().map(by_label).collect();
-    labelled
-        .or_else(|| folders.iter().map(by_number).collect())
-        .or_else(|| (folders.len() == output.classes).then(|| (0..output.classes).collect()))
+    match labelled.or_else(|| folders.iter().map(by_number).collect()) {
+        Some(classes) => Some(Labels { classes, are_guessed: false }),
+        None => (folders.len() == output.classes)
+            .then(|| Labels { classes: (0..output.classes).collect(), are_guessed: true }),
+    }
 }

@@ -3,6 +3,7 @@
 mod folder;
 mod idx;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,7 +21,13 @@ use crate::{Bundle, Photo, photo};
 pub struct Dataset {
     input: InputSpec,
     images: Vec<Image>,
-    labels: Option<Vec<usize>>,
+    labels: Option<Labels>,
+}
+
+struct Labels {
+    classes: Vec<usize>,
+    /// From the alphabetical order of their folders.
+    are_guessed: bool,
 }
 
 enum Image {
@@ -29,7 +36,7 @@ enum Image {
 }
 
 /// The images, and their classes if those are known.
-type Found = (Vec<Image>, Option<Vec<usize>>);
+type Found = (Vec<Image>, Option<Labels>);
 
 fn unusable(path: &Path, problem: impl Display) -> Error {
     anyhow!("cannot use `{}`: {problem}", path.display())
@@ -87,7 +94,19 @@ impl Dataset {
 
     /// The true class of image `index`, if the data set has labels.
     pub fn label(&self, index: usize) -> Option<usize> {
-        self.labels.as_ref().map(|labels| labels[index])
+        self.labels.as_ref().map(|labels| labels.classes[index])
+    }
+
+    /// Whether it has labels to go by, given the model's class for some of the images. Labels that
+    /// are guessed count only if the model gives most images of every folder that folder's class.
+    pub fn is_labelled(&self, given: impl Iterator<Item = (usize, usize)>) -> bool {
+        let Some(labels) = &self.labels else { return false };
+        let mut leads = BTreeMap::<usize, isize>::new();
+        for (image, class) in given {
+            let guess = labels.classes[image];
+            *leads.entry(guess).or_default() += if class == guess { 1 } else { -1 };
+        }
+        !labels.are_guessed || leads.values().all(|&lead| lead > 0)
     }
 }
 

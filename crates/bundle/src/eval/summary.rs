@@ -75,7 +75,8 @@ impl Summary {
     ) -> Self {
         let manifest = bundle.manifest();
         let k = manifest.code.k;
-        let (images, labelled) = (random.len(), data.label(0).is_some());
+        let images = random.len();
+        let labelled = data.is_labelled(random.iter().map(|it| (it.image, it.label)));
         let is_right = |sample: &Sample, label| data.label(sample.image) == Some(label);
         let size = |(index, &parity_cost): (usize, &f64)| {
             let losses = Vec::from_iter(losses(random).filter(|(_, it)| it.size.index() == index));
