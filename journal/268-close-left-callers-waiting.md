@@ -9,4 +9,4 @@
 **The test.** `test_a_call_that_meets_a_close_has_an_outcome`. It failed without the fix, and the review's reproduction no longer shows the
 bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** An independent attempt only read this fix and its test, and found no fault. A second found [another way to wait for ever](625-a-callback-hung-the-client.md).

@@ -9,4 +9,4 @@
 **The test.** `test_authorities_that_cannot_be_listed_are_not_replaced_by_the_systems`. It failed without the fix, and the review's
 reproduction no longer shows the bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** An independent attempt only read this fix and its test, and found no fault. A second found [two other settings that were dropped](624-the-client-dropped-what-it-was-asked.md).

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import multiprocessing
+import queue
 import ssl
 import threading
 
@@ -106,3 +107,32 @@ def test_authorities_that_cannot_be_listed_are_not_replaced_by_the_systems(tmp_p
     context.load_verify_locations(capath=tmp_path)
     with pytest.raises(ValueError, match="`cafile`"):
         AsyncClient("https://localhost:1", "fashion", tls=context, token="secret")
+
+
+def test_a_check_of_revocations_is_not_silently_dropped():
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    with pytest.raises(ValueError, match="revocation"):
+        AsyncClient("https://localhost:1", "fashion", tls=context, token="secret")
+
+
+@pytest.mark.parametrize("scheme", ["htps", "grpcs", "tls"])
+def test_a_token_is_not_sent_in_the_clear_for_an_unknown_scheme(scheme):
+    with pytest.raises(ValueError, match="write each as"):
+        AsyncClient(f"{scheme}://localhost:1", "fashion", token="secret")
+
+
+def test_a_callback_cannot_hang_the_client_by_waiting_on_it(fleet, images):
+    client, errors = Client(fleet.http, "fashion", deadline=60), queue.Queue()
+
+    def call_again(_):
+        try:
+            client.infer(images[:1])
+        except RuntimeError as error:
+            errors.put(str(error))
+
+    with frozen(*fleet.pids("frontends")):
+        client.submit(images[:1]).add_done_callback(call_again)
+    assert "use `submit`" in errors.get(timeout=PATIENCE_S)
+    assert client.infer(images[:1]).kind == "exact"
+    client.close()

@@ -56,9 +56,7 @@ def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous, imag
     assert is_out()
 
 
-def test_no_frontend_uses_an_outvoted_server_of_the_previous_release(
-    nodes, previous, images
-):
+def test_no_frontend_uses_an_outvoted_server_of_the_previous_release(nodes, previous, images):
     nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
     meddler = nodes.enter_context(Meddler(by=99))
     flags = ["--listen=127.0.0.1:0", f"--advertise={meddler.address}"]

@@ -60,6 +60,10 @@ class Client:
 
     def infer(self, batch: np.ndarray, **options: Any) -> Answer:
         """As `AsyncClient.infer`."""
+        if current_thread() is self._thread:
+            raise RuntimeError(
+                "a callback would wait for itself, and hold up all calls; use `submit`"
+            )
         return self.submit(batch, **options).result()
 
     def submit(self, batch: np.ndarray, **options: Any) -> Future[Answer]:

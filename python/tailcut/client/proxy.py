@@ -12,16 +12,22 @@ from weakref import WeakSet
 
 from .connection import Connection
 
+SCHEMES = ("", "http", "https")
+
 
 class Proxy:
     """It ends with this process, however that ends, and is started again if it dies."""
 
     def __init__(self, frontends: list[str], tls: ssl.SSLContext | None, patience: float | None):
         urls = [urlsplit(name if "://" in name else f"//{name}") for name in frontends]
-        if not urls or not all(url.hostname and url.port for url in urls):
+        if not urls or not all(url.scheme in SCHEMES and url.hostname and url.port for url in urls):
             raise ValueError(f"frontends are {frontends}; write each as [https://]HOST:PORT")
         if tls and tls.verify_mode == ssl.CERT_NONE:
             raise ValueError("`tls` checks no certificate; load the frontends' authority into it")
+        if tls and tls.verify_flags & ssl.VERIFY_CRL_CHECK_LEAF:
+            raise ValueError(
+                "`tls` asks for lists of revocations, which are never read; clear that"
+            )
         scheme = "https" if tls or any(url.scheme == "https" for url in urls) else "http"
         names = ",".join(f"{scheme}://{url.netloc}" for url in urls)
         self._flags = [f"--frontends={names}", f"--patience={patience or 0}"]
