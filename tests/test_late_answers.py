@@ -167,6 +167,24 @@ def test_an_answer_that_is_refused_as_it_leaves_is_not_counted_as_answered(nodes
     assert metric(fleet.http, "tailcut_queries_total", kind="exact") == answers
 
 
+def test_a_proxy_counts_the_answers_that_it_refuses_as_late(nodes, images):
+    first, fleet = start(nodes)
+    with running_proxy([fleet.http]) as proxy:
+        with stream(proxy) as (send, receive):
+            with frozen(first.process.pid):
+                send(images[:1])
+                time.sleep(0.2)
+                nodes.server().ready()
+                time.sleep(1)
+                for row in range(1, 5):
+                    send(images[row : row + 1], timeout=500_000)
+                time.sleep(1.5)
+            refused = sum(receive()[1] is not None for _ in range(5))
+        passed_on = metric(fleet.http, "tailcut_queries_total", kind="refused")
+        counted = metric(proxy.http, "tailcut_proxy_refusals_total")
+    assert refused - passed_on <= counted <= refused
+
+
 def test_a_message_that_finds_no_memory_costs_its_stream_no_other(start_fleet, images):
     with stream(start_fleet(policy="plain", max_buffered_mb=1)) as (send, receive):
         send(images[:2000], request_id="large")

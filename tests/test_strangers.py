@@ -12,9 +12,10 @@ import pytest
 
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, pour
 from clients import INFER, connect, json_request, post_head, read_response, request
-from crowds import PREFACE
+from crowds import PREFACE, calls, head
 from fleets import frozen, wait_until
 from proxies import Relay, counted, running_proxy, varint
+from test_gone_clients import door_to  # noqa: F401
 from test_overload import memory_kb
 
 ANN, BO = "a" * 16, "b" * 16
@@ -146,6 +147,12 @@ def test_strangers_give_their_places_to_a_tenant(start_fleet, tokens, images):
         wait_until(lambda: request(fleet, INFER, query, shown)[0] == 200, "a place")
 
 
+def cpu_s(pid: int) -> float:
+    """Of the thread that serves requests."""
+    fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
 @pytest.mark.parametrize("port", ["http", "grpc"])
 def test_frames_that_are_no_requests_get_little_of_the_thread(start_fleet, tokens, port):
     fleet = start_fleet(tokens=tokens)
@@ -154,30 +161,49 @@ def test_frames_that_are_no_requests_get_little_of_the_thread(start_fleet, token
     cancel = struct.pack("<II", 2, 0) + b"\1\0"
     frame = cancel if port == "http" else UNKNOWN_FRAME
 
-    def cpu_s() -> float:
-        fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().split()
-        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-
     with stranger:
-        began, before = time.monotonic(), cpu_s()
+        began, before = time.monotonic(), cpu_s(pid)
         threading.Thread(target=pour, args=[stranger.socket, frame], daemon=True).start()
         time.sleep(2)
-        assert cpu_s() - before < (time.monotonic() - began) / 2
+        assert cpu_s(pid) - before < (time.monotonic() - began) / 2
 
 
-def test_a_revoked_token_ends_its_streams(start_fleet, tokens):
-    with BareGrpc(start_fleet(tokens=tokens).grpc) as client:
+def test_strangers_get_little_of_the_thread_by_connecting_again_and_again(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens)
+    [pid], sent = fleet.pids("frontends"), calls(head(), 1000)
+    with contextlib.ExitStack() as stack:
+        with frozen(pid):
+            strangers = [stack.enter_context(connect(fleet.grpc)) for _ in range(900)]
+            for stranger in strangers:
+                stranger.sendall(sent)
+        began, before = time.monotonic(), cpu_s(pid)
+        for stranger in strangers:
+            with contextlib.suppress(ConnectionError):
+                stranger.recv(1)
+        assert cpu_s(pid) - before < (time.monotonic() - began) * 0.6
+
+
+def test_a_revoked_token_ends_its_streams(start_fleet, tokens, door_to):  # noqa: F811
+    with BareGrpc(door_to(start_fleet(tokens=tokens)).grpc) as client:
         stream = client.call(f"{INFERENCE}/ModelStreamInfer", token=BO, is_last=False)
         assert "reason" not in client.head(stream)
         tokens.write_text(f"ann {ANN}\n")
         assert client.ending(stream)["reason"] == "unauthenticated"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a proxy has no tokens, so it reads a body first"
-)
 def test_a_proxy_refuses_a_stranger_before_it_reads_the_body(start_fleet, tokens):
     fleet = start_fleet(tokens=tokens)
     with running_proxy([fleet.http], "--read-timeout-ms=1000") as proxy, connect(proxy.http) as it:
         it.sendall(post_head(10 << 20) + bytes(1 << 10))
         assert read_response(it)[0] == 401
+
+
+def test_a_proxy_serves_probes_and_tenants_and_no_strangers_call(start_fleet, tokens, images):
+    with running_proxy([start_fleet(tokens=tokens).http]) as proxy, BareGrpc(proxy.grpc) as client:
+        for method in ["ModelInfer", "ModelStreamInfer"]:
+            call = client.call(f"{INFERENCE}/{method}", token="a guess", is_last=False)
+            assert client.ending(call)["reason"] == "unauthenticated"
+        assert client.ending(client.call(f"{INFERENCE}/ServerLive"))["grpc-status"] == "0"
+        assert request(proxy, "/v2/health/ready", method="GET")[0] == 200
+        call = client.call(f"{INFERENCE}/ModelInfer", infer_message(images[:1]), token=ANN)
+        assert client.ending(call)["grpc-status"] == "0"

@@ -16,6 +16,7 @@ use crate::driver::Driver;
 use crate::link::Dialing;
 use crate::names::{Name, Names, resolve};
 use crate::requests::Proxy;
+use crate::tokens::Tokens;
 
 /// How long the ready line waits for frontends that neither answer nor refuse.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(250);
@@ -98,7 +99,8 @@ async fn serve(args: Args) -> Result<()> {
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
     let gate = Arc::new(Gate::new(GUESSED_DEADLINE));
-    let client = Driver::start(config, Dialing { tls, needs_tokens }, gate.clone())?;
+    let dialing = Dialing { tls, needs_tokens, heard_of_tokens: false.into() };
+    let client = Driver::start(config, dialing, gate.clone())?;
     let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
     client.set_frontends(names.found());
     tokio::spawn(tailcut_wire::vital(names.follow(move |found| follower.set_frontends(found))));
@@ -118,7 +120,8 @@ async fn serve(args: Args) -> Result<()> {
         }
     };
     let memory = Memory::new(limits.max_buffered_bytes());
-    let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client });
+    let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
+    let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client, tokens, refusals });
     Door::serve(ports, proxy, gate, limits, shutdown).await;
     Ok(())
 }

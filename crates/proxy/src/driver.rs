@@ -125,6 +125,11 @@ impl Driver {
         self.state.lock().unwrap().deadlines.of(model)
     }
 
+    /// Whether the frontends ask for tokens.
+    pub fn needs_tokens(&self) -> bool {
+        self.dialing.needs_tokens || self.dialing.heard_of_tokens.load(Relaxed)
+    }
+
     pub fn set_frontends(self: &Arc<Self>, found: Found) {
         let addresses = found.keys().cloned().collect();
         let mut state = self.state.lock().unwrap();

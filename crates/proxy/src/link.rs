@@ -1,6 +1,8 @@
 //! One connection to a frontend: the core's messages as frames, both ways.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
@@ -10,7 +12,7 @@ use tailcut_core::frontend::Refusal;
 use tailcut_secure::CallerTls;
 use tailcut_transport::Io;
 use tailcut_transport::relay::{
-    self, FromProxy, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
+    self, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -32,6 +34,8 @@ pub struct Dialing {
     pub tls: Option<CallerTls>,
     /// Other machines can call us, and only the frontends can check their tokens.
     pub needs_tokens: bool,
+    /// Some frontend has said that it asks for them.
+    pub heard_of_tokens: AtomicBool,
 }
 
 impl Dialing {
@@ -58,7 +62,8 @@ pub async fn run(
     if dialing.needs_tokens {
         check_for_tokens(dialing.connect(address, host).await?, address).await?;
     }
-    upgrade(&mut socket, address).await?;
+    let agreement = upgrade(&mut socket, address).await?;
+    dialing.heard_of_tokens.fetch_or(agreement.contains(NEEDS_TOKENS), Relaxed);
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
         let mut reader = Reader::new(reader);
@@ -88,7 +93,7 @@ async fn check_for_tokens(mut socket: impl Io, host: &str) -> io::Result<()> {
 }
 
 /// Once the frontend has agreed it says nothing until we speak, so we read no further.
-async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<()> {
+async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<String> {
     let request = format!(
         "GET /v2/health/live HTTP/1.1\r\nhost: {host}\r\nconnection: upgrade\r\n\
          upgrade: {PROTOCOL}\r\n\r\n"
@@ -98,7 +103,9 @@ async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<()> {
     let mut response = Vec::with_capacity(512);
     while response.len() < MOST_GREETING_BYTES && socket.read_buf(&mut response).await? > 0 {
         match response.get(.."HTTP/1.1 101".len()) {
-            Some(b"HTTP/1.1 101") if response.ends_with(b"\r\n\r\n") => return Ok(()),
+            Some(b"HTTP/1.1 101") if response.ends_with(b"\r\n\r\n") => {
+                return Ok(String::from_utf8_lossy(&response).into());
+            }
             Some(b"HTTP/1.1 101") | None => {}
             Some(b"HTTP/1.1 200") => {
                 return Err(malformed("it is older than release 0.2; upgrade it"));

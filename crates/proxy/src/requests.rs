@@ -1,12 +1,14 @@
 //! From a caller's request to its response.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
-use hyper::body::{Frame, Incoming};
-use hyper::header::{CONTENT_ENCODING, HeaderName, HeaderValue};
+use http_body_util::Limited;
+use hyper::body::{Body, Frame, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use tailcut_core::client::{Reply, Stats};
@@ -23,15 +25,32 @@ use tailcut_transport::{Due, Limits, Origin, Protocol, Service, grpc, http};
 
 use crate::driver::Driver;
 use crate::link::Response;
+use crate::tokens::Tokens;
 
 /// The address of the frontend that responded.
 static FRONTEND: HeaderName = HeaderName::from_static("tailcut-frontend");
+/// These gRPC methods need no token, and so may have only a short message.
+const PROBES: [&str; 3] = ["ServerLive", "ServerReady", "Check"];
+const PROBE_BYTES: usize = 1 << 10;
+
+/// How many requests we have failed ourselves, by reason. No frontend counts those, and it has counted
+/// as answered one whose answer was too late here.
+#[derive(Default)]
+pub struct Refusals(Mutex<BTreeMap<&'static str, u64>>);
+
+impl Refusals {
+    fn count(&self, error: &Error) {
+        *self.0.lock().unwrap().entry(error.reason.word()).or_default() += 1;
+    }
+}
 
 pub struct Proxy {
     pub limits: Limits,
     pub memory: Arc<Memory>,
     pub gate: Arc<Gate>,
     pub client: Arc<Driver>,
+    pub tokens: Arc<Tokens>,
+    pub refusals: Arc<Refusals>,
 }
 
 impl Service for Proxy {
@@ -51,16 +70,15 @@ impl Service for Proxy {
             }
             _ => {}
         }
-        let body = match body::read(body, &self.limits, self.memory.lease(), &mut origin).await {
-            Ok(body) => body,
-            Err(error) => return http::describe(&error),
+        let outcome = async {
+            let body = self.read(&head, body, &mut origin).await?;
+            tokio::select! {
+                biased;
+                outcome = self.call(Protocol::Http, &head, body, &origin) => outcome,
+                () = gone => Err(Error::gone()),
+            }
         };
-        let outcome = tokio::select! {
-            biased;
-            outcome = self.call(Protocol::Http, &head, body, &origin) => outcome,
-            () = gone => Err(Error::gone()),
-        };
-        outcome.map_or_else(
+        outcome.await.inspect_err(|error| self.refusals.count(error)).map_or_else(
             |error| http::describe(&error),
             |Response { status, headers, body, .. }| {
                 let mut response = http::Response::new(body.into());
@@ -77,21 +95,47 @@ impl Service for Proxy {
                 Reason::UnknownPath,
                 "a proxy's health cannot be watched; call Check",
             )),
-            grpc::stream::METHOD | "ServerReflectionInfo" => Ok(self.stream(head, body, origin)),
+            grpc::stream::METHOD | "ServerReflectionInfo" => {
+                self.clone().stream(head, body, origin).await
+            }
             _ => self.unary(head, body, origin).await,
         };
+        let outcome = outcome.inspect_err(|error| self.refusals.count(error));
         outcome.unwrap_or_else(|error| grpc::describe(&error))
+    }
+
+    fn turned_away(&self, error: &Error) {
+        self.refusals.count(error);
     }
 }
 
 impl Proxy {
+    async fn read(
+        &self,
+        head: &Parts,
+        body: Incoming,
+        origin: &mut Origin,
+    ) -> Result<Bytes, Error> {
+        let (limits, lease) = (&self.limits, self.memory.lease());
+        let method = head.uri.path().rsplit('/').next().unwrap_or_default();
+        if body.is_end_stream() || (self.client.needs_tokens() && PROBES.contains(&method)) {
+            return body::read(Limited::new(body, PROBE_BYTES), limits, lease, origin).await;
+        }
+        let refused = self.tokens.check(&head.headers).await?;
+        tokio::select! {
+            biased;
+            body = body::read(body, limits, lease, origin) => body,
+            refusal = refused => Err(refusal),
+        }
+    }
+
     async fn unary(
         &self,
         head: Parts,
         body: Incoming,
         mut origin: Origin,
     ) -> Result<grpc::Response, Error> {
-        let body = body::read(body, &self.limits, self.memory.lease(), &mut origin).await?;
+        let body = self.read(&head, body, &mut origin).await?;
         origin.take_turn().await;
         let Response { headers, body, trailers, .. } =
             self.call(Protocol::Grpc, &head, body, &origin).await?;
@@ -105,7 +149,13 @@ impl Proxy {
 
     /// Each message travels as a stream of its own, so it can move like any request, and the
     /// caller's stream outlives every frontend.
-    fn stream(self: Arc<Self>, mut head: Parts, body: Incoming, origin: Origin) -> grpc::Response {
+    async fn stream(
+        self: Arc<Self>,
+        mut head: Parts,
+        body: Incoming,
+        origin: Origin,
+    ) -> Result<grpc::Response, Error> {
+        let revoked = self.tokens.check(&head.headers).await?;
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");
         let (reader, head) = (
@@ -113,7 +163,7 @@ impl Proxy {
             Arc::new(head),
         );
         let answer = move |message| self.clone().exchange(head.clone(), message);
-        grpc::stream::serve(reader, answer, std::future::pending(), |_| {})
+        Ok(grpc::stream::serve(reader, answer, revoked, |_| {}))
     }
 
     async fn exchange(
@@ -126,7 +176,8 @@ impl Proxy {
             // The stream would put an inference's refusal in place of a late response.
             origin.due = Due::default();
         }
-        match async { self.call(Protocol::Grpc, &head, framed?, &origin).await }.await {
+        let outcome = async { self.call(Protocol::Grpc, &head, framed?, &origin).await }.await;
+        match outcome.inspect_err(|error| self.refusals.count(error)) {
             // The frontend could not take this one. Others of the caller's may be under way.
             Ok(Response { body, trailers: Some(it), .. }) if infers && body.is_empty() => {
                 Frame::data(grpc::stream::response(id, Err(grpc::message_in(&it))))
@@ -159,7 +210,14 @@ impl Proxy {
         if reason.is_some_and(|it| it == Refusal::Deadline.reason()) && origin.due.is_in_doubt() {
             return Err(origin.due.explain(Error::too_late("answered")));
         }
+        if reason.is_some_and(|it| it == Reason::Unauthenticated.word()) {
+            self.tokens.forget(head.headers.get(AUTHORIZATION));
+        }
         response.body = self.memory.hold_response(response.body)?;
+        if reason.is_none() {
+            let refusals = self.refusals.clone();
+            origin.due.on_leaving(move |late| _ = late.inspect(|it| refusals.count(it)));
+        }
         let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
         response.headers.insert(&FRONTEND, frontend);
         Ok(response)
@@ -195,6 +253,7 @@ impl Proxy {
     fn metrics(&self) -> String {
         let status = self.client.status();
         let Stats { calls, pings, silences, collected, resent } = status.stats;
+        let refusals = self.refusals.0.lock().unwrap().clone();
         metrics::render(move |text| {
             text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")
                 .value(status.ready);
@@ -206,6 +265,11 @@ impl Proxy {
             text.counter("tailcut_proxy_moves_total", "Requests sent to one more frontend.")
                 .with(&[("receipt", "yes")], collected)
                 .with(&[("receipt", "no")], resent);
+            let mut refused =
+                text.counter("tailcut_proxy_refusals_total", "Requests that it failed itself.");
+            for (reason, count) in &refusals {
+                refused.with(&[("reason", reason)], *count);
+            }
         })
     }
 }

@@ -7,7 +7,7 @@
 //! Unix socket has none. So we also note the moments at which we knew how much had come. Whatever
 //! lies beyond that came later.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -16,6 +16,30 @@ use std::time::{Duration, Instant};
 const BEAT: Duration = Duration::from_millis(1);
 /// A longer time without a look at a socket is a pause of ours, and not the gap between two beats.
 const PAUSE: Duration = Duration::from_millis(3);
+
+thread_local! {
+    /// Since when the task that is running was [kept away](Absence) from its socket.
+    static AWAY_SINCE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// A connection is made to wait though it was woken, so the [`Pulse`] proves nothing about its bytes.
+#[derive(Default)]
+pub(crate) struct Absence(Option<Instant>);
+
+impl Absence {
+    pub fn begin(&mut self) {
+        self.0.get_or_insert_with(|| Pulse::shared().last());
+    }
+
+    pub fn end<T>(&mut self, poll: impl FnOnce() -> T) -> T {
+        let Some(since) = self.0.take() else { return poll() };
+        let outer = AWAY_SINCE.get();
+        AWAY_SINCE.set(Some(outer.map_or(since, |it| it.min(since))));
+        let outcome = poll();
+        AWAY_SINCE.set(outer);
+        outcome
+    }
+}
 
 /// The bounds on when some bytes came.
 #[derive(Clone, Copy)]
@@ -61,7 +85,7 @@ impl Ledger {
     }
 
     pub fn stop_awaiting(&mut self) {
-        let heard = self.pulse.last();
+        let heard = AWAY_SINCE.get().unwrap_or_else(|| self.pulse.last());
         if self.awaited_since.take().is_some_and(|since| since < heard) {
             self.mark(0, heard);
         }

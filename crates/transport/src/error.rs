@@ -104,6 +104,12 @@ impl Error {
         Self::new(Reason::Refused(Refusal::Deadline), advice)
     }
 
+    pub fn unauthenticated() -> Self {
+        let advice =
+            "the token is missing or unknown; send the header `authorization: Bearer TOKEN`";
+        Self::new(Reason::Unauthenticated, advice)
+    }
+
     pub fn gone() -> Self {
         Self::new(Reason::Gone, "the client has gone")
     }

@@ -21,6 +21,8 @@ use crate::Protocol;
 
 /// Any change to the frames needs a new number here.
 pub const PROTOCOL: &str = "tailcut-relay/2";
+/// A header of the response that agrees to it, from a frontend that has `--tokens`.
+pub const NEEDS_TOKENS: &str = "tailcut-needs-tokens";
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use futures::task::AtomicWaker;
 
 use crate::account::{Account, charge};
+use crate::arrival::Absence;
 use crate::error::Error;
 use crate::line::{Line, Standing};
 
@@ -163,16 +164,18 @@ impl Stay {
     pub async fn run<F: Future<Output = ()>>(self, connection: impl FnOnce() -> F) {
         let guest = &self.0;
         let mut connection = guest.pay_for(|| Box::pin(connection()));
+        let mut absence = Absence::default();
         poll_fn(|cx| {
             guest.task.register(cx.waker());
             if guest.owes.load(Relaxed) > 0 {
                 return Poll::Ready(());
             } else if guest.room.leaving.load(Relaxed) > 2 * STEP_BYTES {
                 // Thousands may be ready to read, and those that must leave are queued behind them.
+                absence.begin();
                 cx.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            guest.pay_for(|| connection.as_mut().poll(cx))
+            absence.end(|| guest.pay_for(|| connection.as_mut().poll(cx)))
         })
         .await;
     }

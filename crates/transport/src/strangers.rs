@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::sleep_until;
 
 use crate::Protocol;
+use crate::arrival::Absence;
 use crate::line::Line;
 use crate::runtime::cpu_time;
 
@@ -18,22 +20,31 @@ use crate::runtime::cpu_time;
 const MOST: usize = 1024;
 /// How long one has to show its token before that, and how long when there is no other place left.
 const GRACE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(250));
-/// Each may use this much CPU without waiting, which is far more than a first request takes.
+/// Each may use this much CPU before it is slowed down, which is far more than a first request takes.
 const OWN_TIME: Duration = Duration::from_millis(2);
-/// Beyond that, they share one part in this many of the thread's time, and may run this far ahead.
-const TIME_SHARE: u32 = 10;
+/// They may run this far ahead of their share.
 const BURST: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub(crate) struct Strangers(Mutex<State>);
+pub(crate) struct Strangers {
+    state: Mutex<State>,
+    /// For all that they use, since anyone can have more [`OWN_TIME`] by connecting again.
+    all_time: Share<3>,
+    /// For what they use beyond their own.
+    further_time: Share<10>,
+}
+
+/// One part in so many of the thread's time. It holds when that will have made up for what was used.
+#[derive(Default)]
+struct Share<const PARTS: u32>(Mutex<Option<Instant>>);
 
 #[derive(Default)]
 struct State {
     /// Oldest first.
     all: BTreeMap<u64, Stranger>,
     seen: u64,
-    /// When their share of the time will have made up for what they have used.
-    paid_at: Option<Instant>,
+    /// Those who wait for time. The last goes first, or a flood would keep newcomers out long after it.
+    queue: BTreeMap<u64, Waker>,
 }
 
 struct Stranger {
@@ -48,10 +59,13 @@ struct Stranger {
 /// Takes a connection off the list when it ends.
 struct Listed<'a>(&'a Strangers, u64);
 
+/// Takes it out of the queue, and calls the next.
+struct Queued<'a>(&'a Strangers, u64);
+
 impl Strangers {
     /// Drops the oldest if there are too many, or if a new connection `needs_place`.
     pub fn make_room(&self, needs_place: bool) {
-        let all = &mut self.0.lock().unwrap().all;
+        let all = &mut self.state.lock().unwrap().all;
         if needs_place || all.len() >= MOST {
             let grace = if needs_place { GRACE.1 } else { GRACE.0 };
             let mut old = all.iter().take_while(|(_, it)| it.came.elapsed() > grace);
@@ -80,28 +94,39 @@ impl Strangers {
             place,
             _stay,
         });
-        let mut own_time = OWN_TIME;
-        let mut step = async || {
-            poll_fn(|cx| {
-                let before = cpu_time();
-                if conversation.as_mut().poll(cx).is_ready() {
-                    return Poll::Ready(Step::Ended);
-                } else if line.is_known() {
-                    return Poll::Ready(Step::Known);
-                }
-                let took = cpu_time().saturating_sub(before);
-                own_time = own_time.saturating_sub(took);
-                let wait = if own_time.is_zero() { self.charge(took) } else { None };
-                wait.map_or(Poll::Pending, |until| Poll::Ready(Step::Wait(until)))
-            })
-            .await
+        let (mut used, mut absence) = (Duration::ZERO, Absence::default());
+        let mut step = |cx: &mut Context, has_turn: bool| {
+            if !has_turn && self.all_time.owed_until().is_some() {
+                absence.begin();
+                return Poll::Ready(Step::Queue);
+            }
+            let before = cpu_time();
+            let is_over = absence.end(|| conversation.as_mut().poll(cx)).is_ready();
+            if line.is_known() {
+                self.all_time.refund(used);
+                return Poll::Ready(if is_over { Step::Ended } else { Step::Known });
+            }
+            let took = cpu_time().saturating_sub(before);
+            used += took;
+            self.all_time.charge(took);
+            if is_over {
+                return Poll::Ready(Step::Ended);
+            } else if used <= OWN_TIME {
+                return Poll::Pending;
+            }
+            self.further_time.charge(took);
+            let Some(until) = self.further_time.owed_until() else { return Poll::Pending };
+            absence.begin();
+            Poll::Ready(Step::Wait(until))
         };
         let paced = async {
+            let mut turn = None;
             loop {
-                match step().await {
+                match poll_fn(|cx| step(cx, turn.take().is_some())).await {
                     Step::Ended => return None,
                     Step::Known => return listed.remove().map(|it| it.place),
-                    Step::Wait(until) => tokio::time::sleep_until(until.into()).await,
+                    Step::Wait(until) => sleep_until(until.into()).await,
+                    Step::Queue => turn = Some(self.turn().await),
                 }
             }
         };
@@ -112,19 +137,50 @@ impl Strangers {
         }
     }
 
+    async fn turn(&self) -> Queued<'_> {
+        let queued = {
+            let state = &mut *self.state.lock().unwrap();
+            state.seen += 1;
+            Queued(self, state.seen)
+        };
+        loop {
+            poll_fn(|cx| {
+                let queue = &mut self.state.lock().unwrap().queue;
+                queue.insert(queued.1, cx.waker().clone());
+                if queue.keys().next_back() == Some(&queued.1) {
+                    Poll::Ready(())
+                } else {
+                    Poll::Pending
+                }
+            })
+            .await;
+            let Some(until) = self.all_time.owed_until() else { return queued };
+            sleep_until(until.into()).await;
+        }
+    }
+
     fn list(&self, stranger: Stranger) -> Listed<'_> {
-        let state = &mut *self.0.lock().unwrap();
+        let state = &mut *self.state.lock().unwrap();
         state.seen += 1;
         state.all.insert(state.seen, stranger);
         Listed(self, state.seen)
     }
+}
 
-    /// Returns until when the one that `took` this time must wait, if it must.
-    fn charge(&self, took: Duration) -> Option<Instant> {
-        let (state, now) = (&mut *self.0.lock().unwrap(), Instant::now());
-        let paid_at = state.paid_at.map_or(now, |it| it.max(now)) + took * TIME_SHARE;
-        state.paid_at = Some(paid_at);
-        (paid_at > now + BURST).then(|| paid_at - BURST)
+impl<const PARTS: u32> Share<PARTS> {
+    fn charge(&self, took: Duration) {
+        let (paid_at, now) = (&mut *self.0.lock().unwrap(), Instant::now());
+        *paid_at = Some(paid_at.map_or(now, |it| it.max(now)) + took * PARTS);
+    }
+
+    fn refund(&self, took: Duration) {
+        let paid_at = &mut *self.0.lock().unwrap();
+        *paid_at = paid_at.and_then(|it| it.checked_sub(took * PARTS));
+    }
+
+    /// Until when they must wait, if they must.
+    fn owed_until(&self) -> Option<Instant> {
+        self.0.lock().unwrap().filter(|&it| it > Instant::now() + BURST).map(|it| it - BURST)
     }
 }
 
@@ -132,11 +188,20 @@ enum Step {
     Ended,
     Known,
     Wait(Instant),
+    Queue,
 }
 
 impl Listed<'_> {
     fn remove(&self) -> Option<Stranger> {
-        self.0.0.lock().unwrap().all.remove(&self.1)
+        self.0.state.lock().unwrap().all.remove(&self.1)
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        let queue = &mut self.0.state.lock().unwrap().queue;
+        queue.remove(&self.1);
+        queue.values().next_back().inspect(|next| next.wake_by_ref());
     }
 }
 

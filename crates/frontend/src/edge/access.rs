@@ -97,12 +97,7 @@ impl Access {
     pub(super) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
         let Some(tokens) = &self.tokens else { return Ok(Tenant::default()) };
         let tenant = headers.get(AUTHORIZATION).and_then(|value| tokens.tenant(value.as_bytes()));
-        tenant.ok_or_else(|| {
-            Error::new(
-                Reason::Unauthenticated,
-                "the token is missing or unknown; send the header `authorization: Bearer TOKEN`",
-            )
-        })
+        tenant.ok_or_else(Error::unauthenticated)
     }
 }
 

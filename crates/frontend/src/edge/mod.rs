@@ -165,7 +165,7 @@ impl Service for Edge {
         origin: Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> tailcut_transport::http::Response {
-        if let Some(response) = relay::upgrade(&request) {
+        if let Some(response) = relay::upgrade(self, &request) {
             return response;
         }
         http::handle(self, request, origin, None, gone).await

@@ -22,8 +22,8 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::describe;
 use tailcut_transport::relay::{
-    Deadlines, FromProxy, Headers, PROTOCOL, Reader, RequestHead, ResponseHead, ToProxy, malformed,
-    write_all,
+    Deadlines, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead, ResponseHead,
+    ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
     Io, Line, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service, charged,
@@ -44,12 +44,18 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The response that accepts a proxy's connection, if that is what the request asks for.
-pub(super) fn upgrade<B>(request: &hyper::Request<B>) -> Option<hyper::Response<Full<Bytes>>> {
+pub(super) fn upgrade<B>(
+    edge: &Edge,
+    request: &hyper::Request<B>,
+) -> Option<hyper::Response<Full<Bytes>>> {
     let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == PROTOCOL)?;
     let mut response = hyper::Response::default();
     *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
     response.headers_mut().insert(UPGRADE, protocol.clone());
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
+    if edge.access.has_tenants() {
+        response.headers_mut().insert(NEEDS_TOKENS, HeaderValue::from_static("yes"));
+    }
     Some(response)
 }
 

@@ -1,0 +1,103 @@
+//! Keeps strangers' bodies out of a proxy's memory. It has no tokens of its own, so before it reads
+//! a body it shows the caller's to a frontend, and remembers which were taken.
+//!
+//! This never lets a request in: its frontend checks each one all the same.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hyper::header::{AUTHORIZATION, HeaderValue};
+use hyper::{HeaderMap, Request, StatusCode, Uri};
+use tailcut_transport::Protocol;
+use tailcut_transport::error::Error;
+use tailcut_transport::relay::RequestHead;
+use tokio::time::{sleep, timeout};
+
+use crate::driver::Driver;
+
+/// The longest that a body waits for its token's verdict, since its deadline cannot be seen yet.
+const PATIENCE: Duration = Duration::from_millis(20);
+/// How often the token of a stream, or of a slow upload, is shown again.
+const RECHECK_EVERY: Duration = Duration::from_secs(1);
+/// One token can be spelt in many ways.
+const MOST_KNOWN: usize = 4096;
+
+pub struct Tokens {
+    client: Arc<Driver>,
+    hasher: RandomState,
+    /// When a frontend last took each.
+    known: Mutex<HashMap<u64, Instant>>,
+}
+
+impl Tokens {
+    pub fn new(client: Arc<Driver>) -> Arc<Self> {
+        Arc::new(Self { client, hasher: RandomState::new(), known: Mutex::default() })
+    }
+
+    /// Ends when a body may be read. What it returns ends if the token is refused after that.
+    pub async fn check(
+        self: &Arc<Self>,
+        headers: &HeaderMap,
+    ) -> Result<impl Future<Output = Error> + use<>, Error> {
+        let (this, token) = (self.clone(), headers.get(AUTHORIZATION).cloned());
+        let mut awaited = None;
+        if self.client.needs_tokens() && self.taken_at(token.as_ref()).is_none() {
+            let mut verdict = Box::pin(self.clone().show(token.clone()));
+            match timeout(PATIENCE, &mut verdict).await {
+                Ok(verdict) => verdict?,
+                Err(_) => awaited = Some(verdict),
+            }
+        }
+        Ok(async move {
+            let mut verdict = if let Some(verdict) = awaited { verdict.await } else { Ok(()) };
+            loop {
+                if let Err(refusal) = verdict {
+                    return refusal;
+                }
+                sleep(RECHECK_EVERY).await;
+                let taken_at = this.taken_at(token.as_ref());
+                if this.client.needs_tokens()
+                    && taken_at.is_none_or(|it| it.elapsed() > RECHECK_EVERY)
+                {
+                    verdict = Box::pin(this.clone().show(token.clone())).await;
+                }
+            }
+        })
+    }
+
+    /// A frontend has refused this token.
+    pub fn forget(&self, token: Option<&HeaderValue>) {
+        self.known.lock().unwrap().remove(&self.hasher.hash_one(token));
+    }
+
+    fn taken_at(&self, token: Option<&HeaderValue>) -> Option<Instant> {
+        self.known.lock().unwrap().get(&self.hasher.hash_one(token)).copied()
+    }
+
+    /// Fails only if a frontend says so. While none answers, honest callers must not be blamed.
+    async fn show(self: Arc<Self>, token: Option<HeaderValue>) -> Result<(), Error> {
+        let (mut head, ()) = Request::new(()).into_parts();
+        head.uri = Uri::from_static("/v2");
+        head.headers.extend(token.clone().map(|it| (AUTHORIZATION, it)));
+        let request = (RequestHead::new(Protocol::Http, &head), Bytes::new());
+        let reply = self.client.call(request, tailcut_wire::now(), None).await;
+        match reply.map(|it| it.response.status) {
+            Ok(StatusCode::UNAUTHORIZED) => {
+                self.forget(token.as_ref());
+                return Err(Error::unauthenticated());
+            }
+            Ok(StatusCode::OK) => {
+                let known = &mut *self.known.lock().unwrap();
+                if known.len() >= MOST_KNOWN {
+                    known.clear();
+                }
+                known.insert(self.hasher.hash_one(token.as_ref()), Instant::now());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
