@@ -80,6 +80,17 @@ def test_a_pipelined_request_does_not_take_the_stamp_of_the_next(fleet, images, 
         assert statuses(connection) in ([429, 200], [504, 200])
 
 
+@pytest.mark.parametrize("rows", [1, 4], ids=["read together", "read apart"])
+def test_a_request_does_not_take_the_stamp_of_a_line_end_behind_it(fleet, images, rows):
+    with connect(fleet.http) as connection:
+        with frozen(*fleet.pids("frontends")):
+            time.sleep(0.1)
+            connection.sendall(post(json_request(0 * images[:rows], {"timeout": 500_000})))
+            time.sleep(0.7)
+            connection.sendall(b"\r\n")
+        assert read_response(connection)[0] in (429, 504)
+
+
 def test_a_request_does_not_take_the_stamp_of_its_connections_end(fleet, images):
     with connect(fleet.http) as connection:
         with frozen(*fleet.pids("frontends")):

@@ -47,6 +47,11 @@ def test_a_stranger_that_opens_calls_by_the_hundred_is_hung_up_on(start_fleet, t
             client.head(calls[-1])
 
 
+def test_what_a_grpc_client_sends_once_it_is_hung_up_on_is_discarded(start_fleet, tokens):
+    with connect(start_fleet(tokens=tokens).grpc) as connection:
+        connection.sendall(calls(head(), 1000) + bytes(32 << 20))
+
+
 @pytest.mark.parametrize("is_known", [True, False])
 def test_strangers_long_heads_leave_room_for_a_tenants(start_fleet, tokens, is_known):
     fleet = start_fleet(tokens=tokens, read_timeout_ms=60_000)

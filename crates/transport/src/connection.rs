@@ -297,6 +297,8 @@ impl<S: Service> Door<S> {
     async fn converse_in_grpc(&self, socket: &mut impl Io, line: &Arc<Line>) {
         let conversation = pin!(http2::converse(&self.service, socket, line));
         self.supervise(conversation, line, self.limits.read_timeout() + SHARED_PATIENCE).await;
+        // Nobody is left to begin another, and lingering would spin while it waited for one.
+        line.intake.end_turns();
     }
 
     async fn stopping(&self) {

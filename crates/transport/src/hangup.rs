@@ -11,7 +11,7 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -53,6 +53,7 @@ struct State<S> {
     /// For the current request's head, if that is long.
     head: Option<Lease>,
     head_found_no_room: bool,
+    skipped: Option<Instant>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
@@ -70,6 +71,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
             is_shut,
             head,
             head_found_no_room,
+            skipped: None,
         }))
     }
 
@@ -91,10 +93,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
         self.0.lock().unwrap().head_found_no_room
     }
 
-    /// Whether another request has been read behind a body of this `length`.
+    /// Whether anything has been read behind a body of this `length`.
     pub fn has_more_than(&self, length: u64) -> bool {
-        let state = self.0.lock().unwrap();
-        state.read_early.get(length as usize..).is_some_and(|rest| !rest.iter().all(ends_line))
+        self.0.lock().unwrap().read_early.len() as u64 > length
+    }
+
+    /// The earliest time at which line ends can have come that were skipped since the last call.
+    pub fn take_skipped(&self) -> Option<Instant> {
+        self.0.lock().unwrap().skipped.take()
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -171,7 +177,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
     fn poll_peek(&mut self, cx: &mut Context<'_>) -> Poll<Option<u8>> {
         loop {
             // Some clients end a body with a line's end, which is no part of any request.
-            self.read_early.advance(self.read_early.iter().take_while(|it| ends_line(it)).count());
+            if let ends @ 1.. = self.read_early.iter().take_while(|it| ends_line(it)).count() {
+                self.read_early.advance(ends);
+                self.skipped.get_or_insert(self.line.intake.last().earliest);
+            }
             if let Some(&first) = self.read_early.first() {
                 return Poll::Ready(Some(first));
             }

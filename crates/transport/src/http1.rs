@@ -72,6 +72,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
     /// Serves one request, and returns whether the connection is open for another.
     async fn exchange(&self, arrival: Arrival, turn: Turn) -> bool {
         self.socket.want(Wanted::Head(0));
+        self.socket.take_skipped();
         self.has_responded.store(false, Relaxed);
         let service = service_fn(|request: Request<Incoming>| {
             let length = request.body().size_hint().exact();
@@ -115,8 +116,9 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         let is_fit = self.line.body_was_read.load(Relaxed);
         let behind = if is_fit && !is_upgraded { self.look_behind().await } else { Poll::Pending };
         let next = matches!(behind, Poll::Ready(Some(_))).then(|| self.line.intake.last());
-        if behind == Poll::Ready(None) || next.is_some_and(|next| next.earliest < arrival.latest) {
-            // The stamp that we went by may have been the next request's, or that of the input's end.
+        let follower = self.socket.take_skipped().or(next.map(|next| next.earliest));
+        if behind == Poll::Ready(None) || follower.is_some_and(|came| came < arrival.latest) {
+            // The stamp that we went by may have been that of what followed, or of the input's end.
             due = due.sooner_by(assumed - arrival.earliest);
         }
         // A drain still serves the requests that wait behind this one, unless they came too late.

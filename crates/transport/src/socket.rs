@@ -157,6 +157,10 @@ impl Intake {
         self.0.lock().unwrap().turn = Some((bytes, false));
     }
 
+    pub fn end_turns(&self) {
+        self.0.lock().unwrap().turn = None;
+    }
+
     fn left_in_turn(&self) -> Option<usize> {
         self.0.lock().unwrap().turn.map(|(left, _)| left)
     }
