@@ -136,7 +136,7 @@ impl Proxy {
         mut origin: Origin,
     ) -> Result<grpc::Response, Error> {
         let body = self.read(&head, body, &mut origin).await?;
-        origin.take_turn().await;
+        origin.take_turn_for(&head.headers, &body).await;
         let Response { headers, body, trailers, .. } =
             self.call(Protocol::Grpc, &head, body, &origin).await?;
         // A failure is a head and nothing else.

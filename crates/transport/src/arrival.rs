@@ -80,6 +80,11 @@ impl Ledger {
         Self { read: 0, marks: [(0, opened)].into(), awaited_since: None, pulse: Pulse::shared() }
     }
 
+    /// No unread byte came before this.
+    pub fn unseen_since(&self) -> Instant {
+        self.marks[0].1
+    }
+
     pub fn await_bytes(&mut self) {
         self.awaited_since.get_or_insert_with(Instant::now);
     }
@@ -115,7 +120,7 @@ impl Ledger {
 
     /// Takes note of a read, with the kernel's `stamp` on it.
     pub fn take(&mut self, bytes: usize, stamp: Option<Instant>) -> Arrival {
-        let (unseen_since, latest) = (self.marks[0].1, stamp.unwrap_or_else(Instant::now));
+        let (unseen_since, latest) = (self.unseen_since(), stamp.unwrap_or_else(Instant::now));
         self.read += bytes as u64;
         self.forget_passed();
         let earliest = if latest - unseen_since > PAUSE { unseen_since } else { latest };
@@ -126,9 +131,15 @@ impl Ledger {
 /// The last time at which this thread was seen to run. It beats only while a socket needs it.
 pub(crate) struct Pulse(Mutex<Instant>);
 
+thread_local!(static CURRENT: RefCell<Weak<Pulse>> = const { RefCell::new(Weak::new()) });
+
 impl Pulse {
+    /// This thread's [`last`](Self::last), if it has a pulse.
+    pub fn last_here() -> Option<Instant> {
+        CURRENT.with_borrow(|current| Some(current.upgrade()?.last()))
+    }
+
     pub fn shared() -> Arc<Self> {
-        thread_local!(static CURRENT: RefCell<Weak<Pulse>> = const { RefCell::new(Weak::new()) });
         CURRENT.with_borrow_mut(|current| {
             current.upgrade().unwrap_or_else(|| {
                 let pulse = Arc::new(Self(Mutex::new(Instant::now())));

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
+use crate::glance::Glanced;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
 use crate::line::{Activity, Line, Spare, no_room_for_head};
@@ -24,13 +25,14 @@ use crate::room::Room;
 use crate::runtime::Owned;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
+use crate::triage::{Triage, in_turn};
 use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, charged, grpc, http, http2, runtime};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
 /// Between two new connections while the gate is crowded. Health checks must still get in.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
-const ACCEPTED_AT_ONCE: u64 = 8;
+const ACCEPTED_AT_ONCE: (u64, u64) = (8, 256);
 /// Longer than load balancers keep theirs, so that it is the client who closes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a closing connection waits for a silent client.
@@ -181,6 +183,7 @@ impl<S: Service> Door<S> {
     }
 
     fn admit(self: &Arc<Self>, socket: Socket, port: &Port) {
+        Triage::shared().notice(socket.unseen_since());
         self.strangers.make_room(self.places.available_permits() == 0);
         let Ok(place) = self.places.clone().try_acquire_owned() else {
             return self.turn_away(socket, port);
@@ -247,16 +250,20 @@ impl<S: Service> Door<S> {
         }
     }
 
-    async fn converse(&self, mut socket: impl Io, line: &Arc<Line>, protocol: Protocol) {
-        match protocol {
-            Protocol::Http => self.converse_in_http(&mut socket, line).await,
-            // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
-            Protocol::Grpc => Box::pin(self.converse_in_grpc(&mut socket, line)).await,
-        }
+    async fn converse(&self, socket: impl Io, line: &Arc<Line>, protocol: Protocol) {
+        let socket = &Glanced::new(socket, line.clone(), protocol);
+        let conversation = async {
+            match protocol {
+                Protocol::Http => self.converse_in_http(socket, line).await,
+                // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
+                Protocol::Grpc => Box::pin(self.converse_in_grpc(socket, line)).await,
+            }
+        };
+        in_turn(pin!(conversation), |cx, paused| socket.can_wait(cx, paused)).await;
         let _ = timeout(self.limits.read_timeout(), linger(socket)).await;
     }
 
-    async fn converse_in_http(&self, socket: &mut impl Io, line: &Arc<Line>) {
+    async fn converse_in_http(&self, socket: impl Io, line: &Arc<Line>) {
         let (mut socket, patience) =
             (&SharedSocket::new(socket, line.clone()), self.limits.read_timeout());
         let conversation = Conversation::new(&*self.service, socket, line);
@@ -294,8 +301,8 @@ impl<S: Service> Door<S> {
         }
     }
 
-    async fn converse_in_grpc(&self, socket: &mut impl Io, line: &Arc<Line>) {
-        let conversation = pin!(http2::converse(&self.service, socket, line));
+    async fn converse_in_grpc(&self, mut socket: impl Io, line: &Arc<Line>) {
+        let conversation = pin!(http2::converse(&self.service, &mut socket, line));
         self.supervise(conversation, line, self.limits.read_timeout() + SHARED_PATIENCE).await;
         // Nobody is left to begin another, and lingering would spin while it waited for one.
         line.intake.end_turns();
@@ -357,9 +364,11 @@ fn is_unread(line: &Line, patience: Duration) -> bool {
 }
 
 /// Many new connections at once would hold up the requests that are under way, and would all be
-/// served as late as the last of them.
+/// served as late as the last of them. But in triage they get only a glance, and any may be hasty.
 async fn pace(accepted: u64) {
-    if accepted.is_multiple_of(ACCEPTED_AT_ONCE) {
+    let at_once =
+        if Triage::shared().is_under_way() { ACCEPTED_AT_ONCE.1 } else { ACCEPTED_AT_ONCE.0 };
+    if accepted.is_multiple_of(at_once) {
         tokio::task::yield_now().await;
     }
 }

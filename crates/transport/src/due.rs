@@ -13,10 +13,13 @@ use crate::error::{Error, Reason};
 /// A request whose age is known this well is told that its deadline has passed.
 const SLIGHT_DOUBT: Duration = Duration::from_millis(6);
 
+/// Empty until the request's service has found it out.
+pub(crate) type Deadline = Arc<Mutex<Option<Instant>>>;
+
 /// One request's deadline. Its service finds that out, and its connection holds the answer to it.
 #[derive(Clone, Default)]
 pub struct Due {
-    deadline: Arc<Mutex<Option<Instant>>>,
+    pub(crate) deadline: Deadline,
     witness: Arc<Mutex<Witness>>,
     /// The request may have come this much later than its deadline counts from.
     doubt: Duration,
@@ -49,6 +52,11 @@ impl Due {
 
     pub fn set(&self, deadline: Instant) {
         *self.deadline.lock().unwrap() = Some(deadline);
+    }
+
+    /// The time that it had left at `then`, once its deadline is known.
+    pub(crate) fn left_at(&self, then: Instant) -> Option<Duration> {
+        self.deadline.lock().unwrap().map(|deadline| deadline - then)
     }
 
     /// For a request that turns out to have come up to `doubt` before it was thought to.

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, oneshot};
 
 use crate::runtime::cpu_time;
+use crate::triage::Triage;
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
 const ROUND: Duration = Duration::from_millis(2);
@@ -65,7 +66,9 @@ impl Gate {
     pub async fn turn(&self, arrived: Instant) -> Turn {
         let turn = {
             let mut queue = self.queue.lock().unwrap();
-            if let Some(turn) = queue.pass(arrived, Instant::now()) {
+            if queue.waiting.is_empty() && Triage::shared().is_under_way() {
+                return Turn::default();
+            } else if let Some(turn) = queue.pass(arrived, Instant::now()) {
                 return turn;
             }
             let (waiter, turn) = oneshot::channel();

@@ -25,6 +25,7 @@ use crate::error::{Error, Reason};
 use crate::line::{Line, OpenCall, STRANGERS_CALLS, Standing, Unsent};
 use crate::memory::Lease;
 use crate::runtime::Owned;
+use crate::triage::in_turn;
 use crate::{Io, Origin, Service, charged, grpc};
 
 /// One gRPC connection may carry all of a frontend's traffic.
@@ -37,6 +38,8 @@ const TURN_BYTES: (usize, usize) = (8 << 10, 64 << 10);
 const CALL_BYTES: usize = 2 << 10;
 /// So many calls may be turned away in one turn, beyond those that are open, before that is counted.
 const FEW_REFUSALS: usize = 4;
+/// A call's method, scheme, authority and path.
+const PSEUDO_HEADERS: usize = 4;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
     let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
@@ -93,6 +96,8 @@ fn call<S: Service>(
     let unavailable = |advice| Error::new(Reason::Refused(Refusal::Unavailable), advice);
     let (head, body) = request.into_parts();
     line.introduce(|| service.is_welcome(&head.headers));
+    let plain_headers = head.headers.keys().filter(|&name| name != "grpc-timeout").count();
+    line.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
     let open = match line.closing_since() {
         Some(since) if line.intake.last().earliest > since + LAST_CALLS => {
             Err(unavailable("this connection is closing; open another"))
@@ -106,7 +111,11 @@ fn call<S: Service>(
     let started = open.map(|open| {
         let origin = Origin::new(Some(&line), line.intake.last());
         let (due, busy) = (origin.due.clone(), line.busy());
-        let work = async move { service.grpc(Request::from_parts(head, body), origin).await };
+        let work = async move {
+            let due = origin.due.clone();
+            let work = pin!(service.grpc(Request::from_parts(head, body), origin));
+            in_turn(work, |_, paused| due.left_at(paused).unwrap_or_default()).await
+        };
         (Owned(tokio::spawn(charged(work))), due, open, busy)
     });
     async move {

@@ -8,7 +8,8 @@
 //!    token, it is among the `strangers`. When the client goes, the request's future is dropped, which
 //!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP. All connections share a
 //!    `room` in memory, and each has an `account` of what it holds.
-//! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU.
+//! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU. After a
+//!    freeze there is [`triage`] instead, by a `glance` at its bytes.
 //! 4. Its [`body`] is read, within bounds of size, time and [`memory`].
 //! 5. If it fails, [`http`] or [`grpc`] describes the [`error`].
 //! 6. Its answer is written only if that is before it is [`Due`].
@@ -22,6 +23,7 @@ mod connection;
 mod due;
 pub mod error;
 pub mod gate;
+mod glance;
 pub mod grpc;
 mod hangup;
 pub mod http;
@@ -36,6 +38,7 @@ mod room;
 pub mod runtime;
 mod socket;
 mod strangers;
+pub mod triage;
 
 pub use account::Charging;
 pub use connection::{Door, Io, Port, Service};

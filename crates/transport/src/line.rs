@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use hyper::http::request::Parts;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use crate::due::{Deadline, Due};
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::memory::{Lease, Memory};
@@ -31,6 +32,8 @@ pub struct Line {
     pub(crate) gate: Arc<Gate>,
     /// For HTTP/1: the current request's body has been read to its end.
     pub(crate) body_was_read: AtomicBool,
+    /// For HTTP/2: how many headers its last call had, besides any `grpc-timeout`.
+    pub(crate) plain_headers: AtomicUsize,
     /// It has shown a token, or needs none.
     is_known: AtomicBool,
     /// With the time of its last change.
@@ -42,6 +45,10 @@ pub struct Line {
     /// How many hold a [`Work`], and when the last of them ended.
     work: Mutex<(usize, Option<Instant>)>,
     pub(crate) spare: Arc<Spare>,
+    /// That of its latest request.
+    deadline: Mutex<Deadline>,
+    /// It has had a stream, or several calls at once.
+    is_shared: AtomicBool,
     /// Since when it has been finishing what it has, in order to close.
     closing: watch::Sender<Option<Instant>>,
 }
@@ -113,6 +120,7 @@ impl Line {
             intake,
             gate,
             body_was_read: AtomicBool::new(false),
+            plain_headers: AtomicUsize::new(0),
             is_known: AtomicBool::new(false),
             activity: Mutex::new((Activity::Idle, Instant::now())),
             unsent: Mutex::new((0, Instant::now())),
@@ -120,6 +128,8 @@ impl Line {
             opened: Instant::now(),
             work: Mutex::default(),
             spare,
+            deadline: Mutex::default(),
+            is_shared: AtomicBool::new(false),
             closing: watch::Sender::new(None),
         }
     }
@@ -210,6 +220,28 @@ impl Line {
     pub(crate) fn activity(&self) -> (Activity, Duration) {
         let (activity, since) = *self.activity.lock().unwrap();
         (activity, since.elapsed())
+    }
+
+    /// Takes note of a new request.
+    pub(crate) fn follow(&self, due: &Due) {
+        if self.open_calls() > 1 {
+            self.share();
+        }
+        *self.deadline.lock().unwrap() = due.deadline.clone();
+    }
+
+    pub(crate) fn share(&self) {
+        self.is_shared.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_shared(&self) -> bool {
+        self.is_shared.load(Relaxed)
+    }
+
+    /// The time that its only request had left at `then`, if that is known.
+    pub(crate) fn time_left_at(&self, then: Instant) -> Option<Duration> {
+        let deadline = *self.deadline.lock().unwrap().lock().unwrap();
+        deadline.filter(|_| !self.is_shared()).map(|deadline| deadline - then)
     }
 
     pub(crate) fn is_busy(&self) -> bool {

@@ -1,13 +1,19 @@
 //! What a request knows of how it came.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::task::Context;
+use std::time::{Duration, Instant};
 
-use crate::Due;
+use bytes::Bytes;
+use hyper::HeaderMap;
+
 use crate::arrival::Arrival;
 use crate::gate::Turn;
 use crate::line::{Busy, Line, Work};
+use crate::triage::in_turn;
+use crate::{Due, grpc};
 
 /// Goes with one request.
 pub struct Origin {
@@ -26,6 +32,7 @@ pub struct Origin {
 impl Origin {
     pub(crate) fn new(line: Option<&Arc<Line>>, arrival: Arrival) -> Self {
         let (arrived, due) = (arrival.earliest, Due::new(arrival.doubt()));
+        line.inspect(|line| line.follow(&due));
         let (line, _busy) = (line.cloned(), line.map(Line::busy));
         Self { arrived, uploaded: arrived, turn: Turn::default(), due, line, _busy, work: None }
     }
@@ -44,9 +51,19 @@ impl Origin {
         self.work = self.line.as_ref().map(Line::work);
     }
 
+    /// A unary call's wait at the gate. After a pause it lets hastier ones by.
+    pub async fn take_turn_for(&mut self, headers: &HeaderMap, framed: &Bytes) {
+        let usual = self.line.as_ref().map_or(Duration::ZERO, |line| line.gate.deadline());
+        let can_wait = |_: &mut Context, _| {
+            let Some(own) = grpc::timeout_in(framed) else { return Duration::ZERO };
+            own.into_iter().chain(grpc::call_timeout(headers).ok().flatten()).min().unwrap_or(usual)
+        };
+        in_turn(pin!(self.take_turn()), can_wait).await;
+    }
+
     /// Waits at the [gate](crate::gate). An HTTP request has done so before its service sees it.
     /// A gRPC call must be read first, or its bytes would fill the window that all calls share.
-    pub async fn take_turn(&mut self) {
+    pub(crate) async fn take_turn(&mut self) {
         if let Some(line) = &self.line {
             self.work.get_or_insert_with(|| line.work());
             self.turn = line.gate.turn(self.arrived).await;

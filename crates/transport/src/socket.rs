@@ -138,6 +138,7 @@ impl AsFd for Listener {
 /// What a socket shares with those who read it through TLS and hyper.
 pub(crate) struct Intake(Mutex<Reads>);
 
+#[derive(Clone, Copy)]
 struct Reads {
     last: Arrival,
     /// For a connection that reads in turns: how much more it may, and whether it has read in this one.
@@ -157,15 +158,24 @@ impl Intake {
         self.0.lock().unwrap().turn = Some((bytes, false));
     }
 
+    /// Without this, a read after the last turn would wait for the next for ever, and spin.
     pub fn end_turns(&self) {
         self.0.lock().unwrap().turn = None;
+    }
+
+    /// When the bytes came that `read` takes. They do not count as read until they are [noted](Self::note).
+    pub fn aside(&self, read: impl FnOnce()) -> Arrival {
+        let before = *self.0.lock().unwrap();
+        self.begin_turn(usize::MAX);
+        read();
+        std::mem::replace(&mut *self.0.lock().unwrap(), before).last
     }
 
     fn left_in_turn(&self) -> Option<usize> {
         self.0.lock().unwrap().turn.map(|(left, _)| left)
     }
 
-    fn note(&self, mut arrival: Arrival, bytes: usize) {
+    pub fn note(&self, mut arrival: Arrival, bytes: usize) {
         let Reads { last, turn } = &mut *self.0.lock().unwrap();
         if let Some((left, has_read)) = turn {
             *left = left.saturating_sub(bytes);
@@ -194,6 +204,10 @@ enum Writing {
 }
 
 impl Socket {
+    pub(crate) fn unseen_since(&self) -> Instant {
+        self.ledger.unseen_since()
+    }
+
     pub async fn first_byte(&self) -> io::Result<u8> {
         let mut byte = [0];
         let peek = |fd: &OwnedFd| Ok(rustix::net::recv(fd, &mut byte[..], RecvFlags::PEEK)?);

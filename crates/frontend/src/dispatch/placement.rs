@@ -7,11 +7,13 @@
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use tailcut_transport::runtime::on_one_thread;
+use tailcut_transport::triage::in_turn;
 use tokio::runtime::Runtime;
 
 use super::demand::ran_and_waited_s;
@@ -22,12 +24,15 @@ const WINDOW: Duration = Duration::from_millis(200);
 const BUSY: f32 = 0.5;
 /// It comes back once its own thread has been this quiet.
 const QUIET: f32 = 0.15;
+/// After a freeze it has milliseconds of news to hear. Requests with less time than this go first.
+const CAN_WAIT: Duration = Duration::from_millis(25);
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
 
 pub async fn run(mut driver: Driver) -> io::Result<()> {
     loop {
-        driver.run_until(when(|it| it.ran > BUSY && it.has_cores(0.25))).await?;
+        let is_busy = when(|it| it.ran > BUSY && it.has_cores(0.25));
+        in_turn(pin!(driver.run_until(is_busy)), |_, _| CAN_WAIT).await?;
         if driver.is_done() {
             return Ok(());
         }

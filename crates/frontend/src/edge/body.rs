@@ -1,7 +1,7 @@
 //! Reads and decompresses request bodies, within their tenant's memory.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::body::Body;
@@ -55,6 +55,9 @@ impl Edge {
         let (start_by, end_by) = match peek(&encoding.start_of(&body)) {
             Allowed::Known(timeout) => {
                 caller.due.set(since + timeout);
+                if since + timeout <= Instant::now() {
+                    return Err(caller.too_late("decoded", since + timeout));
+                }
                 (since + timeout - TIMER_SLACK, since + timeout - TIMER_SLACK)
             }
             // A refusal for waiting must be in time even if it is not a patient request.

@@ -122,6 +122,12 @@ pub fn peek(message: &Bytes) -> Peeked {
     Peeked { model: request.model_name, id: request.id, timeout }
 }
 
+/// The `timeout` of a [`framed`] message, or that it has none, unless it is compressed.
+pub(crate) fn timeout_in(framed: &Bytes) -> Option<Option<Duration>> {
+    let is_plain = framed.len() > PREFIX_BYTES && framed[0] == 0;
+    is_plain.then(|| peek(&framed.slice(PREFIX_BYTES..)).timeout)
+}
+
 /// The call's deadline. A very long one is cut short and not refused, since libraries set them
 /// without being asked.
 pub fn call_timeout(headers: &HeaderMap) -> Result<Option<Duration>, Error> {

@@ -73,6 +73,7 @@ impl<B: RequestBody> Reader<B> {
         limits: Limits,
         memory: Arc<Memory>,
     ) -> Self {
+        origin.line.as_ref().inspect(|line| line.share());
         let (line, first_rung) = (origin.line, Mutex::new(Some(origin.arrived)));
         Self {
             body: Box::pin(body),

@@ -85,7 +85,7 @@ async fn respond(
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
             let body = edge.read_body(body, tenant, &mut origin).await?;
-            origin.take_turn().await;
+            origin.take_turn_for(&head.headers, &body).await;
             let mut caller = Caller::new(tenant, &head.headers, &origin, entry, proxy_call);
             caller.timeout = call_timeout(&head.headers)?;
             let message = unpack(edge, &head.headers, body, &caller).await?;

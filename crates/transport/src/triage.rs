@@ -1,0 +1,149 @@
+//! After a long pause, whatever has least time goes first.
+//!
+//! A process that wakes from a freeze owes hundreds of responses, and each takes a tenth of a
+//! millisecond. Most can wait for that, but not those with a `timeout` of a few milliseconds. So for a
+//! moment each task first says how long it can wait, which for a connection takes only a glance at its
+//! bytes. The hasty go on at once. When they are through, the others follow in order, a few at a
+//! time, so that a hasty request that comes meanwhile finds no queue either.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
+
+use tokio::task::yield_now;
+
+use crate::arrival::Pulse;
+
+/// A shorter pause leaves a small backlog, much of which can still be answered.
+const LONG_PAUSE: Duration = Duration::from_millis(50);
+/// What has less time than this never waits. What may have, for all that we know, is first to follow.
+pub(crate) const HASTY: Duration = Duration::from_millis(10);
+/// A backlog that takes longer than this is left to the [gate](crate::gate).
+const LONGEST: Duration = Duration::from_millis(50);
+const LET_GO_AT_ONCE: usize = 4;
+/// The next few follow when the last are through, or after this if the thread is never at rest.
+const LET_GO_EVERY: Duration = Duration::from_micros(500);
+
+/// How long a task can wait, and a number that tells it from others.
+type Key = (Duration, u64);
+
+#[derive(Default)]
+pub(crate) struct Triage(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// When a task last ran.
+    seen: Option<Instant>,
+    polls: u64,
+    /// When the last pause began, until its backlog is through.
+    paused: Option<Instant>,
+    waiting: BTreeMap<Key, Waker>,
+}
+
+/// One task's place in the order.
+struct Place {
+    triage: Arc<Triage>,
+    key: Option<Key>,
+    /// The pause after which it has had its turn.
+    let_go: Option<Instant>,
+}
+
+/// Runs `work`, but after a long pause only in its turn. `can_wait` is told when the pause began.
+pub async fn in_turn<F: Future>(
+    mut work: Pin<&mut F>,
+    mut can_wait: impl FnMut(&mut Context, Instant) -> Duration,
+) -> F::Output {
+    let mut place = Place { triage: Triage::shared(), key: None, let_go: None };
+    poll_fn(|cx| {
+        ready!(place.poll_turn(cx, &mut can_wait));
+        work.as_mut().poll(cx)
+    })
+    .await
+}
+
+impl Triage {
+    /// This thread's.
+    pub fn shared() -> Arc<Self> {
+        thread_local!(static CURRENT: Arc<Triage> = Arc::default());
+        CURRENT.with(Arc::clone)
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.0.lock().unwrap().paused.is_some()
+    }
+
+    /// Takes note that a task runs, on a thread that had nothing to do until `idle_until`.
+    /// Returns when the pause began, if its backlog is being sorted.
+    pub fn notice(self: &Arc<Self>, idle_until: Instant) -> Option<Instant> {
+        let (state, now) = (&mut *self.0.lock().unwrap(), Instant::now());
+        let seen = state.seen.replace(now).map_or(idle_until, |seen| seen.max(idle_until));
+        state.polls += 1;
+        if now - seen > LONG_PAUSE {
+            state.paused = Some(seen);
+            tokio::spawn(tailcut_wire::vital(self.clone().let_go(seen, now)));
+        }
+        state.paused
+    }
+
+    async fn let_go(self: Arc<Self>, paused: Instant, woke: Instant) {
+        let (mut polls, mut next_by) = (0, woke + HASTY);
+        loop {
+            // This polls the sockets, and lets the tasks that they wake run first.
+            yield_now().await;
+            let (state, now) = (&mut *self.0.lock().unwrap(), Instant::now());
+            let is_at_rest = std::mem::replace(&mut polls, state.polls) == state.polls;
+            if state.paused != Some(paused) {
+                return;
+            } else if (is_at_rest && state.waiting.is_empty()) || now > woke + LONGEST {
+                state.paused = None;
+                return std::mem::take(&mut state.waiting).into_values().for_each(Waker::wake);
+            } else if is_at_rest || now > next_by {
+                state.let_a_few_go();
+                next_by = now + LET_GO_EVERY;
+            }
+        }
+    }
+}
+
+impl State {
+    /// They all have the same time, so that no long work gets in the way of one that is hasty.
+    fn let_a_few_go(&mut self) {
+        let Some(&(least, _)) = self.waiting.keys().next() else { return };
+        for _ in 0..LET_GO_AT_ONCE {
+            let Some(next) = self.waiting.first_entry().filter(|it| it.key().0 == least) else {
+                return;
+            };
+            next.remove().wake();
+        }
+    }
+}
+
+impl Place {
+    /// A task that waits is asked again whenever it is woken, since a request may have come.
+    fn poll_turn(
+        &mut self,
+        cx: &mut Context,
+        can_wait: impl FnOnce(&mut Context, Instant) -> Duration,
+    ) -> Poll<()> {
+        let paused = Pulse::last_here().and_then(|beat| self.triage.notice(beat));
+        let was_let_go = self.key.take().is_some_and(|key| !self.leave(key));
+        if let Some(paused) = paused.filter(|&it| self.let_go != Some(it) && !was_let_go)
+            && let time = can_wait(cx, paused)
+            && time >= HASTY
+        {
+            let state = &mut *self.triage.0.lock().unwrap();
+            state.waiting.insert(*self.key.insert((time, state.polls)), cx.waker().clone());
+            return Poll::Pending;
+        }
+        self.let_go = paused;
+        Poll::Ready(())
+    }
+
+    /// Whether it was still waiting.
+    fn leave(&self, key: Key) -> bool {
+        self.triage.0.lock().unwrap().waiting.remove(&key).is_some()
+    }
+}
