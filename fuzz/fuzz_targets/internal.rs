@@ -127,6 +127,7 @@ fn query(now: Time) -> Query<Bundle, ()> {
         most_rebuilt: 0.05,
         min_confidence: 0.0,
         claim: None,
+        batch: None,
     }
 }
 

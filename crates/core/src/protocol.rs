@@ -123,6 +123,8 @@ pub struct Tag(pub [u8; 16]);
 pub struct Keep {
     pub tag: Tag,
     pub until: Time,
+    /// Stands for its tenant, whose outputs make room only at their own cost. It is 0 from an older frontend.
+    pub owner: u64,
 }
 
 /// One inference for a server to run. Its times are on the frontend's clock.

@@ -60,7 +60,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
         }
     }
 
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -80,9 +80,12 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 }
                 out.put_u8(UNUSED);
                 out.put_u8(job.keep.is_some().into());
-                if let Some(Keep { tag, until }) = job.keep {
+                if let Some(Keep { tag, until, owner }) = job.keep {
                     out.put_slice(&tag.0);
                     out.put_u64_le(until.as_nanos());
+                    if version >= Version::V4 {
+                        out.put_u64_le(owner);
+                    }
                 }
                 out.put_slice(job.input.as_ref());
             }
@@ -125,8 +128,11 @@ impl Decode for ToServer<Bytes> {
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 keep: if get_flag(rest).and_then(|_unused| get_flag(rest))? {
-                    let tag = get_tag(rest)?;
-                    Some(Keep { tag, until: Time::from_nanos(rest.try_get_u64_le()?) })
+                    Some(Keep {
+                        tag: get_tag(rest)?,
+                        until: Time::from_nanos(rest.try_get_u64_le()?),
+                        owner: if version >= Version::V4 { rest.try_get_u64_le()? } else { 0 },
+                    })
                 } else {
                     None
                 },

@@ -77,7 +77,7 @@ fn duration() -> impl Strategy<Value = Duration> {
 
 fn request() -> impl Strategy<Value = Request> {
     let job = (any::<([u64; 3], [u8; 32], bool, bool, Vec<u8>)>(), prop::option::of(duration()));
-    let keep = prop::option::of((tag(), any::<u64>()));
+    let keep = prop::option::of((tag(), any::<[u64; 2]>()));
     let run = (job, keep).prop_map(|((fields, heartbeat), keep)| {
         let ([id, sent_at, start_by], bundle, parity, extra, input) = fields;
         ToServer::Run(Job {
@@ -90,7 +90,11 @@ fn request() -> impl Strategy<Value = Request> {
             extra,
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
-            keep: keep.map(|(tag, until)| Keep { tag, until: Time::from_nanos(until) }),
+            keep: keep.map(|(tag, [until, owner])| Keep {
+                tag,
+                until: Time::from_nanos(until),
+                owner,
+            }),
         })
     });
     prop_oneof![

@@ -69,6 +69,7 @@ impl World<'_> {
             claim: proxy_call.as_ref().map(|proxy_call| proxy_call.claim(request.input)),
             deadline: arrived + self.workload.deadline(),
             tenant: Default::default(),
+            batch: None,
             exact_only: false,
             min_confidence: 0.0,
             most_rebuilt: self.settings.most_rebuilt,

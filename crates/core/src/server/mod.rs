@@ -294,7 +294,7 @@ impl<I, O: Clone> Server<I, O> {
 
     /// A job has ended. Its output goes to the frontend that came for it, or is kept in case one does.
     fn pass_on(&mut self, job: &Held, result: Option<&(Digest, O)>, now: Time) {
-        let Some(keep @ Keep { tag, until }) = job.keep else { return };
+        let Some(keep @ Keep { tag, until, .. }) = job.keep else { return };
         match (self.retained.take_collector(tag), result.filter(|_| now <= until).cloned()) {
             (Some(peer), found) => self.tell(peer, Update::Collected { tag, found }, now),
             (None, Some((bundle, output))) => self.retained.keep(keep, bundle, output),

@@ -2,15 +2,15 @@
 //!
 //! Each is handed out once, to whoever names its tag, and not after its query's deadline.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::api::PeerId;
 use crate::protocol::{Keep, Tag};
 use crate::{Digest, Time};
 
-/// Thousands of outputs, where a 60 ms deadline needs tens. Beyond it the oldest go first, so a
-/// client with long deadlines cannot crowd out another's fresh outputs.
+/// Thousands of outputs, where a 60 ms deadline needs tens. Beyond it the tenant that has the most
+/// loses its oldest, so neither a flood nor long deadlines can crowd out another's fresh outputs.
 pub const MOST_BYTES: usize = 8 << 20;
 /// What an output counts as at least, which keeps the search for a tag short.
 const LEAST_BYTES: usize = 1 << 10;
@@ -27,7 +27,8 @@ struct Kept<O> {
 pub struct Retained<O> {
     /// Oldest first.
     outputs: VecDeque<Kept<O>>,
-    bytes: usize,
+    /// By owner.
+    bytes: BTreeMap<u64, usize>,
     pub bytes_of: fn(&O) -> usize,
     /// Those who have asked for a job that has not ended yet.
     collectors: Vec<(Tag, PeerId)>,
@@ -38,7 +39,7 @@ impl<O> Retained<O> {
     pub fn new() -> Self {
         Self {
             outputs: VecDeque::new(),
-            bytes: 0,
+            bytes: BTreeMap::new(),
             bytes_of: size_of_val,
             collectors: Vec::new(),
             next_sweep: Time::ZERO,
@@ -48,16 +49,30 @@ impl<O> Retained<O> {
     pub fn keep(&mut self, keep: Keep, bundle: Digest, output: O) {
         let bytes = (self.bytes_of)(&output).max(LEAST_BYTES);
         self.outputs.push_back(Kept { keep, bundle, output, bytes });
-        self.bytes += bytes;
-        while self.bytes > MOST_BYTES {
-            self.bytes -= self.outputs.pop_front().expect("something has those bytes").bytes;
+        *self.bytes.entry(keep.owner).or_default() += bytes;
+        while self.bytes() > MOST_BYTES {
+            let largest = self.bytes.iter().max_by_key(|&(_, bytes)| bytes).map(|(&it, _)| it);
+            let oldest = self.outputs.iter().position(|kept| Some(kept.keep.owner) == largest);
+            self.remove(oldest.expect("something has those bytes"));
+        }
+    }
+
+    fn remove(&mut self, index: usize) -> Option<Kept<O>> {
+        let kept = self.outputs.remove(index)?;
+        self.bytes.entry(kept.keep.owner).and_modify(|bytes| *bytes -= kept.bytes);
+        Some(kept)
+    }
+
+    fn retain(&mut self, is_wanted: impl Fn(&Kept<O>) -> bool) {
+        self.outputs.retain(is_wanted);
+        self.bytes.clear();
+        for kept in &self.outputs {
+            *self.bytes.entry(kept.keep.owner).or_default() += kept.bytes;
         }
     }
 
     pub fn take(&mut self, tag: Tag, now: Time) -> Option<(Digest, O)> {
-        let index = self.outputs.iter().rposition(|kept| kept.keep.tag == tag)?;
-        let kept = self.outputs.remove(index)?;
-        self.bytes -= kept.bytes;
+        let kept = self.remove(self.outputs.iter().rposition(|kept| kept.keep.tag == tag)?)?;
         (now <= kept.keep.until).then_some((kept.bundle, kept.output))
     }
 
@@ -81,8 +96,7 @@ impl<O> Retained<O> {
 
     /// A version may have left service for being wrong, and then so may its last outputs be.
     pub fn keep_only(&mut self, bundles: &[Digest]) {
-        self.outputs.retain(|kept| bundles.contains(&kept.bundle));
-        self.bytes = self.outputs.iter().map(|kept| kept.bytes).sum();
+        self.retain(|kept| bundles.contains(&kept.bundle));
     }
 
     pub fn next_sweep(&self) -> Option<Time> {
@@ -92,13 +106,12 @@ impl<O> Retained<O> {
     pub fn sweep(&mut self, now: Time) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
-            self.outputs.retain(|kept| now <= kept.keep.until);
-            self.bytes = self.outputs.iter().map(|kept| kept.bytes).sum();
+            self.retain(|kept| now <= kept.keep.until);
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.values().sum()
     }
 }
 
@@ -106,15 +119,14 @@ impl<O> Retained<O> {
 mod tests {
     use super::*;
 
-    /// A server does not know whose output it keeps, so it cannot give each tenant a share.
     #[test]
-    #[should_panic(expected = "it was pushed out")]
     fn a_flood_of_outputs_leaves_another_tenants_in_place() {
         let (mut retained, until) = (Retained::new(), Time::ZERO + Duration::from_secs(1));
-        retained.keep(Keep { tag: Tag([1; 16]), until }, Digest([0; 32]), ());
+        retained.keep(Keep { tag: Tag([1; 16]), until, owner: 1 }, Digest([0; 32]), ());
         for _ in 0..MOST_BYTES / LEAST_BYTES {
-            retained.keep(Keep { tag: Tag([2; 16]), until }, Digest([0; 32]), ());
+            retained.keep(Keep { tag: Tag([2; 16]), until, owner: 2 }, Digest([0; 32]), ());
         }
         assert!(retained.take(Tag([1; 16]), Time::ZERO).is_some(), "it was pushed out");
+        assert_eq!(retained.bytes(), MOST_BYTES - LEAST_BYTES);
     }
 }

@@ -222,7 +222,7 @@ fn run_kept(id: u64, sent_ms: u64, until_ms: u64) -> Event<u64, ()> {
     let Event::Message { peer, message: ToServer::Run(job) } = run(id, sent_ms, until_ms) else {
         unreachable!()
     };
-    let keep = Some(Keep { tag: tag(id), until: at(SKEW_MS + until_ms) });
+    let keep = Some(Keep { tag: tag(id), until: at(SKEW_MS + until_ms), owner: 0 });
     Event::Message { peer, message: ToServer::Run(Job { keep, heartbeat: None, ..job }) }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_core::frontend::{Claim, Event, Policy, Refusal, Ring, ServerId, ServerInfo};
+use tailcut_core::frontend::{Claim, Event, Policy, Refusal, Ring, ServerId, ServerInfo, Tenant};
 use tailcut_core::protocol::{Tag, Update};
 use tailcut_core::{Digest, Point, Time};
 
@@ -88,6 +88,14 @@ fn a_job_that_still_runs_is_waited_for_until_the_deadline() {
     let refused = Outcome::Refused(Refusal::Deadline);
     assert_eq!((harness.outcome(10), harness.sent.len()), (Some(&refused), 0));
     assert!(harness.frontend.is_idle());
+}
+
+#[test]
+fn a_server_is_told_whose_output_it_keeps() {
+    let mut harness = Harness::new(Policy::Plain, 5, 5);
+    let claim = Some(Claim { tag: TAG, servers: [].into_iter().collect() });
+    harness.query_with(10, |query| (query.claim, query.tenant) = (claim, Tenant(9)));
+    assert_eq!(harness.sent[0].job.keep.map(|keep| keep.owner), Some(9));
 }
 
 #[test]

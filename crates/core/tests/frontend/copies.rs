@@ -109,10 +109,8 @@ fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers()
     assert!(jobs <= 4, "each frontend counted for itself");
 }
 
-/// A popular input must not be struck whenever servers fail, so an answer is trusted for 10 s.
 #[test]
-#[should_panic(expected = "its answer was trusted")]
-fn known_issue_an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most() {
+fn an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most() {
     let h = &mut Harness::new(Policy::Resend, 16, 4);
     h.query(INPUT);
     h.answer(INPUT);
@@ -126,6 +124,53 @@ fn known_issue_an_input_that_turns_harmful_just_after_an_answer_harms_four_serve
         h.run_until(h.now_ms() + 1000, &[]);
     }
     assert!(h.dead.len() <= 4, "its answer was trusted, and it harmed {}", h.dead.len());
+}
+
+/// Only its answer tells a popular input from a harmful one, and its copies must not wait for each other.
+#[test]
+#[should_panic(expected = "its copies left together")]
+fn known_issue_a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    h.query(INPUT);
+    h.answer(INPUT);
+    h.sent.clear();
+    ask(h, 100..116, 0);
+    assert!(own_jobs(h) <= 4, "its copies left together");
+}
+
+#[test]
+fn a_popular_input_is_answered_at_once_after_servers_have_died_under_it() {
+    for (killed, in_turn) in [(6, false), (8, false), (8, true)] {
+        let h = &mut Harness::new(Policy::Resend, 8, 4);
+        h.query(INPUT);
+        h.answer(INPUT);
+        h.sent.clear();
+        ask(h, 100..100 + if in_turn { 1 } else { 16 }, 0);
+        h.run_until(1, &[]);
+        for (client, (link, server)) in (200..).zip(h.servers.clone()).take(killed) {
+            // In turn, each is lost with the only job that there is.
+            let (link, server) =
+                h.sent.pop().filter(|_| in_turn).map_or((link, server), |it| (it.link, it.server));
+            h.dead.push(server);
+            h.handle(Event::LinkDown(link));
+            if h.sent.is_empty() {
+                ask(h, client..client + 1, 0);
+            }
+        }
+        if killed == 8 {
+            h.dead = Vec::from_iter(0..8);
+            h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
+        }
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        h.dead.clear();
+        h.run_until(2000, &[]);
+        ask(h, 300..304, 0);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert!(
+            (300..304).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))),
+            "{killed}, {in_turn}"
+        );
+    }
 }
 
 #[test]

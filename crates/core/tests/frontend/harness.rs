@@ -193,6 +193,7 @@ impl Harness {
             min_confidence: 0.0,
             most_rebuilt: Config::DEFAULT_MOST_REBUILT,
             claim: None,
+            batch: None,
         };
         adjust(&mut query);
         self.handle(Event::Query(query));

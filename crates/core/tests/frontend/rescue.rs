@@ -206,3 +206,20 @@ fn every_row_of_a_patient_batch_is_sent_again_when_its_server_dies_or_freezes() 
         assert!((0..256).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))), "dies: {dies}");
     }
 }
+
+#[test]
+fn a_patient_query_on_a_frozen_server_moves_once_another_is_back() {
+    let h = &mut Harness::new(Policy::Resend, 2, 2);
+    let start = h.warm_up(10);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(10));
+    let frozen = h.sent.remove(0);
+    let (&link, &other) = h.servers.iter().find(|it| *it.0 != frozen.link).unwrap();
+    h.dead.push(other);
+    h.handle(Event::LinkDown(link));
+    h.run_until(start + 3000, &[frozen.link]);
+    h.dead.clear();
+    h.run_until(start + 6000, &[frozen.link]);
+    assert_eq!(h.jobs(1).len(), 1, "it still waits for the frozen one");
+    h.answer(1);
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+}

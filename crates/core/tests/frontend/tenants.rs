@@ -104,11 +104,55 @@ fn one_batch_of_a_small_tenant_cannot_reach_every_server() {
     assert_eq!(reached_by_a_batch_of(1), 14);
 }
 
-/// Servers that were kept from it would stand idle.
+#[test]
+fn one_batch_of_the_largest_tenant_cannot_reach_every_server() {
+    assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
+}
+
+/// How many of 16 servers the only tenant's rows reach, if so many come in each request.
+fn reached_by_requests_of(rows: u64) -> usize {
+    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    h.warm_up(10);
+    for row in 0..128 {
+        h.query_with(row as i64, |query| query.batch = Some(row / rows));
+    }
+    // Their re-sends keep to the same servers.
+    while let Some(sent) = h.sent.pop() {
+        if !h.dead.contains(&sent.server) {
+            h.dead.push(sent.server);
+            h.handle(Event::LinkDown(sent.link));
+            h.run_until(h.now_ms() + 1, &[]);
+        }
+    }
+    h.dead.len()
+}
+
+#[test]
+fn one_request_cannot_reach_every_server_though_its_tenant_is_the_only_one() {
+    assert_eq!([128, 8].map(reached_by_requests_of), [14, 16]);
+}
+
+/// How many servers the larger of two tenants reaches, on servers that have been this busy.
+fn reached_by_the_largest_tenant(busy_percent: u8) -> usize {
+    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    h.load.busy_percent = busy_percent;
+    ask(h, 1, 0..1);
+    h.answer(0);
+    h.warm_up_with(100, 10);
+    ask(h, 0, 100..164);
+    BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len()
+}
+
+#[test]
+fn no_server_is_kept_from_the_largest_tenant_while_they_are_busy() {
+    assert_eq!([20, 80].map(reached_by_the_largest_tenant), [15, 16]);
+}
+
+/// A server that was kept from it would be missed by its ordinary traffic.
 #[test]
 #[should_panic(expected = "none is left for the others")]
-fn known_issue_one_batch_of_the_largest_tenant_cannot_reach_every_server() {
-    assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
+fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_server() {
+    assert!(reached_by_the_largest_tenant(80) < 16, "none is left for the others");
 }
 
 #[test]
@@ -168,4 +212,28 @@ fn a_tenant_that_is_blamed_for_a_fault_keeps_the_servers_that_its_heavy_model_ne
 fn a_tenant_that_is_blamed_for_a_fault_keeps_them_where_its_model_is_on_a_few_servers() {
     let left = left_after_three_deaths(2, 11);
     assert!(left >= 7, "it does over a quarter of the work, and has {left} of 8 servers");
+}
+
+#[test]
+fn a_tenant_that_is_blamed_for_an_outage_has_the_servers_as_they_come_back() {
+    for first_back in 0..8 {
+        let h = &mut Harness::new(Policy::Resend, 16, 4);
+        ask(h, 1, 0..1);
+        h.answer(0);
+        h.warm_up_with(100, 10);
+        ask(h, 0, 100..132);
+        h.dead = Vec::from_iter(0..16);
+        h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
+        h.run_until(h.now_ms() + 51_000, &[]);
+        h.dead.retain(|server| server / 2 != first_back);
+        h.run_until(h.now_ms() + 3000, &[]);
+        ask(h, 0, 200..201);
+        h.answer(200);
+        h.dead.clear();
+        h.run_until(h.now_ms() + 3000, &[]);
+        h.sent.clear();
+        ask(h, 0, 300..400);
+        let left = BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len();
+        assert!(left >= 14, "it does nearly all of the work, and has {left} of 16 servers");
+    }
 }

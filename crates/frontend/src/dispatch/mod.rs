@@ -113,6 +113,9 @@ impl Dispatcher {
         let Request { bundle, deadline, tracking, .. } = request;
         let (claim, on_sent) = tracking.map(|it| (it.claim, it.on_sent)).unzip();
         let (reply, response) = oneshot::channel();
+        // Rows of one request have one deadline, to the nanosecond.
+        let has_siblings = request.input.row > 0 || request.opens_batch > Some(1);
+        let batch = has_siblings.then(|| tailcut_wire::time_of(deadline).as_nanos());
         let query = Query {
             client: Client {
                 reply,
@@ -125,6 +128,7 @@ impl Dispatcher {
             code: bundle,
             input: request.input,
             tenant: request.tenant,
+            batch,
             deadline: tailcut_wire::time_of(deadline),
             exact_only: request.exact_only,
             min_confidence: request.min_confidence,

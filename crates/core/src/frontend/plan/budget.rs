@@ -96,6 +96,11 @@ impl Budget {
         self.usage.runs_batches
     }
 
+    /// Whether a few servers fewer would be missed.
+    pub fn is_busy(&self) -> bool {
+        self.usage.busy >= 0.5
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.is_saturated
     }

@@ -146,6 +146,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (code, role, expires) =
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { heartbeat: most_patient.plan.heartbeat, ..Plan::NONE };
+        let fence = most_patient.fence;
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
@@ -156,6 +157,7 @@ impl<C: Code, T> Tasks<C, T> {
             cover: Cover::Group(id),
             fingerprints,
             owner,
+            fence,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });

@@ -1,5 +1,7 @@
 //! The way back to the client: an exact output, a reconstruction, or a refusal.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
 use super::Tasks;
@@ -12,6 +14,9 @@ use crate::frontend::plan::Schedule;
 use crate::frontend::servers::Flight;
 use crate::protocol::JobId;
 use crate::{Code, Role, Time};
+
+/// A query that is refused a re-send asks again this often, for as long as it has time.
+const RETRY_EVERY: Duration = Duration::from_millis(100);
 
 impl<C: Code, T> Tasks<C, T> {
     /// The task has the output that it was for.
@@ -96,9 +101,20 @@ impl<C: Code, T> Tasks<C, T> {
         let has_failed = !task.failed_on.is_empty();
         if !has_hope && (self.rules.resends || has_failed) && self.is_needed(id) {
             let why = if has_failed || task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
-            _ = self.next_job(id, why, now);
+            if self.next_job(id, why, now).is_err() {
+                self.retry_later(id, now);
+            }
         }
         self.give_up_if_hopeless(id, or_else, now);
+    }
+
+    /// There was no server, no room or no re-send for a task whose other jobs may never end.
+    pub(super) fn retry_later(&mut self, id: JobId, now: Time) {
+        let task = self.table.get_mut(&id).filter(|it| it.retry_at <= now);
+        if let Some(task) = task {
+            task.retry_at = now + RETRY_EVERY;
+            self.timers.set(task.retry_at, Timer::Retry(id));
+        }
     }
 
     /// The task turns to its cover, or is refused if nothing could answer it.

@@ -153,8 +153,9 @@ impl<C: Code, T> Tasks<C, T> {
                 if self.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
-                if self.counted_on(id) == 0 && self.is_needed(id) {
-                    _ = self.next_job(id, Why::Trouble, now);
+                let goes_on = self.counted_on(id) == 0 && self.is_needed(id);
+                if goes_on && self.next_job(id, Why::Trouble, now).is_err() {
+                    self.retry_later(id, now);
                 }
                 return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
             }
@@ -167,6 +168,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_replaced = flight.written_off && self.counted_on(id) > 0;
         let goes_on = !self.rules.is_blind && !is_replaced && self.is_needed(id);
         if !goes_on || self.next_job(id, Why::TurnedAway, now).is_err() {
+            self.retry_later(id, now);
             self.give_up_if_hopeless(id, refusal, now);
         }
     }
@@ -191,6 +193,9 @@ impl<C: Code, T> Tasks<C, T> {
             self.strike(link, &flight, now);
             self.job_in_trouble(flight.job, true, now);
             self.wake_copies(&flight.inputs, now);
+        }
+        if self.servers.up() == 0 {
+            self.strikes.excuse_trusted(now);
         }
     }
 

@@ -137,8 +137,11 @@ impl<C: Code, T> Tasks<C, T> {
         });
         let servers_left = self.strikes.allowance(fingerprint, now);
         self.pen.asked(tenant, now);
+        let fence =
+            query.batch.and_then(|it| self.pen.fence_for_batch(it, code.digest(), &self.servers));
         let id = self.add(Task {
             owner: tenant,
+            fence,
             fingerprints: [fingerprint].into_iter().collect(),
             tenant: (!exact_only).then_some(tenant),
             servers_left,

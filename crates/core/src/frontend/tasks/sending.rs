@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 
 use super::Tasks;
 use super::task::{Cover, Setback, Task};
-use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
@@ -23,8 +22,6 @@ const TRIES_KEPT: usize = 2;
 pub const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Until the model has been timed, an input that is held for this long may have hung it.
 const UNTIMED_JOB: Duration = Duration::from_millis(300);
-/// A query that is refused a re-send asks again this often, for as long as it has time.
-const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// No client waits for a spot check, so it has this long.
 pub const CHECK_TIME: Duration = Duration::from_secs(1);
 
@@ -64,7 +61,7 @@ impl<C: Code, T> Tasks<C, T> {
         } else if attempt.wait > attempt.longest_wait {
             return Err(Refusal::Overloaded);
         }
-        self.pay_for(id, why, attempt.role, now)?;
+        self.pay_for(id, why, attempt.role)?;
         self.send(id, route, attempt, now);
         Ok(())
     }
@@ -216,10 +213,12 @@ impl<C: Code, T> Tasks<C, T> {
         flight.held(link).for_each(|held| self.strikes.take(held, flight.sent_at + takes));
     }
 
-    /// What keeps the task's tenant from some servers.
+    /// What keeps the task from some servers, for its tenant's sake or else its request's.
     pub(super) fn fence(&mut self, id: JobId, now: Time) -> Option<Fence> {
         let task = &self.table[&id];
-        self.pen.fence(task.owner, task.code.digest(), &self.servers, now)
+        let bundle = task.code.digest();
+        let are_busy = self.versions.get(bundle).is_some_and(|it| it.budget.is_busy());
+        self.pen.fence(task.owner, bundle, &self.servers, are_busy, now).or(task.fence)
     }
 
     /// A server that has not had the task, and if possible runs nothing else that could answer it.
@@ -262,7 +261,7 @@ impl<C: Code, T> Tasks<C, T> {
         })
     }
 
-    fn pay_for(&mut self, id: JobId, why: Why, role: Role, now: Time) -> Result<(), Refusal> {
+    fn pay_for(&mut self, id: JobId, why: Why, role: Role) -> Result<(), Refusal> {
         // A job that takes the place of one that has ended adds nothing to the servers' load.
         let is_free = self.flights_of(id).next().is_none();
         let version = self.versions.get_or_add(&self.table[&id].code);
@@ -277,10 +276,7 @@ impl<C: Code, T> Tasks<C, T> {
             Why::Trouble if is_free || version.budget.spend_resend() => {
                 self.stats.resends += is_copy
             }
-            Why::Trouble => {
-                self.timers.set(now + RETRY_EVERY, Timer::Retry(id));
-                return Err(Refusal::Unavailable);
-            }
+            Why::Trouble => return Err(Refusal::Unavailable),
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
+use crate::frontend::trust::Fence;
 use crate::protocol::{Keep, LinkId, Tag};
 use crate::{Code, Fingerprint, Role, Time};
 
@@ -22,6 +23,8 @@ pub struct Task<C: Code, T> {
     pub plan: Plan,
     /// Whose input it is.
     pub owner: Tenant,
+    /// What keeps its request from some servers.
+    pub fence: Option<Fence>,
     /// Whose groups it may join. `None` if it takes no reconstruction.
     pub tenant: Option<Tenant>,
     pub cover: Cover,
@@ -31,6 +34,8 @@ pub struct Task<C: Code, T> {
     pub servers_left: usize,
     /// Whether it needs a job, and [waits](super::copies) for another of the same input to end.
     pub awaits_a_copy: bool,
+    /// When it is next to ask for a job, having been refused one.
+    pub retry_at: Time,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
     /// The worst that has befallen its jobs so far.
@@ -72,11 +77,13 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             owner: Tenant::default(),
+            fence: None,
             tenant: None,
             cover: Cover::None,
             tried: SmallVec::new(),
             servers_left: 1,
             awaits_a_copy: false,
+            retry_at: Time::ZERO,
             failed_on: Vec::new(),
             setback: Setback::None,
             paused_before: Duration::ZERO,
@@ -117,7 +124,7 @@ impl<C: Code, T> Task<C, T> {
     /// an output takes it to be exact.
     pub fn keep(&self, role: Role) -> Option<Keep> {
         let waiting = self.waiting.as_ref().filter(|_| role == Role::Model)?;
-        Some(Keep { tag: waiting.tag?, until: waiting.deadline })
+        Some(Keep { tag: waiting.tag?, until: waiting.deadline, owner: self.owner.0 })
     }
 }
 

@@ -13,7 +13,7 @@ pub enum Timer {
     Cover(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
-    /// There may be a re-send to spare by now.
+    /// There may be a server, or a re-send to spare, by now.
     Retry(JobId),
     Expire(JobId),
     /// Nobody has come to fill a group that must be full, and its inputs should be let go.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{Fingerprint, Time};
 
 /// An input that was answered this lately is taken to be harmless.
-const FRESH_FOR: Duration = Duration::from_secs(10);
+pub const FRESH_FOR: Duration = Duration::from_secs(10);
 const PLACES: usize = 4093;
 
 /// Each answer takes the place of whichever was there.

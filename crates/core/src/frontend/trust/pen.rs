@@ -7,6 +7,8 @@
 //!
 //! One request can bring a harmful input for every server, and then it is too late for blame. So a
 //! tenant with under half of the work is always kept from a few, which are not the same for each.
+//! The largest is kept from fewer, and only while it cannot miss them. Failing that, each request
+//! is kept from a few of its own, which leaves none idle.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,7 +33,8 @@ const FENCE_STANDS_FOR: Duration = Duration::from_secs(50);
 const HEADROOM: f32 = 1.25;
 /// The least and the most that it has of those that hold its model. One is always left outside.
 const SIZE: (f32, f32) = (0.25, 0.94);
-/// One server in this many is kept from a small tenant that has done nothing.
+/// One server in this many is kept from a small tenant that has done nothing, or from one request.
+/// Half as many are kept from the largest tenant.
 const KEPT_FOR_OTHERS: usize = 8;
 /// What an answer counts for while its model has not been timed.
 const LEAST_WORK: Duration = Duration::from_micros(1);
@@ -54,9 +57,29 @@ impl Fence {
         })
     }
 
+    /// Leaves out `kept` servers, which are others for each `name`.
+    fn keeping(kept: usize, points: Vec<u64>, name: u64) -> Option<Self> {
+        Self::around(points.len() - kept, points, name.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
     pub fn admits(self, point: u64) -> bool {
         point ^ self.salt <= self.last
     }
+}
+
+/// Whom a fence is for. All penned tenants share one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Fenced {
+    Penned,
+    Small(Tenant),
+    Largest(Tenant),
+}
+
+struct Standing {
+    fence: Fence,
+    set_at: Time,
+    /// The servers that there were. It follows a fleet that grows, as one does after an outage.
+    among: usize,
 }
 
 #[derive(Default)]
@@ -65,8 +88,9 @@ pub struct Pen {
     latest_losses: Vec<(LinkId, Time)>,
     /// All tenants' together.
     work: Duration,
-    /// Each small tenant's, and under `None` the one that all penned tenants share. With when it was set.
-    fences: FxHashMap<(Option<Tenant>, Digest), (Fence, Time)>,
+    fences: FxHashMap<(Fenced, Digest), Standing>,
+    /// That of the request whose rows are coming.
+    batch: Option<(u64, Option<Fence>)>,
     halved_at: Time,
 }
 
@@ -116,7 +140,7 @@ impl Pen {
             conduct.losses.pop_front();
         }
         if conduct.is_penned(now) && !was_penned {
-            self.fences.retain(|(tenant, _), _| tenant.is_some());
+            self.fences.retain(|&(fenced, _), _| fenced != Fenced::Penned);
         }
     }
 
@@ -126,28 +150,48 @@ impl Pen {
         tenant: Tenant,
         bundle: Digest,
         servers: &Servers,
+        are_busy: bool,
         now: Time,
     ) -> Option<Fence> {
         let conduct = self.tenants.get(&tenant)?;
-        let has_outsiders = || self.tenants.values().any(|it| !it.is_penned(now));
-        let is_penned = conduct.is_penned(now) && has_outsiders();
-        if !is_penned && 2 * conduct.work >= self.work {
-            return None;
-        }
-        let key = ((!is_penned).then_some(tenant), bundle);
-        if let Some(&(fence, _)) = self.fences.get(&key).filter(|it| now - it.1 < FENCE_STANDS_FOR)
+        let fenced = if conduct.is_penned(now) && self.tenants.values().any(|it| !it.is_penned(now))
         {
-            return Some(fence);
-        }
-        let points = servers.points(bundle);
-        let fence = if is_penned {
-            Fence::around(self.size_of_pen(points.len(), servers.up(), now), points, 0)
+            Fenced::Penned
+        } else if 2 * conduct.work < self.work {
+            Fenced::Small(tenant)
+        } else if self.tenants.len() > 1 && !are_busy {
+            Fenced::Largest(tenant)
         } else {
-            let salt = tenant.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            Fence::around(points.len() - points.len() / KEPT_FOR_OTHERS, points, salt)
+            return None;
+        };
+        let among = servers.holding(bundle);
+        let stands = |it: &&Standing| now - it.set_at < FENCE_STANDS_FOR && among <= it.among;
+        if let Some(standing) = self.fences.get(&(fenced, bundle)).filter(stands) {
+            return Some(standing.fence);
+        }
+        let (points, kept) = (servers.points(bundle), among / KEPT_FOR_OTHERS);
+        let fence = match fenced {
+            Fenced::Penned => Fence::around(self.size_of_pen(among, servers.up(), now), points, 0),
+            Fenced::Small(_) => Fence::keeping(kept, points, tenant.0),
+            Fenced::Largest(_) => Fence::keeping(kept.div_ceil(2), points, tenant.0),
         }?;
-        self.fences.insert(key, (fence, now));
+        self.fences.insert((fenced, bundle), Standing { fence, set_at: now, among });
         Some(fence)
+    }
+
+    /// What keeps the rows of one request from some of the servers.
+    pub fn fence_for_batch(
+        &mut self,
+        batch: u64,
+        bundle: Digest,
+        servers: &Servers,
+    ) -> Option<Fence> {
+        self.batch.take_if(|it| it.0 != batch);
+        let new = || {
+            let points = servers.points(bundle);
+            (batch, Fence::keeping(points.len() / KEPT_FOR_OTHERS, points, batch))
+        };
+        self.batch.get_or_insert_with(new).1
     }
 
     /// How many it has of the servers that are `holding` a model, which may be few of `all`.
@@ -161,7 +205,7 @@ impl Pen {
     pub fn review(&mut self, now: Time) {
         if now - self.halved_at >= WORK_HALVES_EVERY {
             self.halved_at = now;
-            self.fences.retain(|_, it| now - it.1 < FENCE_STANDS_FOR);
+            self.fences.retain(|_, it| now - it.set_at < FENCE_STANDS_FOR);
             self.tenants.retain(|_, it| now - it.asked_at < MEMORY);
             self.tenants.values_mut().for_each(|it| it.work /= 2);
             self.work = self.tenants.values().map(|it| it.work).sum();

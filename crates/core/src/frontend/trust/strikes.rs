@@ -6,6 +6,9 @@
 //! quarantine: its repeats are refused for a while, and then one is let through. If that ends in a
 //! strike too, the next wait is twice as long. Frontends add up each other's strikes and late jobs.
 //!
+//! An input that has just been answered is trusted, and has no such limit, until three servers have
+//! been lost with it. Then it is one strike from quarantine.
+//!
 //! A good input is struck whenever it is on a server that fails for any other reason. That costs it
 //! little, so nothing here tries to find out who was to blame.
 
@@ -16,7 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::answers::Answers;
+use super::answers::{Answers, FRESH_FOR};
 use super::probation::Culprit;
 use super::takers::{Held, Takers};
 use crate::frontend::api::Tenant;
@@ -122,6 +125,10 @@ struct Record {
     late: (usize, Time),
     /// Whether that answer ended a quarantine, which the others have yet to learn.
     is_acquitted: bool,
+    /// The servers that were lost with it while it was trusted, and when they came to be too many.
+    /// Frontends do not share these, or one outage would add up to a quarantine.
+    lost_in_trust: SmallVec<[LinkId; STRIKES]>,
+    distrusted_at: Option<Time>,
     struck_at: Time,
     quarantine: Option<Quarantine>,
 }
@@ -134,7 +141,8 @@ struct Quarantine {
 
 impl Record {
     fn strikes(&self) -> usize {
-        self.own.len() + self.heard - self.cleared
+        let for_lost_trust = if self.distrusted_at.is_some() { STRIKES - 1 } else { 0 };
+        for_lost_trust + self.own.len() + self.heard - self.cleared
     }
 
     fn heard_late(&self, now: Time) -> usize {
@@ -147,12 +155,17 @@ impl Record {
 
     fn clear(&mut self) {
         self.own.clear();
+        self.lost_in_trust.clear();
+        self.distrusted_at = None;
         (self.cleared, self.quarantine) = (self.heard, None);
     }
 
     fn matters(&self, now: Time) -> bool {
         let wait = self.quarantine().map_or(Duration::ZERO, |it| it.wait);
-        self.heard + self.late.0 > 0 || !self.own.is_empty() && now < self.struck_at + wait + MEMORY
+        let is_slight = self.own.is_empty() && self.distrusted_at.is_none();
+        let memory = if is_slight { FRESH_FOR } else { wait + MEMORY };
+        let has_own = !self.own.is_empty() || !self.lost_in_trust.is_empty();
+        self.heard + self.late.0 > 0 || has_own && now < self.struck_at + memory
     }
 
     /// Lower for those that are more worth remembering and sharing.
@@ -174,9 +187,23 @@ impl Strikes {
         }
     }
 
+    /// Whether a job that is sent `at` this time may be taken to be harmless.
+    fn is_trusted(&self, input: Fingerprint, at: Time) -> bool {
+        self.answers.is_fresh(input, at) && !self.is_distrusted(input, at)
+    }
+
+    /// The same, going only by the tenant's own answers.
+    fn is_trusted_by(&self, tenant: Tenant, input: Fingerprint, at: Time) -> bool {
+        self.own_answers.is_fresh(input.salted(tenant.0), at) && !self.is_distrusted(input, at)
+    }
+
+    fn is_distrusted(&self, input: Fingerprint, at: Time) -> bool {
+        self.records.get(&input).and_then(|it| it.distrusted_at).is_some_and(|since| at >= since)
+    }
+
     /// How many servers a new query of this input may reach.
     pub fn allowance(&self, input: Fingerprint, now: Time) -> usize {
-        if self.has_any(input) && !self.answers.is_fresh(input, now) { 1 } else { STRIKES }
+        if self.has_any(input) && !self.is_trusted(input, now) { 1 } else { STRIKES }
     }
 
     pub fn leave(&self, input: Fingerprint, tenant: Tenant, now: Time) -> Leave {
@@ -191,10 +218,10 @@ impl Strikes {
     }
 
     fn leave_among(&self, servers: usize, input: Fingerprint, tenant: Tenant, now: Time) -> Leave {
-        if self.own_answers.is_fresh(input.salted(tenant.0), now) {
+        if self.is_trusted_by(tenant, input, now) {
             return Leave::Go;
         }
-        let record = self.records.get(&input).filter(|_| !self.answers.is_fresh(input, now));
+        let record = self.records.get(&input).filter(|_| !self.is_trusted(input, now));
         let jobs = self.takers.count(input) + record.map_or(0, |it| it.heard_late(now));
         match record.and_then(Record::quarantine) {
             Some(Quarantine { began, wait }) if now < began + wait => Leave::Refuse,
@@ -205,7 +232,7 @@ impl Strikes {
 
     /// A server is sent this job, which should have ended by `due`.
     pub fn take(&mut self, held: Held, due: Time) {
-        if !self.own_answers.is_fresh(held.input.salted(held.tenant.0), held.sent_at) {
+        if !self.is_trusted_by(held.tenant, held.input, held.sent_at) {
             self.takers.add(held, due + SHARE_AFTER);
         }
     }
@@ -232,7 +259,10 @@ impl Strikes {
     /// together earn one strike between them.
     pub fn strike(&mut self, held: Held, is_lost: bool, now: Time) {
         let late_at = self.takers.remove(held);
-        if self.answers.is_fresh(held.input, held.sent_at) {
+        if self.is_trusted(held.input, held.sent_at) {
+            if is_lost {
+                self.lost_in_trust(held, now);
+            }
             return;
         }
         let own = &mut self.records.entry(held.input).or_default().own;
@@ -243,6 +273,26 @@ impl Strikes {
             own.push(Strike { link: held.link, given_at: now, share_at, is_lost });
             self.struck(held.input, now);
             self.review_at = Some(now);
+        }
+    }
+
+    fn lost_in_trust(&mut self, held: Held, now: Time) {
+        let record = self.records.entry(held.input).or_default();
+        if record.distrusted_at.is_none() && !record.lost_in_trust.contains(&held.link) {
+            record.lost_in_trust.push(held.link);
+            record.distrusted_at = (record.lost_in_trust.len() == STRIKES).then_some(now);
+            (record.struck_at, self.review_at) = (now, Some(now));
+        }
+    }
+
+    /// No server is left, and they may have died in turn. An input that was answered just before
+    /// keeps its one more try.
+    pub fn excuse_trusted(&mut self, now: Time) {
+        for (&input, record) in &mut self.records {
+            if record.distrusted_at.is_some() && self.answers.is_fresh(input, now) {
+                record.own.clear();
+                (record.quarantine, self.review_at) = (None, Some(now));
+            }
         }
     }
 
@@ -260,7 +310,9 @@ impl Strikes {
         self.answers.add(input, now);
         self.own_answers.add(input.salted(tenant.0), now);
         self.takers.clear(input);
-        if let Some(record) = self.records.get_mut(&input).filter(|it| it.strikes() > 0) {
+        if let Some(record) =
+            self.records.get_mut(&input).filter(|it| it.strikes() + it.lost_in_trust.len() > 0)
+        {
             record.is_acquitted |= record.strikes() >= STRIKES;
             record.clear();
             self.review_at = Some(now);
