@@ -269,7 +269,7 @@ impl<C: Code, T> Tasks<C, T> {
         match why {
             Why::Begun => {}
             Why::Precaution => {
-                version.budget.spend(version.latency.cost(role));
+                version.pay_for_precaution(role);
                 self.stats.copies += is_copy;
             }
             Why::TurnedAway => self.stats.reroutes += 1,

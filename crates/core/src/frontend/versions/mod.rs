@@ -18,6 +18,9 @@ use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
 /// One query in this many begins a group of the next size in turn, needed or not. Otherwise a size
 /// that no plan uses would never be timed, and where parity is rare, agreement would go unchecked.
 const TRIAL_EVERY: u64 = 512;
+/// Whole copies can double the servers' load. Once this many more queries have had one than not, the
+/// quickest size for one member is tried out of turn. It may lack only a time, or have had a bad one.
+const COPIES_PER_TRIAL: u32 = 64;
 /// This many overruns in a row are no chance.
 const ALWAYS: u32 = 4;
 
@@ -30,6 +33,8 @@ pub struct Version<C> {
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
     queries: u64,
+    /// How many more queries have lately had a copy as a precaution than have not.
+    copies: u32,
     /// Queries that the model was too slow for, since it last gave an answer.
     overruns: u32,
 }
@@ -165,8 +170,24 @@ impl<C: Code> Version<C> {
         })
     }
 
+    /// A query has had a second job that it may not need.
+    pub fn pay_for_precaution(&mut self, role: Role) {
+        self.budget.spend(self.latency.cost(role));
+        if role == Role::Model {
+            // One is taken off for every query.
+            self.copies = COPIES_PER_TRIAL.min(self.copies) + 2;
+        }
+    }
+
     /// The size to try with this query, if it is time for one.
     fn size_to_try(&mut self) -> Option<SizeId> {
+        self.copies = self.copies.saturating_sub(1);
+        if self.copies >= COPIES_PER_TRIAL && !self.has_smaller() {
+            self.copies = 0;
+            let sizes =
+                self.code.sizes_for(1).filter(|(_, it)| it.agreement >= self.least_agreement);
+            return Some(sizes.min_by(|a, b| a.1.time.total_cmp(&b.1.time))?.0);
+        }
         self.queries += 1;
         let turn =
             self.queries.is_multiple_of(TRIAL_EVERY).then_some(self.queries / TRIAL_EVERY)?;
@@ -234,6 +255,7 @@ impl<C: Code> Versions<C> {
                 rebuilt: Rebuilt::default(),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 queries: 0,
+                copies: 0,
                 overruns: 0,
                 tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
             });
