@@ -1,7 +1,8 @@
 //! Scripted cases for the frontend. Queries are 1, 10, 100 and 1000, so their parity is 1111.
-//! `recovery` plays random ones.
+//! `recovery` and `chaos` play random ones.
 
 mod busy;
+mod chaos;
 mod coding;
 mod collection;
 mod copies;
@@ -10,6 +11,7 @@ mod harness;
 mod network;
 mod planning;
 mod probation;
+mod racks;
 mod recovery;
 mod rescue;
 mod routing;

@@ -121,6 +121,8 @@ impl Disconnect {
 #[derive(Clone, Copy)]
 pub struct Place {
     pub link: LinkId,
+    /// One that has come back under another name or rack has two links for a while.
+    pub server: ServerId,
     pub rack: u32,
 }
 
@@ -151,7 +153,7 @@ impl Link {
     }
 
     pub fn place(&self) -> Place {
-        Place { link: self.id, rack: self.rack }
+        Place { link: self.id, server: self.server_id, rack: self.rack }
     }
 
     pub fn is_up(&self) -> bool {

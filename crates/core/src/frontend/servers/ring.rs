@@ -15,7 +15,7 @@ use rand_pcg::Pcg64Mcg;
 use crate::Digest;
 use crate::point::{ServerId, stable_hash};
 
-/// The first stretch is at least this long, so that every frontend has this many racks if there are.
+/// The first stretch is at least this long, and every frontend has this many racks if there are.
 const FIRST_STRETCH: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,7 +117,12 @@ impl Ring {
             // In place of one that it has already, it takes the next along.
             let onwards = (from..from + servers).map(|place| place % servers);
             let wanted = (to - from).max(least).min(count - dealt.len());
-            let stretch = Vec::from_iter(onwards.filter(|&place| !is_dealt[place]).take(wanted));
+            let mut stretch =
+                Vec::from_iter(onwards.clone().filter(|&place| !is_dealt[place]).take(wanted));
+            if lap == 0 {
+                self.add_racks(&mut stretch, onwards);
+                stretch.truncate(count);
+            }
             if stretch.is_empty() {
                 break;
             }
@@ -127,6 +132,14 @@ impl Ring {
             }
         }
         dealt
+    }
+
+    /// Beside one large rack, a stretch may have few others. It takes the next server of each.
+    fn add_racks(&self, stretch: &mut Vec<usize>, onwards: impl Iterator<Item = usize>) {
+        let mut racks = BTreeSet::from_iter(stretch.iter().map(|&place| &self.servers[place].rack));
+        let lacking = FIRST_STRETCH.saturating_sub(racks.len());
+        stretch
+            .extend(onwards.filter(|&place| racks.insert(&self.servers[place].rack)).take(lacking));
     }
 }
 

@@ -98,10 +98,12 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
             },
         )
     };
-    let taken =
-        |id| needs.tried.contains(&id) || needs.apart_from.iter().any(|place| place.link == id);
+    let taken = |link: &Link| {
+        needs.tried.contains(&link.id)
+            || needs.apart_from.iter().any(|place| place.server == link.server_id)
+    };
     let mut rated = links
-        .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link.id))
+        .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link))
         .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point())))
         .map(&mut cost);
     let mut best = rated.next()?;

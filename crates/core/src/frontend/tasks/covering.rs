@@ -84,7 +84,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn fits_in(&self, id: JobId, group: GroupId, trial: Option<SizeId>) -> bool {
         let places = self.places_of(group);
         self.groups.get(group).is_some_and(|group| group.trial() == trial)
-            && !self.flights_of(id).any(|(own, _)| places.iter().any(|it| it.link == own.link))
+            && !self.flights_of(id).any(|(own, _)| places.iter().any(|it| it.server == own.server))
     }
 
     /// Where the jobs of a group's members and its parity run.
