@@ -18,5 +18,5 @@ asks for one to be sent and both to be answered. A review's two reproductions no
 
 **The attack.** An independent attempt found that copies [showed what another tenant had sent](462-copies-showed-what-others-had-sent.md). In the core's
 harness, copies did not cross versions, and a popular input was always answered in time. An input that turns harmful
-just after an answer ended 16 of 16 servers in its 10 s of trust. That is open, and `copies.rs` has a test that shows it.
+just after an answer ended 16 of 16 servers in its 10 s of trust. That is [mended but for a burst](542-an-input-that-turned-harmful.md), and [a limit for all frontends was tried](544-copies-at-several-frontends.md).
 The changed test of two copies after a wait is stricter than it was: one server is risked, and both must be answered.

@@ -19,4 +19,4 @@ through every minute would break the promise of four more servers in five minute
 answered at the first try after the fault, and 20 of 20 were exact.
 
 **The attack.** An independent attempt played repeating inputs on 1,500 fresh seeds of the simulator's random faults, and
-[every run recovered](463-two-loosened-tests-of-the-simulator.md). It found no small fix for what is left.
+[every run recovered](463-two-loosened-tests-of-the-simulator.md). What is left is [a conflict of two promises](546-two-promises-that-conflict.md).

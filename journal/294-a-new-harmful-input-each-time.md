@@ -16,4 +16,4 @@ leave them idle, so that was not done.
 its last test shows what is left. A review's reproduction lost 6 of 16 servers, and the other tenant was answered.
 
 **The attack.** An independent attempt found that [an ordinary fault could starve a tenant](461-an-ordinary-fault-starved-a-tenant.md) whose model is heavy,
-or is on few servers. It found no small fix for the largest tenant's first batch.
+or is on few servers. The largest tenant's first batch [was bounded later](543-the-largest-tenants-first-batch.md).

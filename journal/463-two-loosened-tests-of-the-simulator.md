@@ -18,4 +18,4 @@ With the weight of a frontend's own jobs set to nothing, which is the bug that i
 the 4,500 runs failed the check of recovery, both under `coded` through proxies, on crowded servers that miss many with no
 faults. The fleet of seed 820700 misses 10 to 50% of each second without them. That of 820124 has spells of missing a third
 after its overload, which can last for over half a minute. They are as common with the faults taken out (55 of 120 runs, and 60 with them)
-and in the code before these fixes (93 of 400, and 97 now), and `auto` had none in 120. Their cause was not found.
+and in the code before these fixes (93 of 400, and 97 now), and `auto` had none in 120. Their cause [was found later](547-whole-copies-kept-a-fleet-late.md).
