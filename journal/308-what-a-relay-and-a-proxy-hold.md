@@ -10,7 +10,7 @@ keeps.
 open, and nothing was tried: each needs a change of protocol.
 
 **The test.** `test_a_relay_that_stalls_within_a_frame_is_closed` failed without the fix.
-`test_a_proxy_refuses_a_stranger_before_it_reads_the_body` and `a_flood_of_outputs_leaves_another_tenants_in_place` are expected to fail.
+`test_a_proxy_refuses_a_stranger_before_it_reads_the_body` and `a_flood_of_outputs_leaves_another_tenants_in_place` were expected to fail.
 
 The kept outputs [were mended later](545-a-flood-pushed-out-kept-outputs.md).
 
