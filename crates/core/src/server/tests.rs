@@ -51,6 +51,7 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             Update::Collected { found: Some(_), .. } => "collected".into(),
             Update::Collected { found: None, .. } => "not found".into(),
             Update::Heartbeat => "heartbeat".into(),
+            Update::Tolerates(distance) => format!("tolerates {distance}"),
         },
     };
     std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()
@@ -322,4 +323,11 @@ fn the_wait_behind_a_slow_model_is_known_beside_a_quick_one() {
     server.handle(run(103, 201, 236), at(201));
     server.handle(run(104, 201, 236), at(201));
     assert_eq!(drain(&mut server, 201), ["Busy 101", "Busy 104"]);
+}
+
+#[test]
+fn each_frontend_is_told_of_a_tolerance_after_the_greeting() {
+    let mut server = Server::new(1).tolerating(Some(0.5));
+    server.handle(Event::Connected(PeerId(1)), at(0));
+    assert_eq!(drain(&mut server, 0)[1..], ["tolerates 0.5"]);
 }
