@@ -196,6 +196,26 @@ def test_a_revoked_token_ends_its_streams(start_fleet, tokens, door_to):  # noqa
         assert client.ending(stream)["reason"] == "unauthenticated"
 
 
+def test_a_revoked_token_loses_its_connections_unless_they_show_another(
+    start_fleet, tokens, images
+):
+    fleet = start_fleet(tokens=tokens)
+    with (
+        BareGrpc(fleet.grpc) as watcher,
+        BareGrpc(fleet.grpc) as renewed,
+        Relay(fleet.http) as relay,
+    ):
+        for client, token in [(watcher, BO), (renewed, BO), (renewed, ANN)]:
+            client.head(client.call(WATCH, token=token))
+        relay.call(images[:1], token=BO)
+        relay.response()
+        tokens.write_text(f"ann {ANN}\n")
+        relay.stream.read()
+        while watcher.socket.recv(1 << 16):
+            pass
+        assert "reason" not in renewed.head(renewed.call(WATCH))
+
+
 def test_a_proxy_refuses_a_stranger_before_it_reads_the_body(start_fleet, tokens):
     fleet = start_fleet(tokens=tokens)
     with running_proxy([fleet.http], "--read-timeout-ms=1000") as proxy, connect(proxy.http) as it:

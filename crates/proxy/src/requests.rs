@@ -104,6 +104,10 @@ impl Service for Proxy {
         outcome.unwrap_or_else(|error| grpc::describe(&error))
     }
 
+    fn bytes_held(&self) -> usize {
+        self.memory.held()
+    }
+
     fn turned_away(&self, error: &Error) {
         self.refusals.count(error);
     }

@@ -83,6 +83,11 @@ pub trait Service: Send + Sync + 'static {
         true
     }
 
+    /// The memory that requests hold under other limits, which leaves connections that much less.
+    fn bytes_held(&self) -> usize {
+        0
+    }
+
     /// Whether clients should move elsewhere, though they are still served.
     fn is_draining(&self) -> bool {
         false
@@ -133,6 +138,7 @@ impl<S: Service> Door<S> {
         shutdown: impl Future<Output = ()>,
     ) {
         let connections = reserve_descriptors(&ports[0].listener, limits.max_connections as usize);
+        let holder = service.clone();
         let door = Arc::new(Self {
             service,
             gate,
@@ -140,7 +146,7 @@ impl<S: Service> Door<S> {
             places: Arc::new(Semaphore::new(connections)),
             few_places: connections / 16,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
-            spare: Spare::new(Room::new(limits.connections_bytes())),
+            spare: Spare::new(Room::new(limits.room_bytes(), move || holder.bytes_held())),
             strangers: Strangers::default(),
             stop: watch::Sender::new(false),
         });
@@ -191,7 +197,7 @@ impl<S: Service> Door<S> {
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
         let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone());
         let (line, awaited_by_drain) = (Arc::new(line), self.stop.subscribe());
-        line.introduce(|| self.service.is_welcome(&HeaderMap::new()));
+        line.introduce(&HeaderMap::new(), &*self.service);
         tokio::spawn(self.spare.room.enter(line.clone()).run(async move || {
             let mut conversation = pin!(async {
                 match tls {
@@ -294,9 +300,14 @@ impl<S: Service> Door<S> {
                 sleep(patience / 4).await;
             }
         };
+        let stop = async {
+            while timeout(patience / 4, self.stopping()).await.is_err()
+                && !line.has_lost_its_token(&*self.service)
+            {}
+        };
         tokio::select! {
             biased;
-            () = self.service.upgraded(socket, line, self.stopping()) => {}
+            () = self.service.upgraded(socket, line, stop) => {}
             () = unread => {}
         }
     }
@@ -336,6 +347,7 @@ impl<S: Service> Door<S> {
             let crowded = self.places.available_permits() <= self.few_places;
             match line.activity() {
                 _ if is_unread(line, to_read) => return Ending::Closed,
+                _ if line.has_lost_its_token(&*self.service) => break,
                 (Activity::ReadingHead, time) if time >= patience => return Ending::StalledHead,
                 (Activity::Idle, time) if time >= patience && crowded => break,
                 // A stream may be silent for as long as nobody needs its place.

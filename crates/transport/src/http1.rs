@@ -78,7 +78,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
             let length = request.body().size_hint().exact();
             self.socket.want(length.map_or(Wanted::Lines, Wanted::Bytes));
             self.line.body_was_read.store(length == Some(0), Relaxed);
-            self.line.introduce(|| self.service.is_welcome(request.headers()));
+            self.line.introduce(request.headers(), self.service);
             let is_followed = length.is_some_and(|length| self.socket.has_more_than(length));
             let assumed = if is_followed { arrival } else { arrival.of_last() };
             let mut origin = Origin::new(Some(self.line), assumed);

@@ -95,7 +95,7 @@ fn call<S: Service>(
 ) -> impl Future<Output = Result<Response<Outgoing>, Infallible>> + use<S> {
     let unavailable = |advice| Error::new(Reason::Refused(Refusal::Unavailable), advice);
     let (head, body) = request.into_parts();
-    line.introduce(|| service.is_welcome(&head.headers));
+    line.introduce(&head.headers, &*service);
     let plain_headers = head.headers.keys().filter(|&name| name != "grpc-timeout").count();
     line.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
     let open = match line.closing_since() {

@@ -17,7 +17,7 @@ pub struct Limits {
     max_body_mb: u32,
 
     /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused.
-    /// Connections may hold 200, or two and a half times this if that is more
+    /// With connections and photos they may hold 280, or three and a half times this if that is more
     /// [default: 80, or five times `--max-body-mb` if that is more]
     #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -48,9 +48,9 @@ impl Limits {
         self.max_buffered_mb.unwrap_or((5 * self.max_body_mb).max(80)) as usize * MIB
     }
 
-    /// For all that connections hold besides bodies and responses.
-    pub(crate) fn connections_bytes(&self) -> usize {
-        self.max_buffered_bytes().max(80 * MIB) / 2 * 5
+    /// For connections and all that their requests hold. The allocator may take half as much again.
+    pub(crate) fn room_bytes(&self) -> usize {
+        self.max_buffered_bytes().max(80 * MIB) / 2 * 7
     }
 }
 

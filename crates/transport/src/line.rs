@@ -5,9 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use hyper::HeaderMap;
+use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Parts;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use crate::Service;
 use crate::due::{Deadline, Due};
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
@@ -26,6 +29,8 @@ const SPARE_CALLS: usize = 8192;
 const SPARE_BYTES: usize = 32 << 20;
 /// A connection keeps its [`Standing`] for this long after it was opened, or last had work.
 const MOMENT: Duration = Duration::from_secs(1);
+/// A connection whose token is revoked has this long to show another, and to hear why it is refused.
+const NOTICE: Duration = Duration::from_secs(5);
 
 pub struct Line {
     pub(crate) intake: Arc<Intake>,
@@ -36,6 +41,7 @@ pub struct Line {
     pub(crate) plain_headers: AtomicUsize,
     /// It has shown a token, or needs none.
     is_known: AtomicBool,
+    pass: Mutex<Pass>,
     /// With the time of its last change.
     activity: Mutex<(Activity, Instant)>,
     /// How many hold an [`Unsent`], and when the client last took any of that.
@@ -51,6 +57,13 @@ pub struct Line {
     is_shared: AtomicBool,
     /// Since when it has been finishing what it has, in order to close.
     closing: watch::Sender<Option<Instant>>,
+}
+
+/// The last good token that a connection showed, and when that was first found to be good no more.
+#[derive(Default)]
+struct Pass {
+    token: Option<HeaderValue>,
+    revoked: Option<Instant>,
 }
 
 /// Tells an idle connection from a stalled one. Hyper's own head timeout cannot: it also closes idle
@@ -122,6 +135,7 @@ impl Line {
             body_was_read: AtomicBool::new(false),
             plain_headers: AtomicUsize::new(0),
             is_known: AtomicBool::new(false),
+            pass: Mutex::default(),
             activity: Mutex::new((Activity::Idle, Instant::now())),
             unsent: Mutex::new((0, Instant::now())),
             open_calls: AtomicUsize::new(0),
@@ -139,10 +153,26 @@ impl Line {
     }
 
     /// One request with a token makes it [a stranger](crate::strangers) no longer.
-    pub fn introduce(&self, has_token: impl FnOnce() -> bool) {
-        if !self.is_known() {
-            self.is_known.store(has_token(), Relaxed);
+    pub fn introduce(&self, headers: &HeaderMap, service: &impl Service) {
+        let (shown, pass) = (headers.get(AUTHORIZATION), &mut *self.pass.lock().unwrap());
+        let is_news = shown.is_some() && shown != pass.token.as_ref();
+        if (is_news || !self.is_known()) && service.is_welcome(headers) {
+            self.is_known.store(true, Relaxed);
+            // A copy, since the original keeps all of the buffer that it was read into.
+            let token = shown.and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
+            *pass = Pass { token, revoked: None };
         }
+    }
+
+    /// Whether the last good token that it showed is revoked, and it has had time to show another.
+    /// It would otherwise keep its place and its open calls for ever.
+    pub(crate) fn has_lost_its_token(&self, service: &impl Service) -> bool {
+        let Pass { token: Some(token), revoked } = &mut *self.pass.lock().unwrap() else {
+            return false;
+        };
+        let is_good = service.is_welcome(&HeaderMap::from_iter([(AUTHORIZATION, token.clone())]));
+        *revoked = (!is_good).then(|| revoked.unwrap_or_else(Instant::now));
+        revoked.is_some_and(|since| since.elapsed() >= NOTICE)
     }
 
     /// A connection's first call is always taken, so that probes get through whoever has the rest.

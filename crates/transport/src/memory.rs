@@ -63,6 +63,10 @@ impl Memory {
         Ok(self.lease().end_with(bytes))
     }
 
+    pub fn held(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
     /// The most that large things may take up.
     pub fn for_large(&self) -> usize {
         self.limit / 4 * 3

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,8 +25,11 @@ use crate::line::{Line, Standing};
 const STRANGERS_BYTES: (usize, usize) = (48 << 10, 16 << 20);
 /// Connections grow by at least this much between two counts, since a count visits them all.
 const STEP_BYTES: usize = 4 << 20;
-/// While requests are refused nothing grows, so then we count this often.
-const RECOUNT: Duration = Duration::from_millis(20);
+/// While connections hold much, requests have us count this often too.
+const RECOUNT: Duration = Duration::from_millis(50);
+const PEAK_LASTS: Duration = Duration::from_secs(20);
+/// More than an idle HTTP connection holds, even with TLS.
+const LIGHT_BYTES: usize = 20 << 10;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 thread_local! {
@@ -35,6 +38,8 @@ thread_local! {
 
 pub(crate) struct Room {
     limit: usize,
+    /// By bodies, responses and photos, which come out of the same limit.
+    bytes_held: Box<dyn Fn() -> usize + Send + Sync>,
     state: Mutex<State>,
     /// How much more the known and the strangers may take before the next count.
     credit: [AtomicIsize; 2],
@@ -45,9 +50,11 @@ pub(crate) struct Room {
 
 #[derive(Default)]
 struct State {
-    guests: HashMap<u64, Arc<Guest>>,
+    /// Oldest first.
+    guests: BTreeMap<u64, Arc<Guest>>,
     seen: u64,
-    counted_at: Option<Instant>,
+    recount_at: Option<Instant>,
+    peak: Option<(usize, Instant)>,
     warned_at: Option<Instant>,
 }
 
@@ -61,13 +68,19 @@ struct Guest {
     task: AtomicWaker,
 }
 
+struct Weighed<'a> {
+    guest: &'a Guest,
+    standing: Standing,
+    bytes: usize,
+}
+
 /// One connection's time in the room.
 pub(crate) struct Stay(Arc<Guest>);
 
 impl Room {
-    pub fn new(limit: usize) -> Arc<Self> {
+    pub fn new(limit: usize, bytes_held: impl Fn() -> usize + Send + Sync + 'static) -> Arc<Self> {
         let (state, credit, leaving, is_full) = Default::default();
-        Arc::new(Self { limit, state, credit, leaving, is_full })
+        Arc::new(Self { limit, bytes_held: Box::new(bytes_held), state, credit, leaving, is_full })
     }
 
     pub fn enter(self: &Arc<Self>, line: Arc<Line>) -> Stay {
@@ -81,9 +94,7 @@ impl Room {
 
     /// Fails if a request would take memory that can be had only by breaking others.
     pub fn admit(&self) -> Result<(), Error> {
-        let is_old =
-            || self.state.lock().unwrap().counted_at.is_none_or(|it| it.elapsed() > RECOUNT);
-        if self.is_full.load(Relaxed) && is_old() {
+        if self.state.lock().unwrap().recount_at.is_some_and(|it| it < Instant::now()) {
             self.count();
         }
         let advice = "this process has too many requests under way for its memory; retry later, or \
@@ -93,53 +104,85 @@ impl Room {
 
     fn count(&self) {
         let (state, now) = (&mut *self.state.lock().unwrap(), Instant::now());
-        let staying = state.guests.values().filter(|it| it.owes.load(Relaxed) == 0);
-        let mut all =
-            Vec::from_iter(staying.map(|it| (it, it.line.standing(now), it.account.weight())));
+        let limit = self.limit.saturating_sub(state.lately_held((self.bytes_held)(), now));
+        let mut all = Vec::from_iter(state.guests.values().filter_map(|it| it.weigh(now)));
+        let left_to_strangers = evict_strangers(&mut all);
+        let had_to_evict = evict_down_to(limit, &mut all);
 
-        let (usual, shared) = STRANGERS_BYTES;
-        let is_large_stranger = |it: &&(&Arc<Guest>, _, _)| it.2 > usual && !it.0.line.is_known();
-        let mut strangers = Vec::from_iter(all.iter().filter(is_large_stranger));
-        strangers.sort_unstable_by_key(|it| Reverse(it.0.number));
-        let mut excess = 0;
-        for &(guest, _, weight) in strangers {
-            excess += weight - usual;
-            if excess > shared {
-                guest.evict(weight);
-            }
-        }
-        all.retain(|it| it.0.owes.load(Relaxed) == 0);
+        // A light connection at rest is as honest as can be, so no request gets its place.
+        let sum = |of: fn(&Weighed) -> bool| -> usize {
+            all.iter().filter(|it| of(it)).map(|it| it.bytes).sum()
+        };
+        let (total, working) = (sum(|_| true), sum(|it| it.standing == Standing::Working));
+        let kept = sum(|it| it.standing == Standing::Working || it.bytes <= LIGHT_BYTES);
+        let most_kept = limit / 8 * 7;
+        self.is_full.store(kept > most_kept && working > limit / 8, Relaxed);
 
-        let mut total: usize = all.iter().map(|it| it.2).sum();
-        let working: usize = all.iter().filter(|it| it.1 == Standing::Working).map(|it| it.2).sum();
-        let most_working = self.limit / 8 * 7;
-        if total > self.limit {
-            if state.warned_at.is_none_or(|it| now - it > WARN_EVERY) {
-                state.warned_at = Some(now);
-                tracing::warn!(
-                    "connections hold over {} MiB, so some are closed; if their clients are \
-                     honest, raise `--max-buffered-mb`",
-                    self.limit >> 20
-                );
-            }
-            all.sort_unstable_by_key(|&(_, standing, weight)| (Reverse(standing), weight));
-            while let (true, Some((guest, _, weight))) = (total > self.limit, all.pop()) {
-                guest.evict(weight);
-                total -= weight;
-            }
-        }
-        state.counted_at = Some(now);
-        self.is_full.store(working > most_working, Relaxed);
-        let left = most_working.saturating_sub(total) / 2;
-        for (credit, left) in
-            self.credit.iter().zip([left, left.min(shared.saturating_sub(excess))])
-        {
+        // Bodies and photos may take their part at any time, and nothing tells us of that.
+        let assured = self.limit / 4;
+        let (is_crowded, left) = (total > assured, assured.saturating_sub(total));
+        state.recount_at = is_crowded.then(|| now + RECOUNT);
+        for (credit, left) in self.credit.iter().zip([left, left.min(left_to_strangers)]) {
             credit.store(left.max(STEP_BYTES).cast_signed(), Relaxed);
+        }
+        if had_to_evict && state.warned_at.is_none_or(|it| now - it > WARN_EVERY) {
+            state.warned_at = Some(now);
+            tracing::warn!(
+                "connections hold over {} MiB, so some are closed; if their clients are honest, \
+                 raise `--max-buffered-mb`",
+                limit >> 20
+            );
         }
     }
 }
 
+impl State {
+    /// The most that requests have held of late. The allocator still has it, and they will be back.
+    fn lately_held(&mut self, held: usize, now: Instant) -> usize {
+        self.peak = self.peak.filter(|&(peak, at)| peak > held && now - at < PEAK_LASTS);
+        self.peak.get_or_insert((held, now)).0
+    }
+}
+
+/// Closes the oldest strangers that exceed their share, and returns what is left of it.
+fn evict_strangers(all: &mut Vec<Weighed>) -> usize {
+    let (usual, shared) = STRANGERS_BYTES;
+    let mut excess = 0;
+    for it in all.iter().rev().filter(|it| it.bytes > usual && !it.guest.line.is_known()) {
+        excess += it.bytes - usual;
+        if excess > shared {
+            it.guest.evict(it.bytes);
+        }
+    }
+    all.retain(|it| it.guest.owes.load(Relaxed) == 0);
+    shared.saturating_sub(excess)
+}
+
+/// Returns whether anyone had to leave.
+fn evict_down_to(limit: usize, all: &mut Vec<Weighed>) -> bool {
+    let mut total: usize = all.iter().map(|it| it.bytes).sum();
+    if total <= limit {
+        return false;
+    }
+    // The heaviest go first, and of about equals the oldest, who have had most time to be served.
+    all.sort_unstable_by_key(|it| {
+        (Reverse(it.standing), it.bytes / LIGHT_BYTES, Reverse(it.guest.number))
+    });
+    while total > limit
+        && let Some(it) = all.pop()
+    {
+        it.guest.evict(it.bytes);
+        total -= it.bytes;
+    }
+    true
+}
+
 impl Guest {
+    fn weigh(&self, now: Instant) -> Option<Weighed<'_>> {
+        let (standing, bytes) = (self.line.standing(now), self.account.weight());
+        (self.owes.load(Relaxed) == 0).then_some(Weighed { guest: self, standing, bytes })
+    }
+
     fn evict(&self, weight: usize) {
         self.owes.store(weight.max(1), Relaxed);
         self.room.leaving.fetch_add(weight.max(1), Relaxed);

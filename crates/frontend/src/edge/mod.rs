@@ -192,6 +192,10 @@ impl Service for Edge {
         self.access.tenant(headers).is_ok()
     }
 
+    fn bytes_held(&self) -> usize {
+        self.memory.held() + self.pixels.bytes_held()
+    }
+
     fn is_draining(&self) -> bool {
         self.draining.load(Relaxed)
     }

@@ -19,6 +19,10 @@ impl Pixels {
         Self { mib_each, each: Mutex::default(), all: Arc::new(Semaphore::new(2 * mib_each)) }
     }
 
+    pub fn bytes_held(&self) -> usize {
+        (2 * self.mib_each - self.all.available_permits()) << 20
+    }
+
     /// Waits for room, which is given back when the result is dropped.
     pub async fn take(&self, tenant: Tenant, mib: u32) -> [OwnedSemaphorePermit; 2] {
         let new = || Arc::new(Semaphore::new(self.mib_each));

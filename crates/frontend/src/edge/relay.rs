@@ -152,7 +152,7 @@ impl Session<'_> {
     ) -> io::Result<()> {
         let (chunks, receiver) = mpsc::channel(1);
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
-        self.line.introduce(|| self.edge.is_welcome(request.headers()));
+        self.line.introduce(request.headers(), &**self.edge);
         let place = self.take_place().await;
         let open = self.line.open_call().inspect_err(|error| self.edge.turned_away(error));
 
