@@ -5,9 +5,9 @@
 **The cause.** The remembered path was trusted, whatever it held.
 
 **The fix.** A folder to which the store says that bundles were deployed must hold at least one of them, whether it was named or remembered.
-To fill a folder that was really lost, make it and first deploy a version that it held. That is the cost, and also the gap: an empty mount point
-passes for a lost folder if such a version is deployed to it first.
+To fill a folder that was really lost, make it and first deploy a version that it held. That left a gap, which [journal 520](520-refilling-is-asked-for-by-name.md) closes: an empty mount point
+passed for a lost folder if such a version was deployed to it first.
 
 **The test.** `test_deploy_refuses_a_folder_that_only_has_the_bundle_stores_name` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** An old copy of the folder and another bucket of the same name both passed. See [journal 520](520-refilling-is-asked-for-by-name.md).

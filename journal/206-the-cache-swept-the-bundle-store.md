@@ -8,4 +8,4 @@
 
 **The test.** `a_cache_that_becomes_the_bundle_store_keeps_what_is_stored` and `a_stored_bundle_that_an_older_cache_has_marked_is_kept`, in `crates/fleet/tests/fleet`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, `8b21706` stored a bundle in its own cache by a second path. Three of our servers then shared that folder through four rollouts and two `undeploy`s, and all five stored bundles stayed.

@@ -9,4 +9,4 @@ A node that hears of the settings first reads the models again before it acts. O
 
 **The test.** `test_undeploy_leaves_the_settings_that_were_given_after_the_model_went` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, holding back etcd's reply broke it. See [journal 524](524-an-undeploy-that-lost-its-confirmation.md).

@@ -8,4 +8,4 @@
 
 **The test.** `test_up_syncs_the_whole_path_to_a_new_state`, in `tests/test_stores.py`, failed before the fix. It watches the calls. No power was cut.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** On real processes, a `deploy` to a new store and a new bundle folder, each three deep, synced every folder on both paths. The calls were watched, and no power was cut.

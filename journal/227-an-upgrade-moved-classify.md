@@ -9,4 +9,4 @@ deployed at once get an order too. A model that an older release deploys comes a
 
 **The test.** `test_the_previous_release_cannot_move_classify` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, `/classify` stayed with its model through orders of `8b21706` and a rollout that 0.2 drove. A second `undeploy` found [journal 527](527-settings-outlived-a-second-undeploy.md).

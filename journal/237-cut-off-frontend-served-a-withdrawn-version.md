@@ -6,7 +6,7 @@
 
 **The fix.** A server lets a version go 2 s after the store has ended it, by a rollout, a rollback or an `undeploy`. The frontend then refuses, and a proxy moves on.
 A store that is down or wiped ends nothing, so that fleet serves on. The cost is availability: a frontend that is cut off refuses after an ordinary rollout too, a query that
-has reached no server in those 2 s is refused, and going back always loads the old version again. Servers that are cut off with the frontend cannot know, and serve on.
+has reached no server in those 2 s is refused, and going back always loads the old version again. Servers that are cut off with the frontend are the matter of [journal 521](521-a-withdrawal-reaches-servers-that-are-cut-off.md).
 
 **The test.** `test_a_frontend_that_is_cut_off_stops_serving_a_version_that_was_rolled_back` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 The server's unit test that an old version stays now asserts the opposite.

@@ -9,4 +9,4 @@
 **The test.** `test_a_mirror_whose_counts_were_lost_is_promoted_only_by_force` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 `a_new_epoch_is_answered_with_the_latest_counts` in `crates/fleet/src/node/trials.rs` covers late counts.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, `start --replace`, `start --mirror=0`, `canary 0` and `promote --detach` were all refused after a mirror that never agreed. So was `promote` while its frontend was frozen.

@@ -8,4 +8,4 @@
 
 **The test.** `test_undeploy_moves_no_traffic_to_a_version_with_other_tensors` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, it held with no servers, and broke during a rollback. See [journal 526](526-undeploy-checked-the-wrong-successor.md).

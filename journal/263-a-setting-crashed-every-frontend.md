@@ -8,4 +8,4 @@
 
 **The test.** `test_no_number_in_the_store_crashes_a_frontend` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, shares of 1e-45 and 1e-320, a deadline of 1 µs, and the largest numbers for times, group sizes and counts of servers crashed nothing.

@@ -8,4 +8,4 @@
 
 **The test.** `test_a_bundle_may_take_any_time_to_come_from_s3_while_it_keeps_coming`, in `tests/test_stores.py`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** On real processes, a stand-in for S3 broke off or stalled its first downloads, and the server joined. When it confirmed uploads and dropped them, `deploy` failed.

@@ -8,4 +8,4 @@
 
 **The test.** `test_a_second_up_adds_nothing_to_what_was_deployed`, in `tests/test_stores.py`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** An independent attempt read this fix and reran the reproduction, and found no break. It tried no other way on real processes.
+**The attack.** On real processes, `up` brought nothing back to a state whose model had been undeployed.

@@ -8,4 +8,4 @@
 
 **The test.** `the_dead_are_not_kept_by_a_clock_that_is_set_back`, in `crates/fleet/tests/fleet`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** On real processes, every file and folder of the store was dated an hour ahead, just after a server was killed. A rollout then ended in 4 s.

@@ -8,4 +8,4 @@
 
 **The test.** `test_a_huge_file_in_the_bundle_store_is_not_held_in_memory`, in `tests/test_stores.py`, failed before the fix. Neither of the review's two reproductions shows it now.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** On real processes, a stored model was replaced by a link to `/dev/zero`, a named pipe and a folder. Each rollout was given up, the old version served on, and the server stayed under 70 MB.

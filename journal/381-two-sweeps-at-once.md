@@ -7,3 +7,5 @@
 **The fix.** A node runs one sweep at a time.
 
 **The test.** The same test, unchanged, then passed 6 of 6 runs.
+
+**The attack.** On real processes, four servers shared a cache while six models were deployed and undeployed. None was left in it.

@@ -9,3 +9,5 @@ rollout ends only when none is, or after 60 s. So the command takes as much long
 A request that names the old version during the promotion still has only the 2 s.
 
 **The test.** `test_a_rollout_leaves_an_open_request_its_version` in `tests/test_withdrawals.py`, and `a_rollout_ends_only_after_the_requests_that_were_given_the_old_version`. Both failed without the fix.
+
+**The attack.** On real processes, a request that was still being parsed lost its version. See [journal 528](528-a-request-that-was-still-being-parsed.md).

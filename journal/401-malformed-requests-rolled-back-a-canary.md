@@ -6,4 +6,4 @@
 
 **The fix.** If both versions have the same input and outputs, a request that is turned away before it is a query counts for neither. If they differ at all, it counts as before.
 
-**The test.** `test_bad_requests_do_not_condemn_a_canary_that_has_all_the_traffic` in `tests/test_withdrawals.py`, with tensors and with photos. Both failed without the fix.
+**The test.** `test_bad_requests_do_not_condemn_a_canary_that_has_all_the_traffic` in `tests/test_canaries.py`, with tensors and with photos. Both failed without the fix.

@@ -161,3 +161,16 @@ def test_a_wipe_is_not_taken_for_an_undeploy_or_for_a_change_of_placement(nodes,
 
     nodes.run("undeploy", "fashion", "--force")
     wait_until(lambda: not any("fashion" in it["epochs"] for it in reports()), "them to let go")
+
+
+def test_a_report_that_a_late_write_has_replaced_is_written_again(nodes, etcd):
+    """A member of etcd that wakes may carry out a write that the node has long since repeated."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    key = "/tailcut/reports/server-" + nodes.server().ready()["address"]
+
+    def loaded():
+        return json.loads(nodes.run("status", "--json").stdout)["nodes"][0]["loaded"]
+
+    true = json.loads(etcd.control("get", key, "--print-value-only").stdout)
+    etcd.control("put", key, json.dumps(true | {"loaded": []}), "--ignore-lease")
+    wait_until(loaded, "the true report")

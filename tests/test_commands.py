@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import shutil
 import subprocess
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, SECOND, copy_of, frozen, wait_until
+from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, SECOND, copy_of, digest_of, frozen, wait_until
 from test_upgrade import previous  # noqa: F401
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
@@ -85,7 +86,30 @@ def test_deploy_refuses_a_folder_that_only_has_the_bundle_stores_name(nodes, has
 
     # A folder that was really lost can be filled again.
     shared.mkdir(exist_ok=True)
+    nodes.run("deploy", DEMO_BUNDLE, "--refill")
+    nodes.run("deploy", SECOND)
+
+
+def test_no_deploy_is_confirmed_into_an_empty_mount_point(nodes):
+    shared = nodes.folder / "shared"
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={shared}")
+    shared.rename(nodes.folder / "on-the-nodes")
+    shared.mkdir()
     for bundle in [DEMO_BUNDLE, SECOND]:
+        assert "--refill" in nodes.run("deploy", bundle, check=False).stderr
+    assert not list(shared.iterdir())
+
+
+def test_no_deploy_is_confirmed_into_an_old_copy_of_the_bundle_store(nodes, tmp_path):
+    shared, third = nodes.folder / "shared", copy_of(SECOND, tmp_path / "third", version="3")
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle, f"--bundle-store={shared}")
+    shutil.rmtree(shared / digest_of(SECOND))
+    (nodes.folder / "alias").symlink_to("shared")
+    for flags in [[], [f"--bundle-store={nodes.folder}/alias"]]:
+        assert "lacks fashion/2" in nodes.run("deploy", third, *flags, check=False).stderr
+    # The one bundle that is missing can be put back.
+    for bundle in [SECOND, third]:
         nodes.run("deploy", bundle)
 
 
@@ -100,6 +124,16 @@ def test_the_previous_release_cannot_drop_most_rebuilt(nodes, previous, tmp_path
     # It goes with the model all the same.
     nodes.run("undeploy", "fashion", "--force", program=previous)
     nodes.run("deploy", tmp_path / "1", program=previous)
+    assert "no settings of its own" in nodes.run("configure", "fashion").stdout
+
+
+def test_the_previous_release_can_undeploy_a_model_that_had_come_back(nodes, previous):  # noqa: F811
+    nodes.run("deploy", OLD_BUNDLE)
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run("deploy", OLD_BUNDLE)
+    nodes.run("configure", "fashion", "--most-rebuilt=0.9")
+    nodes.run("undeploy", "fashion", "--force", program=previous)
+    nodes.run("deploy", OLD_BUNDLE, program=previous)
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 
 

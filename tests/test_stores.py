@@ -124,11 +124,12 @@ def test_a_huge_file_in_the_bundle_store_is_not_held_in_memory(nodes, file):
     assert int(status.split("VmHWM:")[1].split()[0]) < 350 << 10
 
 
-def test_a_bundle_may_take_any_time_to_come_from_s3_while_it_keeps_coming(nodes):
-    stored = {}
+@pytest.fixture
+def bucket(nodes):
+    """Stands in for S3."""
 
     class Bucket(BaseHTTPRequestHandler):
-        is_slow = False
+        is_slow, stored = False, {}
 
         def reply(self, length):
             self.send_response(200)
@@ -138,13 +139,14 @@ def test_a_bundle_may_take_any_time_to_come_from_s3_while_it_keeps_coming(nodes)
             self.end_headers()
 
         def do_PUT(self):
-            stored[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
+            self.stored[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
             self.reply(0)
 
         def do_GET(self):
             if "Range" in self.headers:
                 return self.send_error(501)
-            body = stored[self.path]
+            if (body := self.stored.get(self.path)) is None:
+                return self.send_error(404)
             self.reply(len(body))
             pauses = 34 if self.is_slow and self.path.endswith("model.onnx") else 0
             for at in range(pauses):
@@ -154,15 +156,29 @@ def test_a_bundle_may_take_any_time_to_come_from_s3_while_it_keeps_coming(nodes)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as s3:
         threading.Thread(target=s3.serve_forever, daemon=True).start()
-        nodes.callback(s3.shutdown)
         nodes.environment |= {
             "AWS_ENDPOINT": f"http://127.0.0.1:{s3.server_port}",
             "AWS_ALLOW_HTTP": "true",
             "AWS_SKIP_SIGNATURE": "true",
         }
-        nodes.run("deploy", DEMO_BUNDLE, "--bundle-store=s3://bucket/tailcut")
-        Bucket.is_slow = True
-        nodes.server().ready()
+        yield Bucket
+        s3.shutdown()
+
+
+def test_a_bundle_may_take_any_time_to_come_from_s3_while_it_keeps_coming(nodes, bucket):
+    nodes.run("deploy", DEMO_BUNDLE, "--bundle-store=s3://bucket/tailcut")
+    bucket.is_slow = True
+    nodes.server().ready()
+
+
+def test_no_deploy_is_confirmed_into_another_bucket_of_the_same_name(nodes, bucket):
+    nodes.run("deploy", DEMO_BUNDLE, "--bundle-store=s3://bucket/tailcut")
+    real, bucket.stored = bucket.stored, {}
+    for arguments in [[DEMO_BUNDLE], [SECOND], [SECOND, "--bundle-store=s3://bucket/tailcut/"]]:
+        assert "AWS_*" in nodes.run("deploy", *arguments, check=False).stderr
+    assert not bucket.stored
+    bucket.stored = real
+    nodes.run("deploy", SECOND)
 
 
 def test_a_frontend_with_an_audit_log_outlives_a_hangup(nodes):

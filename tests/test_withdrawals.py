@@ -1,5 +1,6 @@
 """A version that was withdrawn stops answering, and none is promoted without fresh evidence."""
 
+import ctypes
 import json
 import shutil
 import time
@@ -205,6 +206,47 @@ def test_a_rollout_leaves_an_open_request_its_version(nodes, images):
     assert rollout.process.wait(PATIENCE_S) == 0
 
 
+@contextmanager
+def held_up(pid: int, name: str):
+    """Stops the process's one thread of that name."""
+    [thread] = (it for it in Path(f"/proc/{pid}/task").iterdir() if name_of(it) == name)
+    seize, interrupt, detach = 0x4206, 0x4207, 17
+
+    def trace(order: int):
+        if ctypes.CDLL(None).ptrace(order, int(thread.name), None, None):
+            pytest.skip("threads cannot be traced here")
+
+    trace(seize)
+    trace(interrupt)
+    try:
+        wait_until(lambda: ") t " in (thread / "stat").read_text(), "the thread to stop")
+        yield
+    finally:
+        trace(detach)
+
+
+def name_of(thread: Path) -> str:
+    return (thread / "comm").read_text().strip()
+
+
+def test_a_rollout_leaves_its_version_to_a_request_that_is_still_being_parsed(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = nodes.frontend(deadline_ms=55_000, flags=["--decode-threads=1"])
+    # A batch of this size is parsed by a worker.
+    assert answer(fleet, images[:20]) == "1"
+    with ThreadPoolExecutor() as pool:
+        with held_up(*fleet.pids("frontends"), "tensor"):
+            sent = pool.submit(answer, fleet, images[:20])
+            rollout = nodes.start("rollout", "start", "2", "--hold-s=0")
+            ends = ["promoting", "rolled out"]
+            wait_until(lambda: any(it in rollout.log.read_text() for it in ends), "the promotion")
+            time.sleep(4)
+        assert sent.result() in ["1", "2"]
+    assert rollout.process.wait(PATIENCE_S) == 0
+
+
 def test_a_start_that_is_refused_abandons_no_rollout(nodes, tmp_path):
     blind = copy_of(without_photos(tmp_path / "blind"), tmp_path / "third", version="3")
     for bundle in [DEMO_BUNDLE, SECOND, blind]:
@@ -226,47 +268,14 @@ def test_an_order_to_promote_fails_if_the_canary_is_held_after_all(nodes, order)
     assert command.process.wait(PATIENCE_S) and "is held" in command.log.read_text()
 
 
-def malformed(fleet, images):
-    request(fleet, INFER, json_request(images[:1, :, :9]))
-
-
-def no_photo(fleet, _):
-    request(fleet, "/classify", b"no photo")
-
-
-def hopeless(fleet, images):
-    request(fleet, INFER, json_request(images[:1], {"timeout": 1}))
-
-
-@pytest.mark.parametrize("send", [malformed, no_photo])
-def test_bad_requests_do_not_condemn_a_canary_that_has_all_the_traffic(nodes, images, send):
-    for bundle in [DEMO_BUNDLE, SECOND]:
+def test_undeploy_checks_the_version_that_takes_over_once_a_rollback_has_ended(nodes, tmp_path):
+    abandoned = copy_of(SECOND, tmp_path / "abandoned", version="0")
+    for bundle in [DEMO_BUNDLE, abandoned, without_photos(tmp_path / "blind")]:
         nodes.run("deploy", bundle)
     nodes.server().ready()
-    fleet = nodes.frontend()
-    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
-    for _ in range(150):
-        send(fleet, images)
-    nodes.run("rollout", "promote")
-
-
-FORESEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the canary's runs can be foreseen"
-)
-
-
-@pytest.mark.parametrize("send", [malformed, pytest.param(hopeless, marks=FORESEEN)])
-def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images, send):
-    for bundle in [DEMO_BUNDLE, SECOND]:
-        nodes.run("deploy", bundle)
-    nodes.server().ready()
-    fleet = nodes.frontend()
-    nodes.run("rollout", "start", "2", "--canary=0.5", "--manual")
-    # The first answer of a run shows that the next requests go to the canary too.
-    last = "2"
-    for _ in range(400):
-        last, before = answer(fleet, images[:1]), last
-        if (before, last) == ("1", "2"):
-            for _ in range(3):
-                send(fleet, images)
-    assert nodes.run("rollout", "promote", check=False).returncode == 0
+    nodes.run("rollout", "start", "0", "--manual")
+    nodes.run("rollout", "rollback", "--detach")
+    # As an older release leaves it.
+    record = nodes.folder / "store/models/fashion"
+    record.write_text(record.read_text().replace('"offers"', '"dropped"'))
+    assert "not take photos" in nodes.run("undeploy", "fashion/1", "--force", check=False).stderr

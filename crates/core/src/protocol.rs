@@ -176,6 +176,9 @@ pub enum ToServer<I> {
     /// An older frontend doubts one of this server's outputs, so it is to load its models again.
     Reload,
     Disputed(Dispute),
+    /// The store has ended this bundle's version, and the server seems not to have heard. It lets go
+    /// of it until it has read the store itself.
+    Recall(Digest),
 }
 
 /// Another server's output for some input differed from this one's.

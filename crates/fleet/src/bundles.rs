@@ -53,6 +53,18 @@ pub fn location(stored_in: Option<&str>, store: &Address) -> Result<String> {
     }
 }
 
+/// Whether the place has that bundle, sound or damaged.
+pub async fn is_stored(location: &str, digest: &str) -> Result<bool> {
+    if !location.contains("://") {
+        return Ok(Path::new(location).join(digest).is_dir());
+    }
+    let (store, path) = (BundleStore::open(location)?, format!("{digest}/{MANIFEST_FILE}").into());
+    match store.read(&path, store.objects.get(&path)).await {
+        Err(error) if error.is::<BadBundle>() => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
 impl BundleStore {
     pub fn open(location: &str) -> Result<Self> {
         let objects: Box<dyn ObjectStore> = match location.split_once("://") {

@@ -5,6 +5,7 @@
 //! No query ever waits for any of this, and no answer's correctness rests on it: every job and
 //! every output names its bundle, so a stale view can only cost time.
 
+mod absent;
 mod backoff;
 mod bundles;
 pub mod commands;
@@ -15,6 +16,7 @@ mod member;
 mod model;
 mod node;
 mod reading;
+mod recall;
 pub mod rollout;
 mod settings;
 mod status;
@@ -24,7 +26,7 @@ mod trial;
 pub use commands::deploy::deploy;
 pub use member::{Findings, Kind, Member, Report, Withdrawn};
 pub use model::{Model, Outcome, Version};
-pub use node::{Host, Node, NodeArgs, Served};
+pub use node::{Host, Node, NodeArgs, Recalled, Served};
 pub use settings::{Defaults, Placement, Settings};
 pub use status::Status;
 

@@ -81,10 +81,16 @@ impl<'a> Reading<'a> {
     ///
     /// Even an unchanged record is written: whoever wrote it may have died before syncing.
     pub async fn write_model(mut self, mut model: Model) -> Result<Option<Model>> {
-        model.rank = self.lasting.rank(self.name, &self.settings().unwrap_or_default());
+        let mut settings = self.settings().unwrap_or_default();
+        // Or it could not be told if an older release undeployed it again.
+        let is_back = !self.exists() && std::mem::take(&mut settings.undeployed);
+        let revised = is_back.then(|| self.revise(&mut settings)).transpose()?;
+        model.rank = self.lasting.rank(self.name, &settings);
         model.epoch += u64::from(self.model.as_ref() != Some(&model));
         let json = serde_json::to_string(&model)?;
-        Ok(self.write(&[(Section::Models, self.name, Some(&json))]).await?.then_some(model))
+        let mut writes = vec![(Section::Models, self.name, Some(&*json))];
+        writes.extend(revised.as_deref().map(|json| (Section::Settings, self.name, Some(json))));
+        Ok(self.write(&writes).await?.then_some(model))
     }
 
     /// Likewise.

@@ -27,7 +27,7 @@ pub struct Settings {
     pub moving_from: Option<Placement>,
     /// The digest of each version that was undeployed, so that its name is still never reused.
     pub retired: BTreeMap<String, String>,
-    /// The whole model was undeployed once. That tells a record that is absent from one that is lost.
+    /// The whole model was undeployed. That tells a record that is absent from one that is lost.
     pub undeployed: bool,
 }
 

@@ -31,6 +31,8 @@ pub struct Counts {
     pub new: Tally,
     /// Requests that were given the new version and have not ended yet.
     pub open: u64,
+    /// Requests that the new version missed, and that the old one answers only at times.
+    pub doubtful: u64,
     /// Rows that the old version answered exactly, and that were then sent to the new one.
     pub mirrored: Tally,
     /// Those to which it gave the same answer.
@@ -48,7 +50,7 @@ pub struct Tally {
 }
 
 impl Trial {
-    /// Each must be followed by [`Trial::count_request`] or [`Trial::forget_request`].
+    /// Each must be followed by one of the next three.
     pub fn open_request(&self, is_canary: bool) {
         self.0.lock().unwrap().open += u64::from(is_canary);
     }
@@ -62,6 +64,11 @@ impl Trial {
     pub fn forget_request(&self, is_canary: bool) {
         let counts = &mut *self.0.lock().unwrap();
         counts.open = counts.open.saturating_sub(is_canary.into());
+    }
+
+    pub fn doubt_request(&self) {
+        let counts = &mut *self.0.lock().unwrap();
+        (counts.open, counts.doubtful) = (counts.open.saturating_sub(1), counts.doubtful + 1);
     }
 
     pub fn count_mirrored(&self, agrees: Result<bool, Refusal>) {
@@ -112,7 +119,10 @@ impl Counts {
     fn misses_more(&self, bunch: f64) -> bool {
         // A version with few requests or none is given the benefit of the doubt: up to a third.
         let old_share = (self.old.missed + 1) as f64 / (self.old.all + 3) as f64;
-        let tolerated = (TOLERATED_RATIO * old_share + SLACK) * self.new.all as f64;
+        // Requests that either version misses one time in n are doubtful about one time in n².
+        let chance = (self.doubtful as f64 / (self.new.all + self.doubtful + 1) as f64).sqrt();
+        let tolerated =
+            (TOLERATED_RATIO * old_share.max(chance / 2.0) + SLACK) * self.new.all as f64;
         self.new.missed as f64 > tolerated + DEVIATIONS * (bunch * tolerated).sqrt() + 2.0 * bunch
     }
 
@@ -147,6 +157,7 @@ impl Sum for Counts {
             old: sum.old.plus(next.old),
             new: sum.new.plus(next.new),
             open: sum.open + next.open,
+            doubtful: sum.doubtful + next.doubtful,
             mirrored: sum.mirrored.plus(next.mirrored),
             agreed: sum.agreed + next.agreed,
         })

@@ -148,7 +148,8 @@ impl Catalog {
         self.contents.load().models.get(model).map(|it| it.served.defaults).unwrap_or_default()
     }
 
-    /// For a request to hold until it ends, so that no rollout takes its version away before.
+    /// For a request to hold until it ends, so that no rollout takes its version away before. It
+    /// must be taken before the version is chosen.
     pub fn intake_of(&self, model: &str) -> Option<Arc<()>> {
         self.contents.load().models.get(model).map(|it| it.served.intake.clone())
     }

@@ -11,7 +11,7 @@ use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::Output;
 use tailcut_core::protocol::{DropReason, ToServer, Update};
 use tailcut_core::server::{Action, Event, PeerId, Server};
-use tailcut_fleet::{Findings, Withdrawn};
+use tailcut_fleet::{Findings, Recalled, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
@@ -50,6 +50,7 @@ pub struct Driver {
     counts: ServerSnapshot,
     peers_seen: u64,
     pub findings: watch::Sender<Findings>,
+    pub recalled: Recalled,
     stopping: bool,
 }
 
@@ -78,6 +79,7 @@ impl Driver {
             counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
             peers_seen: 0,
             findings: watch::Sender::new(Findings { awaits_greeting: true, ..Findings::default() }),
+            recalled: Recalled::default(),
             stopping: false,
         }
     }
@@ -127,6 +129,12 @@ impl Driver {
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
                     let model = self.models.iter().find(|it| it.bundle.digest() == dispute.bundle);
                     self.counts.disputes += u64::from(model.is_some_and(|it| it.heeds(dispute)));
+                    continue;
+                }
+                Heard::Message(_, ToServer::Recall(bundle)) => {
+                    if self.models.iter().any(|it| it.bundle.digest() == bundle) {
+                        self.recalled.send_modify(|all| _ = all.insert(bundle.to_string()));
+                    }
                     continue;
                 }
                 Heard::Message(peer, message) => {
@@ -195,6 +203,7 @@ impl Driver {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
             ToServer::Reload => ToServer::Reload,
+            ToServer::Recall(bundle) => ToServer::Recall(bundle),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {

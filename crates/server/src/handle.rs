@@ -5,7 +5,7 @@ use std::thread;
 
 use anyhow::Context;
 use tailcut_bundle::{Bundle, Provider};
-use tailcut_fleet::Findings;
+use tailcut_fleet::{Findings, Recalled};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::{Acceptor, serve_strangers};
 use tailcut_wire::{Links, prepare_socket};
@@ -38,11 +38,11 @@ pub fn start<G: Gate + 'static>(
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
     let workers = workers::start(settings.workers(), &mailbox)?;
     let driver = Driver::new(settings, links, commands, workers, Box::new(gate));
-    let findings = driver.findings.clone();
+    let (findings, recalled) = (driver.findings.clone(), driver.recalled.clone());
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
-    let handle = Handle { mailbox, settings: settings.clone().into(), findings, backend };
+    let handle = Handle { mailbox, settings: settings.clone().into(), findings, recalled, backend };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -51,6 +51,7 @@ pub struct Handle {
     mailbox: Mailbox,
     settings: Arc<Settings>,
     pub(crate) findings: watch::Sender<Findings>,
+    pub(crate) recalled: Recalled,
     backend: Option<Arc<Backend>>,
 }
 

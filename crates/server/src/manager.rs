@@ -2,7 +2,8 @@
 //!
 //! A frontend that is cut off from the store never hears that a version has been withdrawn. Its
 //! servers do, and stop offering that version, so it refuses the queries and a proxy moves on.
-//! Nor does it hear that a model has moved. That model may still answer, so it stays while it is used.
+//! Nor does it hear that a model has moved. That model may still answer, so it stays while it is used,
+//! or some frontend may not have heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
-use tailcut_fleet::{Findings, Host};
+use tailcut_fleet::{Findings, Host, Recalled};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
@@ -82,6 +83,19 @@ impl ModelManager {
 impl Host for ModelManager {
     fn findings(&self) -> watch::Receiver<Findings> {
         self.server.findings.subscribe()
+    }
+
+    fn recalled(&self) -> Recalled {
+        self.server.recalled.clone()
+    }
+
+    fn has_moved_models(&self) -> bool {
+        let held = self.held.lock().unwrap();
+        held.models.iter().any(|model| held.elsewhere.contains(model.bundle.digest_hex()))
+    }
+
+    fn keep_moved_models(&self) {
+        self.held.lock().unwrap().models.iter().for_each(|model| model.used.store(true, Relaxed));
     }
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {

@@ -49,6 +49,7 @@ const RELOAD: u8 = 14;
 const DONE_WITH_OTHERS: u8 = 15;
 const DISPUTED: u8 = 30;
 const TOLERATES: u8 = 31;
+const RECALL: u8 = 40;
 /// In place of a flag that only release 0.2 has a use for.
 const UNUSED: u8 = 0;
 
@@ -56,7 +57,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Run(_) | Self::Cancel(_) | Self::Collect(_) => Version::V3,
-            Self::Reload | Self::Disputed(_) => Version::V4,
+            Self::Reload | Self::Disputed(_) | Self::Recall(_) => Version::V4,
         }
     }
 
@@ -98,6 +99,10 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.0);
             }
             Self::Reload => out.put_u8(RELOAD),
+            Self::Recall(bundle) => {
+                out.put_u8(RECALL);
+                out.put_slice(&bundle.0);
+            }
             Self::Disputed(Dispute { bundle, by, is_outvoted }) => {
                 out.put_u8(DISPUTED);
                 out.put_slice(&bundle.0);
@@ -140,6 +145,7 @@ impl Decode for ToServer<Bytes> {
             }),
             COLLECT => Self::Collect(get_tag(rest)?),
             RELOAD => Self::Reload,
+            RECALL if version >= Version::V4 => Self::Recall(get_digest(rest)?),
             DISPUTED if version >= Version::V4 => Self::Disputed(Dispute {
                 bundle: get_digest(rest)?,
                 by: rest.try_get_f32_le()?,

@@ -143,7 +143,10 @@ impl<I, O: Clone> Server<I, O> {
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
             // The models are the driver's.
-            Event::Message { message: ToServer::Reload | ToServer::Disputed(_), .. } => {}
+            Event::Message {
+                message: ToServer::Reload | ToServer::Disputed(_) | ToServer::Recall(_),
+                ..
+            } => {}
             Event::Serving(bundles) => {
                 self.retained.keep_only(&bundles);
                 self.bundles = bundles;

@@ -1,7 +1,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
 use tailcut_bundle::{Bundle, Manifest, PARITY_FILE, bare};
 use tailcut_core::frontend::Config;
 
@@ -27,6 +28,10 @@ pub struct Args {
     /// variables), or a folder that they all see [default: where the serving version is]
     #[arg(long, env = "TAILCUT_BUNDLE_STORE", value_name = "LOCATION")]
     bundle_store: Option<String>,
+    /// The bundle store has really lost bundles, so write to it though it lacks them. Without this,
+    /// such a place is taken for another of the same name, as an empty mount point is
+    #[arg(long)]
+    refill: bool,
     #[command(flatten)]
     bare: bare::Args,
 }
@@ -35,8 +40,10 @@ pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let (bundle, notes) = bare::open(&args.bundle, &args.bare, scratch.path())?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    let model =
-        super::block_on(deploy(&args.store.address(), &bundle, args.bundle_store.as_deref()))?;
+    let (address, place) = (args.store.address(), args.bundle_store.as_deref());
+    let model = super::block_on(async {
+        deploy_to(&*address.open()?, &address, &bundle, place, args.refill).await
+    })?;
     let (name, version) = (&model.name, &bundle.manifest().version);
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
     let nodes = super::block_on(async { Report::list(&*args.store.address().open()?).await });
@@ -81,15 +88,16 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
 
 /// Stores the bundle and then records it, so a version that has a name can always be fetched.
 pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>) -> Result<Model> {
-    deploy_to(&*store.open()?, store, bundle, bundle_store).await
+    deploy_to(&*store.open()?, store, bundle, bundle_store, false).await
 }
 
-/// The same, on a store that is open.
+/// The same, on a store that is open. Only a `refill` goes to a place that lacks what it was given.
 pub async fn deploy_to(
     store: &dyn Store,
     address: &Address,
     bundle: &Bundle,
     bundle_store: Option<&str>,
+    refill: bool,
 ) -> Result<Model> {
     let Manifest { model: name, version: version_name, code, input, .. } = bundle.manifest();
 
@@ -104,8 +112,10 @@ pub async fn deploy_to(
     };
 
     let location = bundles::location(stored_in.as_deref(), address)?;
+    if !refill {
+        check_shared(&location, &models, bundle).await?;
+    }
     if !location.contains("://") {
-        check_shared(&location, &models, bundle)?;
         create_dir_durably(Path::new(&location))
             .with_context(|| format!("cannot make the bundle store `{location}`"))?;
     }
@@ -136,22 +146,29 @@ pub async fn deploy_to(
     }
 }
 
-/// A folder that lacks every bundle which the store says is there only has the name of the one that
-/// the nodes see. Whoever restores one of those bundles shows that they mean it by making the folder.
-fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Result<()> {
-    let folder = Path::new(location);
-    let versions = models.iter().flat_map(|model| model.versions.values());
-    let is_there = |it: &&Version| it.stored_in.as_ref().is_some_and(|it| Path::new(it) == folder);
-    let digests = Vec::from_iter(versions.filter(is_there).map(|version| &*version.digest));
-    let restores = folder.is_dir() && digests.contains(&bundle.digest_hex());
-    ensure!(
-        digests.is_empty() || restores || digests.iter().any(|it| folder.join(it).is_dir()),
-        "`{location}` here holds none of the bundles that were deployed to it, so it is not the \
-         folder that the nodes see\n\
-         hint: mount that here, or pass another `--bundle-store`; if it was lost, make it again and \
-         first deploy a version that it held"
-    );
-    Ok(())
+/// A place that lacks bundles which the store says are there may only have the name of the one that
+/// the nodes see: an empty mount point, an old copy, or a bucket at another endpoint.
+async fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Result<()> {
+    let real = |place: &str| std::fs::canonicalize(place).unwrap_or_else(|_| place.into());
+    let is_there =
+        |it: &Version| it.stored_in.as_deref().is_some_and(|it| real(it) == real(location));
+    let expected = Vec::from_iter(models.iter().flat_map(|model| {
+        let versions = model.versions.iter().filter(|(_, version)| is_there(version));
+        versions.map(|(name, version)| (format!("{}/{name}", model.name), &*version.digest))
+    }));
+    let found = expected.iter().map(|(_, digest)| bundles::is_stored(location, digest));
+    let found = try_join_all(Vec::from_iter(found)).await?;
+    // The bundle in hand may be what is missing, if the others show that this is the place.
+    let is_mended = |digest| digest == bundle.digest_hex() && found.contains(&true);
+    let mut lacking =
+        expected.iter().zip(&found).filter(|(it, found)| !**found && !is_mended(it.1));
+    let Some(((version, _), _)) = lacking.next() else { return Ok(()) };
+    bail!(
+        "`{location}` here lacks {version}, which was deployed to it, so it may not be the place \
+         that the nodes see\n\
+         hint: mount that here, or for S3 check the AWS_* variables; if it is the right place and \
+         has lost bundles, pass `--refill`, and deploy each of them again"
+    )
 }
 
 fn check_unused(reading: &Reading, bundle: &Bundle) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The operator's commands. They talk only to the store.
+//! The operator's commands. They give their orders only to the store.
 
 pub mod configure;
 pub mod deploy;
@@ -7,10 +7,12 @@ pub mod undeploy;
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tailcut_secure::Dialer;
 
 use crate::Report;
-use crate::store::Store;
+use crate::recall::Holdouts;
+use crate::store::{Store, StoreArgs};
 
 /// How long a command waits for the nodes to hear of a change.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -30,6 +32,18 @@ async fn wait_for_nodes(
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+/// For an order that has ended versions of `model`, when the fleet had the nodes `before`.
+async fn recall(
+    store: &dyn Store,
+    args: &StoreArgs,
+    model: &str,
+    before: &[Report],
+) -> Result<Holdouts> {
+    let dialer = Dialer::new(args.credentials.cluster_tls.as_deref())?;
+    let holdouts = crate::recall::recall(store, &dialer, model, before).await;
+    holdouts.context("the order is stored, but we cannot tell which nodes have heard of it")
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

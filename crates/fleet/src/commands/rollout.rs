@@ -226,11 +226,19 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let line = status.rollout_line().unwrap_or_else(|| format!("version {goal} is serving"));
     let Model { current, rollout, .. } = &status.model;
+    // Another command's rollout may be under way by now, which says nothing of ours.
+    let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
+    if !target.detach && !is_under_way {
+        let told = super::recall(store, &target.store, &name, &fleet).await;
+        match told.and_then(|holdouts| holdouts.tell_operator()) {
+            // To move on from a version is not to say that it must not answer.
+            Err(doubt) if !matches!(order, Order::Rollback(_)) => eprintln!("warning: {doubt:#}"),
+            told => told?,
+        }
+    }
     // A way back that stops leaves no outcome of its own, and the line tells of the rollout before.
     let is_going_back = model.rollout.as_ref().is_some_and(|rollout| rollout.reverts);
     let why = if is_going_back { "going back was stopped; it can be ordered again" } else { &line };
-    // Another command's rollout may be under way by now, which says nothing of ours.
-    let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
     ensure!(is_under_way || current == goal, "{why}\nversion {current} is still serving");
     ensure!(
         !(is_under_way && order.must_finish() && rollout.as_ref().is_some_and(Rollout::is_held)),

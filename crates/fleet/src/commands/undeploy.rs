@@ -2,7 +2,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::interface::Interfaces;
 use crate::reading::Reading;
-use crate::status::{ModelStatus, warnings};
+use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
 use crate::{Model, Report, Settings};
 
@@ -24,7 +24,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let store = args.store.address().open_existing()?;
-    super::block_on(args.apply(&*store))?;
+    super::block_on(async {
+        let before = Report::list(&*store).await?;
+        args.apply(&*store).await?;
+        let model = args.target.split('/').next().unwrap_or_default();
+        super::recall(&*store, &args.store, model, &before).await?.tell_operator()
+    })?;
     println!("undeployed {}", args.target);
     Ok(())
 }
@@ -53,7 +58,7 @@ impl Args {
                 None => {
                     self.check_forced(name)?;
                     if step_to_removal(reading).await? {
-                        return wait_until_let_go(store, name).await;
+                        return Ok(());
                     }
                 }
                 Some(successor) if model.is_live(version) => {
@@ -82,7 +87,7 @@ impl Args {
 
     async fn remove_model(&self, store: &dyn Store, name: &str) -> Result<()> {
         let is_running = Report::list(store).await?.iter().any(|it| it.epochs.contains_key(name));
-        let mut at_first = None;
+        let (mut at_first, mut is_there) = (None, false);
         loop {
             let reading = Reading::of(store, name).await?;
             if reading.exists() || is_running {
@@ -91,6 +96,11 @@ impl Args {
                 bail!(no_such_model(store, name).await);
             }
             let versions = readable(&reading).map(|model| model.versions).unwrap_or_default();
+            // Our own removal may have gone unconfirmed, and any settings are then later ones.
+            let was_there = std::mem::replace(&mut is_there, reading.exists());
+            if was_there && !is_there && reading.settings()?.undeployed {
+                return Ok(());
+            }
             let at_first = at_first.get_or_insert_with(|| versions.clone());
             if let Some(new) = versions.keys().find(|it| !at_first.contains_key(*it)) {
                 bail!(
@@ -99,7 +109,7 @@ impl Args {
                 );
             }
             if step_to_removal(reading).await? {
-                return wait_until_let_go(store, name).await;
+                return Ok(());
             }
         }
     }
@@ -139,16 +149,7 @@ async fn step_to_removal(reading: Reading<'_>) -> Result<bool> {
     reading.remove_model(left).await
 }
 
-async fn wait_until_let_go(store: &dyn Store, name: &str) -> Result<()> {
-    let runs_it = |node: &Report| node.epochs.contains_key(name);
-    let nodes = super::wait_for_nodes(store, super::PATIENCE, |node| !runs_it(node)).await?;
-    if let Some(names) = warnings::names(nodes.iter().filter(|node| runs_it(node))) {
-        eprintln!("warning: it still runs on {names}; a node lets go once it reaches the store");
-    }
-    Ok(())
-}
-
-/// Moves the traffic by a rollout, so that no query misses.
+/// Moves the traffic by a rollout, so that no query misses, or else clears the way for one.
 async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces) -> Result<()> {
     let fleet = Report::list(store).await?;
     let servers = fleet.iter().filter(|node| node.is_server_of(name)).count();
@@ -162,13 +163,13 @@ async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces
         }
         Ok(model.vacate(version, servers))
     };
-    let mut model = Model::update(store, name, order).await?;
-    if model.is_rolling_back() && model.current == version {
-        // That rollback had to end before another rollout could begin.
-        super::rollout::follow(store, ModelStatus::new(model, &fleet)).await?;
-        model = Model::update(store, name, order).await?;
-    }
+    let model = Model::update(store, name, order).await?;
+    let is_in_the_way = model.is_rolling_back() && model.current == version;
     let ended = super::rollout::follow(store, ModelStatus::new(model, &fleet)).await?;
+    // That rollback had to end before another rollout could begin, perhaps to another version.
+    if is_in_the_way {
+        return Ok(());
+    }
     let line = ended.rollout_line().unwrap_or_default();
     ensure!(!ended.model.is_live(version), "{line}\nversion {version} is still serving");
     eprintln!("version {} is serving", ended.model.current);

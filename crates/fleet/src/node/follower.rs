@@ -31,7 +31,8 @@ pub struct State {
     pub report: Report,
     /// As in [`Records`].
     pub read_at: Option<std::time::Instant>,
-    pub rolling_out: bool,
+    /// The models that have a rollout.
+    pub rolling_out: BTreeSet<String>,
     pub placements: Placements,
 }
 
@@ -70,7 +71,7 @@ impl Follower {
     pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
         let (report, placements) = (Report::new(me.clone()), Placements::default());
         let (state, states) =
-            watch::channel(State { report, read_at: None, rolling_out: false, placements });
+            watch::channel(State { report, read_at: None, rolling_out: [].into(), placements });
         let (records, slots, served, trials, intakes) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
         let life = rand::random();
@@ -134,8 +135,9 @@ impl Follower {
         let (here, elsewhere): (Vec<_>, Vec<_>) =
             self.records.models.values().partition(|model| self.holds(model));
         let digest = |version: &Version| version.digest.clone();
-        let live = here.iter().flat_map(|model| model.live());
-        let elsewhere = elsewhere.iter().flat_map(|model| model.live());
+        let stands = |version: &Version| !self.records.recalled.contains(&version.digest);
+        let live = here.iter().flat_map(|model| model.live()).filter(|it| stands(it));
+        let elsewhere = elsewhere.iter().flat_map(|model| model.live()).filter(|it| stands(it));
         self.loader.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
 
         // A served model's default version is missing only after the store has jumped. Frontends
@@ -145,7 +147,7 @@ impl Follower {
                 || self.served.contains_key(&model.name) && model.default_version() == version
         };
         let live = here.iter().flat_map(|model| model.live().map(|it| (it, is_urgent(model, it))));
-        self.slots.hold(&self.loader, live);
+        self.slots.hold(&self.loader, live.filter(|(version, _)| stands(version)));
     }
 
     fn sweep_cache(&self) {
@@ -228,7 +230,7 @@ impl Follower {
     }
 
     fn report(&self) {
-        let Records { models, settings, read_at } = &self.records;
+        let Records { models, settings, read_at, .. } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
         let finishing = self.models().filter(|model| self.intakes.is_finishing(model));
         let mut report = Report {
@@ -248,10 +250,11 @@ impl Follower {
                 None => {}
             }
         }
+        let rolling_out = self.models().filter(|model| model.rollout.is_some());
         let state = State {
             report,
             read_at: *read_at,
-            rolling_out: self.models().any(|model| model.rollout.is_some()),
+            rolling_out: rolling_out.map(|model| model.name.clone()).collect(),
             placements: self.placements(),
         };
         self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);

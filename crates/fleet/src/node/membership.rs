@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Ring, ServerInfo};
+use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until};
@@ -13,6 +14,7 @@ use tokio::time::{sleep, sleep_until};
 use super::Host;
 use super::follower::{Placements, State};
 use super::roster::Roster;
+use crate::recall::recall;
 use crate::rollout::Driver;
 use crate::store::{Section, Store};
 use crate::{Kind, Member, Placement};
@@ -26,13 +28,14 @@ const DRIVERS: usize = 3;
 
 pub async fn follow(
     store: Arc<dyn Store>,
+    dialer: Dialer,
     me: Member,
     host: Arc<dyn Host>,
     has_ring: watch::Sender<bool>,
     mut states: watch::Receiver<State>,
 ) {
     let (is_driver, on_duty) = watch::channel(false);
-    tokio::spawn(vital(drive_rollouts(store.clone(), on_duty, states.clone())));
+    tokio::spawn(vital(drive_rollouts(store.clone(), dialer, on_duty, states.clone())));
 
     let mut changes = store.watch(Section::Members);
     let (mut roster, mut routed) = (Roster::default(), None);
@@ -88,12 +91,23 @@ fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
 
 async fn drive_rollouts(
     store: Arc<dyn Store>,
+    dialer: Dialer,
     mut on_duty: watch::Receiver<bool>,
     mut states: watch::Receiver<State>,
 ) {
     loop {
-        let mut driver = Driver::default();
-        while *on_duty.borrow_and_update() && states.borrow_and_update().rolling_out {
+        let (mut driver, mut driven) = (Driver::default(), BTreeSet::<String>::new());
+        while *on_duty.borrow_and_update() {
+            let rolling_out = states.borrow_and_update().rolling_out.clone();
+            // No command may be there to see the end through.
+            for model in driven.difference(&rolling_out).cloned() {
+                let (store, dialer) = (store.clone(), dialer.clone());
+                tokio::spawn(async move { recall(&*store, &dialer, &model, &[]).await.is_ok() });
+            }
+            driven = rolling_out;
+            if driven.is_empty() {
+                break;
+            }
             if let Err(error) = driver.step(&*store).await {
                 tracing::debug!("cannot move the rollout on: {error:#}");
             }

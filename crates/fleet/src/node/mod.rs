@@ -7,6 +7,7 @@ pub(crate) mod cache;
 mod contact;
 mod finishing;
 mod follower;
+mod lingering;
 mod loader;
 mod membership;
 mod records;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Ring, Suspect};
+use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::{Notify, oneshot, watch};
 
@@ -60,12 +62,27 @@ impl NodeArgs {
     }
 }
 
-/// The server or frontend that a [`Node`] keeps up to date. A server needs the first three methods,
-/// and a frontend the third and the rest.
+/// The digests that a server was told have ended, since it last read the store. Its node empties it.
+pub type Recalled = watch::Sender<BTreeSet<String>>;
+
+/// The server or frontend that a [`Node`] keeps up to date. A server needs the methods up to
+/// `findings`, and a frontend that one and the rest.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
     /// Those that are wanted `elsewhere` may stay, for frontends that have not heard of their move.
     fn keep(&self, _wanted: BTreeSet<String>, _elsewhere: BTreeSet<String>) {}
+
+    /// Whether it still holds any that are wanted elsewhere.
+    fn has_moved_models(&self) -> bool {
+        false
+    }
+
+    /// Some frontend may yet ask for those, so they stay as if it just had.
+    fn keep_moved_models(&self) {}
+
+    fn recalled(&self) -> Recalled {
+        Recalled::default()
+    }
 
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
     fn load(&self, _bundle: &Arc<Bundle>) -> Result<()> {
@@ -134,6 +151,7 @@ impl Node {
         crate::check_name(&me.name)?;
         let address = args.store.address().confirming_nothing();
         let store = address.open()?;
+        let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
         let host: Arc<dyn Host> = Arc::new(host);
         let (cache, tried) = (Cache(args.cache()), Notify::new());
         let loader = Loader { store: address, cache, host: host.clone(), tried };
@@ -143,7 +161,7 @@ impl Node {
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
         let (follower, states) = Follower::new(me.clone(), loader);
         let (tell_contact, contact) = watch::channel(Contact::Awaited);
-        let (findings, suspects) = (host.findings(), host.suspects());
+        let (findings, suspects, recalled) = (host.findings(), host.suspects(), host.recalled());
         let greeted = contact::await_frontend(
             store.clone(),
             findings.clone(),
@@ -163,10 +181,19 @@ impl Node {
         let run = async move {
             if me.kind == Kind::Frontend {
                 tokio::spawn(vital(suspects::follow(store.clone(), me.key(), host.clone())));
-                tokio::spawn(vital(membership::follow(store.clone(), me, host, has_ring, states)));
+                tokio::spawn(vital(membership::follow(
+                    store.clone(),
+                    dialer,
+                    me,
+                    host,
+                    has_ring,
+                    states,
+                )));
+            } else {
+                tokio::spawn(vital(lingering::follow(store.clone(), host, states)));
             }
             let (tell_records, records) = watch::channel(Default::default());
-            tokio::spawn(vital(records::follow(store.clone(), tell_records)));
+            tokio::spawn(vital(records::follow(store.clone(), recalled, tell_records)));
             tokio::spawn(vital(follower.run(records, waits_for_ring)));
             tokio::spawn(vital(greeted));
             tokio::spawn(vital(registration::keep(store, news, tell_standing)));

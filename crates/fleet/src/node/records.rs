@@ -3,13 +3,14 @@
 //! It follows the store wherever that goes, even back in time, with one exception: a record that has
 //! become unreadable, or has vanished without `undeploy`, stays in force. The store is at fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use anyhow::Result;
 use tokio::sync::watch;
 
+use super::Recalled;
 use crate::lasting::Lasting;
 use crate::reading::parse_all;
 use crate::store::{Entries, Section, Store, View};
@@ -22,15 +23,48 @@ pub struct Records {
     pub settings: BTreeMap<String, Settings>,
     /// When the models were read afresh, as they are on every reconnection.
     pub read_at: Option<Instant>,
+    /// As in [`Recalled`]. These are not served, whatever `models` says.
+    pub recalled: BTreeSet<String>,
 }
 
 /// Sends nothing until it has read them all, so no model is loaded or served without its settings.
-pub async fn follow(store: Arc<dyn Store>, sender: watch::Sender<Records>) -> Option<()> {
-    let mut models = Watch::open(&*store, Section::Models).await?;
-    let mut settings = Watch::open(&*store, Section::Settings).await?;
-    let mut lasting = Watch::open(&*store, Section::Lasting).await?;
+///
+/// A recall is believed only until the store has been read afresh, which it prompts.
+pub async fn follow(
+    store: Arc<dyn Store>,
+    recalled: Recalled,
+    sender: watch::Sender<Records>,
+) -> Option<()> {
+    let mut recalls = recalled.subscribe();
+    loop {
+        // Only news starts the reading again, or a stream of recalls would keep it from ending.
+        let news = async {
+            let is_new = |all: &BTreeSet<String>| !all.is_subset(&sender.borrow().recalled);
+            recalls.wait_for(is_new).await.ok().map(drop)
+        };
+        tokio::select! {
+            ended = follow_store(&*store, &recalled, &sender) => return ended,
+            Some(()) = news => {
+                let digests = recalled.borrow().clone();
+                tracing::warn!("letting go of {digests:?} until the store says otherwise");
+                sender.send_modify(|records| records.recalled = digests);
+            }
+        }
+    }
+}
+
+async fn follow_store(
+    store: &dyn Store,
+    recalled: &Recalled,
+    sender: &watch::Sender<Records>,
+) -> Option<()> {
+    let mut models = Watch::open(store, Section::Models).await?;
+    let mut settings = Watch::open(store, Section::Settings).await?;
+    let mut lasting = Watch::open(store, Section::Lasting).await?;
+    recalled.send_modify(BTreeSet::clear);
     loop {
         sender.send_modify(|records| {
+            records.recalled.clear();
             records.read_at = models.view.read_at;
             records.adopt(&models.view.entries, &settings.view.entries, &lasting.view.entries);
         });
@@ -49,12 +83,12 @@ pub async fn follow(store: Arc<dyn Store>, sender: watch::Sender<Records>) -> Op
                 && Settings::parse(name, json).is_ok_and(|it| it.undeployed)
         };
         if lost_keys || settings.view.entries.iter().any(may_have_gone) {
-            lasting = Watch::open(&*store, Section::Lasting).await?;
-            settings = Watch::open(&*store, Section::Settings).await?;
-            let had = std::mem::replace(&mut models, Watch::open(&*store, Section::Models).await?);
+            lasting = Watch::open(store, Section::Lasting).await?;
+            settings = Watch::open(store, Section::Settings).await?;
+            let had = std::mem::replace(&mut models, Watch::open(store, Section::Models).await?);
             // Between those two readings it may have been undeployed, or the store wiped.
             if had.view.entries.keys().any(|name| !models.view.entries.contains_key(name)) {
-                settings = Watch::open(&*store, Section::Settings).await?;
+                settings = Watch::open(store, Section::Settings).await?;
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Keeps a node's keys in the store, under one lease.
+//! Keeps a node's keys in the store, under one lease, and its trace under a longer one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contact::{Contact, Standing};
 use super::follower::State;
+use crate::absent::Trace;
 use crate::backoff::{Backoff, jittered};
 use crate::store::{Lease, Section, Store};
 use crate::{Findings, Member, Report};
@@ -18,12 +19,16 @@ use crate::{Findings, Member, Report};
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
 const LEASE: Duration = Duration::from_secs(12);
 const RENEW_EVERY: Duration = Duration::from_secs(4);
+const RETRACE_EVERY: Duration = Duration::from_secs(600);
 
 /// A lease, and what is known to be stored under it.
 struct Registration {
     lease: Lease,
     renew_at: Instant,
     written: BTreeMap<Section, String>,
+    trace_lease: Option<Lease>,
+    /// When the [`Trace`] is next to be written.
+    trace_at: Instant,
 }
 
 impl Registration {
@@ -31,12 +36,27 @@ impl Registration {
         self.written.values_mut().for_each(String::clear);
     }
 
+    /// A node that says goodbye takes its trace with it.
+    async fn leave_trace(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
+        let lease = match self.trace_lease {
+            _ if me.leaving => self.lease,
+            Some(lease) if store.renew(lease).await? => lease,
+            _ => *self.trace_lease.insert(store.grant(Trace::LIFE).await?),
+        };
+        let trace = Trace { last_seen: me.clone() };
+        store.put(Section::Reports, &trace.key(), &serde_json::to_string(&trace)?, lease).await?;
+        self.trace_at = Instant::now() + jittered(RETRACE_EVERY);
+        Ok(())
+    }
+
     /// A lease outlives its keys if they are deleted, or if the process that had our name before
-    /// says its goodbye after our hello. A key that a living namesake holds is left to it.
+    /// says its goodbye after our hello. And a member of etcd that was paused may carry out an old
+    /// write of ours after a newer one. A key that a living namesake holds is left to it.
     async fn find_lost_keys(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
         for (&section, written) in &mut self.written {
             let stored = read(store, section, me).await?;
-            if stored.is_none_or(|json| member_in(&json).is_some_and(|it| it.leaving)) {
+            let is_void = |it: Member| it.leaving || it.address == me.address;
+            if stored.is_none_or(|json| json != *written && member_in(&json).is_some_and(is_void)) {
                 written.clear();
             }
         }
@@ -137,7 +157,14 @@ async fn write(
         Some(held) => held,
         None => {
             let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
-            registration.insert(Registration { lease, renew_at: next_renewal(), written })
+            let (renew_at, trace_at) = (next_renewal(), Instant::now());
+            registration.insert(Registration {
+                lease,
+                renew_at,
+                written,
+                trace_lease: None,
+                trace_at,
+            })
         }
     };
 
@@ -154,7 +181,14 @@ async fn write(
             held.written.insert(section, String::new());
             store.put(section, &report.member.key(), &value, held.lease).await?;
             held.written.insert(section, value);
+            // Whatever lost or changed the one key has done the same to the other.
+            if section == Section::Members {
+                held.trace_at = Instant::now();
+            }
         }
+    }
+    if !report.joining && held.trace_at <= Instant::now() {
+        held.leave_trace(store, &report.member).await?;
     }
     Ok(held.renew_at)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ModelStatus;
 use crate::store::Entries;
-use crate::{Model, Report};
+use crate::{Member, Model, Report};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
@@ -190,8 +190,12 @@ pub fn orphans(records: &Entries, nodes: &[Report]) -> impl Iterator<Item = Stri
     })
 }
 
-pub fn names<'a>(mut nodes: impl Iterator<Item = &'a Report>) -> Option<String> {
-    let first = Vec::from_iter(nodes.by_ref().take(EXAMPLES).map(|node| &*node.member.name));
+pub fn names<'a>(nodes: impl Iterator<Item = &'a Report>) -> Option<String> {
+    names_of(nodes.map(|node| &node.member))
+}
+
+pub fn names_of<'a>(mut nodes: impl Iterator<Item = &'a Member>) -> Option<String> {
+    let first = Vec::from_iter(nodes.by_ref().take(EXAMPLES).map(|node| &*node.name));
     match nodes.count() {
         _ if first.is_empty() => None,
         0 => Some(first.join(", ")),

@@ -15,7 +15,7 @@ use tailcut_fleet::store::{Entries, Entry, Lease, Store, View};
 use tailcut_fleet::{Model, Settings};
 use tokio::sync::{Notify, watch};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, demo};
 
 on_both_stores!(two_commands_act_as_if_one_came_first);
 
@@ -56,7 +56,7 @@ impl Operator<'_> {
         match Command::parse_from(["tailcut"].into_iter().chain(line.split(' ')).chain(flag)) {
             Command::Deploy { names } => {
                 let bundle = &self.bundles[&names.join(" ")];
-                deploy::deploy_to(store, address, bundle, place.to_str()).await.is_ok()
+                deploy::deploy_to(store, address, bundle, place.to_str(), false).await.is_ok()
             }
             Command::Undeploy(args) => args.apply(store).await.is_ok(),
             Command::Configure(args) => args.apply(store).await.is_ok(),
@@ -190,4 +190,51 @@ async fn race(operator: &Operator<'_>, start: &[Entries], slow: &str, quick: &st
         let what = format!("`{quick}` at step {step} of `{slow}`");
         assert!(allowed.contains(&ended), "{what} gave {ended:#?}, and none of {allowed:#?}");
     }
+}
+
+/// Makes a removal, lets settings be given, and then says that it failed. So it seems to a command whose
+/// member of etcd dies before it can confirm, when the write is tried again on another.
+struct LosingConfirmation<'a>(&'a dyn Store);
+
+#[async_trait]
+impl Store for LosingConfirmation<'_> {
+    async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
+        self.0.list_some(section, start, most).await
+    }
+
+    async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        let store = self.0;
+        let is_written = store.write_if(read, writes).await?;
+        if !writes.contains(&(Models, "fashion", None)) {
+            return Ok(is_written);
+        }
+        Settings::update(store, "fashion", |it| it.defaults.deadline_us = Some(150_000)).await?;
+        store.write_if(read, writes).await
+    }
+
+    async fn grant(&self, _: Duration) -> Result<Lease> {
+        unreachable!("commands take no lease")
+    }
+
+    async fn put(&self, _: Section, _: &str, _: &str, _: Lease) -> Result<()> {
+        unreachable!("commands take no lease")
+    }
+
+    async fn renew(&self, _: Lease) -> Result<bool> {
+        unreachable!("commands take no lease")
+    }
+
+    fn watch(&self, section: Section) -> watch::Receiver<View> {
+        self.0.watch(section)
+    }
+}
+
+#[tokio::test]
+async fn an_undeploy_whose_confirmation_is_lost_leaves_later_settings() {
+    let fleet = &Harness::folder();
+    fleet.deploy(&demo("1")).await.unwrap();
+    let operator = Operator { fleet, bundles: BTreeMap::new() };
+    assert!(operator.run("undeploy fashion --force", &LosingConfirmation(&*fleet.store)).await);
+    let settings = Settings::of(&*fleet.store, "fashion").await.unwrap();
+    assert_eq!(settings.defaults.deadline_us, Some(150_000));
 }

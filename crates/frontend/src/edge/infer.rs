@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Cause, Miss};
 use tailcut_fleet::Defaults;
-use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::error::Error;
 
 use super::reply::Reply;
 use super::request::Request;
@@ -28,11 +28,15 @@ impl Caller {
         &self,
         rows: Vec<Result<Prediction, Miss>>,
         response: Result<T, Error>,
+        mut ballot: Option<Ballot>,
     ) -> Result<T, Error> {
         let (entry, took) = (self.entry.clone(), self.arrived.elapsed());
         match response {
             Ok(_) => self.due.on_leaving(move |refusal| match refusal {
-                Some(late) => entry.fail(late),
+                Some(late) => {
+                    ballot.iter_mut().for_each(Ballot::spoil);
+                    entry.fail(late)
+                }
                 None => entry.end(&rows, took),
             }),
             Err(_) => entry.end(&rows, took),
@@ -50,8 +54,7 @@ impl Edge {
         mut caller: Caller,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let _intake = self.catalog.intake_of(&request.bundle.manifest().model);
-        request.ballot.iter_mut().for_each(|ballot| ballot.is_valid = true);
+        let _intake = request.intake.take();
         // A photo may take longer to upload than the whole deadline, so that does not count. But a
         // call's own deadline counts from its start, as its client counts it.
         if request.is_photos && caller.timeout.is_none() {
@@ -60,6 +63,8 @@ impl Edge {
         let timeout = request.options.timeout.into_iter().chain(caller.timeout).min();
         let deadline = caller.arrived + timeout.unwrap_or_else(|| self.timeout_of(&request.bundle));
         caller.due.set(deadline);
+        let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
+        request.ballot.iter_mut().for_each(|ballot| ballot.is_hopeless = is_hopeless);
         caller.entry.is_for(&request.bundle, request.rows.len());
         request.hold(self.memory_of(caller.tenant), body)?;
         let answering = async {
@@ -67,10 +72,7 @@ impl Edge {
                 let (bundle, files) = (&request.bundle, std::mem::take(&mut request.rows));
                 let exact_only = request.options.exact_only;
                 let rows = self.decode_photos(bundle, files, &caller, deadline, exact_only);
-                request.rows = Box::pin(rows).await.inspect_err(|error| {
-                    let is_valid = matches!(error.reason, Reason::Refused(_));
-                    request.ballot.iter_mut().for_each(|ballot| ballot.is_valid = is_valid);
-                })?;
+                request.rows = Box::pin(rows).await?;
             }
             self.infer(request, &caller, deadline, write).await
         };
@@ -107,19 +109,22 @@ impl Edge {
             return Err(caller.too_late("read", deadline));
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
-        let rows = self.ask(&request, caller, due).await;
         let mut ballot = request.ballot.take();
+        if let Some(ballot) = &mut ballot {
+            self.note_sent(ballot, &request, caller.tenant, due);
+        }
+        let rows = self.ask(&request, caller, due).await;
         if let Some(ballot) = &mut ballot {
             self.compare_versions(ballot, &request, &rows, due - caller.arrived);
         }
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
-            // The connection will look again, but by then the ballot has been cast.
+            // An answer for a proxy gets no last look here.
             if rows.iter().any(Result::is_ok) {
                 caller.due.check().inspect_err(|_| ballot.iter_mut().for_each(Ballot::spoil))?;
             }
             let response = Reply::new(request, rows.clone(), lease).map(write);
-            return caller.count(rows, response).map_err(explain);
+            return caller.count(rows, response, ballot).map_err(explain);
         };
 
         let answered = rows.clone();
@@ -128,10 +133,10 @@ impl Edge {
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
-                caller.count(rows, response).map_err(explain)
+                caller.count(rows, response, ballot).map_err(explain)
             }
             _ => {
-                ballot.iter_mut().for_each(Ballot::spoil);
+                ballot.iter_mut().for_each(Ballot::spoil_by_writing);
                 Err(Error::too_late("answered in JSON, which is slower than binary")
                     .because(Cause::Decoding))
             }
@@ -178,7 +183,7 @@ impl Edge {
         self.defaults(bundle).deadline().unwrap_or_else(|| self.settings.deadline())
     }
 
-    fn defaults(&self, bundle: &Bundle) -> Defaults {
+    pub(super) fn defaults(&self, bundle: &Bundle) -> Defaults {
         self.catalog.defaults_of(&bundle.manifest().model)
     }
 

@@ -10,7 +10,7 @@
 //! 4. The [`request`], with its [`options`] and [`selection`], is checked against the model. Bad input
 //!    gets no further, so it can never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
-//!    During a rollout, [`trial`] compares the two versions on them.
+//!    During a rollout, [`trial`] compares the two versions on them, and a canary's miss gets a [`retrial`].
 //!
 //! When a client goes, its request's future is dropped, which cancels its work wherever it has got
 //! to.
@@ -28,6 +28,7 @@ mod receipt;
 mod relay;
 mod reply;
 mod request;
+mod retrial;
 mod selection;
 mod settings;
 mod tensors;
@@ -73,6 +74,7 @@ struct Edge {
     watched: Notify,
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
+    retrials: retrial::Retrials,
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
@@ -233,6 +235,7 @@ pub async fn serve(
     };
     let edge = Arc::new(Edge {
         catalog,
+        retrials: retrial::Retrials::new(dispatcher.clone()),
         dispatcher,
         gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),

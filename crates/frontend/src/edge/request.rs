@@ -27,6 +27,8 @@ pub struct Request {
     /// Its rows are still files, which must be decoded.
     pub is_photos: bool,
     pub ballot: Option<Ballot>,
+    /// From [`Catalog::intake_of`](crate::catalog::Catalog::intake_of), unless its transport holds that.
+    pub intake: Option<Arc<()>>,
 }
 
 /// What a request's input holds.
@@ -86,7 +88,7 @@ impl Request {
             rows.iter().map(|row| if is_photos { spec.size().values() } else { row.len() });
         check_fits_a_job(longest.max().unwrap_or(0))?;
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self { bundle, id, options, selection, rows, is_photos, ballot: None })
+        Ok(Self { bundle, id, options, selection, rows, is_photos, ballot: None, intake: None })
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Manifest};
 use tailcut_core::Output;
-use tailcut_core::frontend::{Miss, Refusal, Tenant};
+use tailcut_core::frontend::{Cause, Miss, Refusal, Tenant};
 use tailcut_fleet::Served;
 use tailcut_fleet::rollout::Trial;
 
 use super::Edge;
 use super::request::Request;
+use super::retrial::{Case, Retrials};
 use crate::catalog::Catalog;
 use crate::dispatch::{self, Prediction};
 
@@ -21,17 +22,28 @@ type Row = Result<Prediction, Miss>;
 
 /// Goes with a request that was given its version during a trial. However that request ends, it is
 /// counted: one that is dropped before its answer, as when the version turns it away, is a miss.
-/// Only one that both versions would have turned away says nothing of either.
+/// Only one that both versions would have missed says nothing of the canary.
 pub struct Ballot {
-    /// Its version has found nothing wrong with the request.
-    pub is_valid: bool,
+    /// No version could have answered in its time.
+    pub is_hopeless: bool,
     trial: Arc<Trial>,
     old: Arc<Bundle>,
     new: Arc<Bundle>,
     is_canary: bool,
     mirror_share: f64,
+    /// Its rows have become queries.
+    is_sent: bool,
+    /// Only a canary's request has one, unless a miss would count whatever the old version did.
+    retry: Option<Retry>,
     /// The first refusal among its rows, once they have all ended.
     outcome: Option<Option<Refusal>>,
+}
+
+/// What it takes to ask the old version the same.
+struct Retry {
+    retrials: Retrials,
+    case: Case,
+    sent_at: Instant,
 }
 
 impl Ballot {
@@ -48,12 +60,31 @@ impl Ballot {
         if mirror_share == 0.0 {
             trial.open_request(is_canary);
         }
-        Some(Self { is_valid: false, trial, old, new, is_canary, mirror_share, outcome: None })
+        let (is_hopeless, is_sent, retry, outcome) = Default::default();
+        Some(Self {
+            is_hopeless,
+            trial,
+            old,
+            new,
+            is_canary,
+            mirror_share,
+            is_sent,
+            retry,
+            outcome,
+        })
     }
 
     /// For a request that fails though its rows were answered.
     pub fn spoil(&mut self) {
-        self.outcome.take_if(|refusal| refusal.is_none());
+        if self.outcome == Some(None) {
+            self.outcome = Some(Some(Refusal::Deadline));
+        }
+    }
+
+    /// The same, if its response took too long to write, which other outputs may be the cause of.
+    pub fn spoil_by_writing(&mut self) {
+        self.spoil();
+        self.retry.take_if(|_| !take_the_same_requests(self.old.manifest(), self.new.manifest()));
     }
 }
 
@@ -62,10 +93,19 @@ impl Drop for Ballot {
         if self.mirror_share > 0.0 {
             return;
         }
-        if !self.is_valid && take_the_same_requests(self.old.manifest(), self.new.manifest()) {
+        let refusal = self.outcome.unwrap_or(Some(Refusal::Unavailable));
+        let is_alike = || take_the_same_requests(self.old.manifest(), self.new.manifest());
+        if !self.is_sent && (self.is_hopeless || is_alike()) {
             self.trial.forget_request(self.is_canary);
+        } else if let Some((Retry { retrials, mut case, sent_at }, refusal)) =
+            self.retry.take().zip(refusal)
+        {
+            // Its client did not wait for the end.
+            if self.outcome.is_none() {
+                case.allowed = case.allowed.min(sent_at.elapsed());
+            }
+            retrials.judge(case, refusal);
         } else {
-            let refusal = self.outcome.unwrap_or(Some(Refusal::Unavailable));
             self.trial.count_request(self.is_canary, refusal);
         }
     }
@@ -78,6 +118,31 @@ fn take_the_same_requests(old: &Manifest, new: &Manifest) -> bool {
 }
 
 impl Edge {
+    /// Takes note of a batch whose rows are about to become queries.
+    pub(super) fn note_sent(
+        &self,
+        ballot: &mut Ballot,
+        batch: &Request,
+        tenant: Tenant,
+        due: Instant,
+    ) {
+        ballot.is_sent = true;
+        if ballot.is_canary && ballot.old.manifest().input == ballot.new.manifest().input {
+            let (defaults, sent_at) = (self.defaults(&ballot.old), Instant::now());
+            let case = Case {
+                trial: ballot.trial.clone(),
+                old: ballot.old.clone(),
+                rows: batch.rows.clone(),
+                tenant,
+                allowed: due - sent_at,
+                exact_only: batch.options.exact_only,
+                min_confidence: batch.options.min_confidence.unwrap_or(defaults.min_confidence),
+                most_rebuilt: defaults.most_rebuilt(),
+            };
+            ballot.retry = Some(Retry { retrials: self.retrials.clone(), case, sent_at });
+        }
+    }
+
     /// Takes note of how a batch ended that was given `allowed` to run.
     pub(super) fn compare_versions(
         &self,
@@ -87,6 +152,18 @@ impl Edge {
         allowed: Duration,
     ) {
         ballot.outcome = Some(rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal)));
+        // If the answer is late all the same, that is the canary's doing only if the old version is
+        // clearly quicker. It may have waited behind another, or for its client.
+        if let (Some(retry), Some(None)) = (&mut ballot.retry, ballot.outcome) {
+            retry.case.allowed = retry.sent_at.elapsed() * 2 / 3;
+        }
+        // An input that may have cost servers is given no more of them.
+        let may_be_harmful = |miss: &Miss| {
+            miss.refusal == Refusal::Quarantined || miss.cause == Cause::StalledServer
+        };
+        if rows.iter().any(|row| row.as_ref().is_err_and(may_be_harmful)) {
+            ballot.retry.iter_mut().for_each(|retry| retry.case.disarm());
+        }
         let Ballot { new, trial, mirror_share, .. } = &*ballot;
         if *mirror_share > 0.0 && self.has_room_to_mirror(rows) && rand::random_bool(*mirror_share)
         {

@@ -46,6 +46,7 @@ pub(super) async fn answer<T: Send + 'static>(
 fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request, Error> {
     census::check(&message, max_batch as usize)?;
     let request: ModelInferRequest = decode(message)?;
+    let intake = catalog.intake_of(&request.model_name);
     let bundle = catalog.resolve(&request.model_name, given(&request.model_version))?;
     let ballot = Ballot::for_request(catalog, &bundle, given(&request.model_version));
     let manifest = bundle.manifest();
@@ -74,7 +75,11 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
         true => files(rows, tensor, raw)?,
         false => Images::Tensor(rows, data(manifest.input.datatype, tensor, raw)?),
     };
-    Ok(Request { ballot, ..Request::new(bundle, Some(&request.id), options, selection, images)? })
+    Ok(Request {
+        ballot,
+        intake,
+        ..Request::new(bundle, Some(&request.id), options, selection, images)?
+    })
 }
 
 fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {

@@ -138,6 +138,10 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
     if matches!(action, Action::Infer | Action::Classify) {
         check_headers(&head.headers)?;
     }
+    let intake = || match model {
+        Some(model) => catalog.intake_of(model),
+        None => catalog.intake_of(&catalog.oldest().ok()?),
+    };
     let encoding = || Encoding::from_header(head.headers.get(CONTENT_ENCODING));
     match action {
         Action::Live => Ok(ok(&json!({ "live": true }))),
@@ -154,7 +158,7 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             for (name, _) in query {
                 check_misplaced(&name, "in the URL of /infer")?;
             }
-            let bundle = resolve()?;
+            let (_intake, bundle) = (intake(), resolve()?);
             let ballot = Ballot::for_request(&catalog, &bundle, version);
             let peek = |start: &Bytes| {
                 // The start may end within a number, so the last value is left out.
@@ -166,7 +170,7 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             infer(edge, bundle, ballot, head, body, caller).await
         }
         Action::Classify => {
-            let bundle = resolve()?;
+            let (_intake, bundle) = (intake(), resolve()?);
             let ballot = Ballot::for_request(&catalog, &bundle, version);
             let peek = |_: &Bytes| {
                 Allowed::Known(peek_timeout(head, &body).unwrap_or(edge.timeout_of(&bundle)))

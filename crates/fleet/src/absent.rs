@@ -1,0 +1,70 @@
+//! The nodes that have dropped out of the store without a goodbye.
+//!
+//! A lease ends alike for a node that is dead and for one that is cut off and serves on. So each
+//! node also leaves a trace, which outlasts its lease, and by which the others can look for it.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::store::{Entries, Section, Store};
+use crate::{Member, Report};
+
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// It lies among the reports, where nodes may write, and older releases pass it over.
+#[derive(Serialize, Deserialize)]
+pub struct Trace {
+    pub last_seen: Member,
+}
+
+impl Trace {
+    /// How long a node that has vanished is remembered.
+    pub const LIFE: Duration = Duration::from_secs(24 * 3600);
+
+    pub fn key(&self) -> String {
+        format!("{}[seen]", self.last_seen.key())
+    }
+}
+
+/// The nodes that are in the fleet now, and those that should be.
+pub struct RollCall {
+    pub present: Vec<Report>,
+    pub absent: Vec<Member>,
+}
+
+impl RollCall {
+    /// Of the nodes whose keys begin with `start`. Those of older releases leave no trace, so they
+    /// are missed only if they were seen `before`.
+    pub async fn take(store: &dyn Store, start: &str, before: &[Report]) -> Result<Self> {
+        Ok(Self::new(&store.list_some(Section::Reports, start, usize::MAX).await?, before))
+    }
+
+    fn new(entries: &Entries, before: &[Report]) -> Self {
+        let reports = entries.values().filter_map(|json| serde_json::from_str(json).ok());
+        let mut present = Vec::<Report>::from_iter(reports);
+        let mut known = BTreeSet::from_iter(present.iter().map(|it| it.member.key()));
+        present.retain(|node| !node.member.leaving);
+
+        let traces = entries.values().filter_map(|json| serde_json::from_str::<Trace>(json).ok());
+        let seen = traces.map(|it| it.last_seen).chain(before.iter().map(|it| it.member.clone()));
+        let absent = seen.filter(|node| known.insert(node.key()) && !node.leaving).collect();
+        Self { present, absent }
+    }
+}
+
+/// False only if the node's machine says that nothing listens at its address any more.
+pub async fn may_be_running(node: &Member) -> bool {
+    // Such an address would lead to our own machine.
+    if node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified()) {
+        return true;
+    }
+    let knock = timeout(KNOCK_TIMEOUT, TcpStream::connect(&node.address)).await;
+    !matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+}

@@ -1,0 +1,149 @@
+//! Makes sure that versions which have ended answer nowhere.
+//!
+//! An answer takes a frontend and a server, so one of them that has heard is enough. Servers that
+//! do not hear it from the store are told on their own port.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use tailcut_core::protocol::{ToFrontend, ToServer, Update};
+use tailcut_core::{Digest, Output};
+use tailcut_secure::Dialer;
+use tailcut_wire::Link;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::absent::{RollCall, may_be_running};
+use crate::reading::Reading;
+use crate::status::warnings;
+use crate::store::Store;
+use crate::{Kind, Member, Report};
+
+/// How long the nodes have to hear of it from the store, and then a server to let go.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// The nodes that may be running, and have not been seen to let go.
+#[derive(Default)]
+pub struct Holdouts {
+    frontends: Vec<Member>,
+    servers: Vec<Member>,
+}
+
+impl Holdouts {
+    /// An error if they can answer between them, and a warning if not.
+    pub fn tell_operator(&self) -> Result<()> {
+        let Some(names) = warnings::names_of(self.frontends.iter().chain(&self.servers)) else {
+            return Ok(());
+        };
+        if let (Some(frontends), Some(servers)) =
+            (warnings::names_of(self.frontends.iter()), warnings::names_of(self.servers.iter()))
+        {
+            bail!(
+                "the order is stored and the rest of the fleet follows it, but {frontends} may go \
+                 on answering from what was withdrawn, with {servers}: they have not confirmed it, \
+                 and may be cut off or frozen\n\
+                 hint: stop them, or let them reach the store; if they are down, nothing is left to do"
+            );
+        }
+        eprintln!(
+            "warning: for all we know it still runs on {names}, which cannot answer from it alone; \
+             a node lets go once it reaches the store"
+        );
+        Ok(())
+    }
+}
+
+/// What the store says has ended of one model.
+struct Ended<'a> {
+    name: &'a str,
+    /// `None` if the whole model has gone.
+    epoch: Option<u64>,
+    digests: BTreeSet<String>,
+}
+
+impl<'a> Ended<'a> {
+    async fn read(store: &'a dyn Store, name: &'a str) -> Result<Self> {
+        let reading = Reading::of(store, name).await?;
+        let model = reading.model()?;
+        let retired = reading.settings().unwrap_or_default().retired;
+        let mut digests = BTreeSet::from_iter(retired.into_values());
+        if let Some(model) = &model {
+            digests.extend(model.versions.values().map(|version| version.digest.clone()));
+            digests.retain(|digest| model.live().all(|version| version.digest != *digest));
+        }
+        Ok(Self { name, epoch: model.map(|it| it.epoch), digests })
+    }
+
+    fn is_known_to(&self, node: &Report) -> bool {
+        match self.epoch {
+            Some(epoch) => node.has_seen(self.name, epoch),
+            None => !node.epochs.contains_key(self.name),
+        }
+    }
+}
+
+/// Waits for the nodes to hear which of the model's versions have ended, and tells the servers that
+/// do not. `before` are the nodes that were there when the order was given.
+pub async fn recall(
+    store: &dyn Store,
+    dialer: &Dialer,
+    model: &str,
+    before: &[Report],
+) -> Result<Holdouts> {
+    let (first, began) = (Ended::read(store, model).await?, Instant::now());
+    if first.digests.is_empty() && first.epoch.is_some() {
+        return Ok(Holdouts::default());
+    }
+    let RollCall { present, absent } = loop {
+        let nodes = RollCall::take(store, "", before).await?;
+        if nodes.present.iter().all(|it| first.is_known_to(it)) || began.elapsed() >= PATIENCE {
+            break nodes;
+        }
+        sleep(LOOK_EVERY).await;
+    };
+    // A later order may have brought a version back.
+    let now = Ended::read(store, model).await?;
+    let behind = present.into_iter().filter(|it| !first.is_known_to(it) && !now.is_known_to(it));
+    let digests = Vec::from_iter(now.digests.iter().filter_map(|hex| parse_digest(hex)));
+
+    let look_for = async |node: Member| {
+        let is_told = async || {
+            matches!(timeout(PATIENCE, tell(dialer, &node.address, &digests)).await, Ok(Ok(())))
+        };
+        let holds_out =
+            may_be_running(&node).await && (node.kind != Kind::Server || !is_told().await);
+        holds_out.then_some(node)
+    };
+    let unheard = behind.map(|node| node.member).chain(absent);
+    let holdouts = join_all(Vec::from_iter(unheard.map(look_for))).await.into_iter().flatten();
+    let (servers, frontends) = holdouts.partition(|node| node.kind == Kind::Server);
+    Ok(Holdouts { frontends, servers })
+}
+
+/// Ends once the server has been told, and offers none of these bundles.
+async fn tell(dialer: &Dialer, address: &str, digests: &[Digest]) -> Result<()> {
+    let mut link = Link::dialled(dialer.dial(address).await?);
+    let (mut untold, mut has_let_go, mut scratch) = (digests, false, vec![0; 1 << 16]);
+    while !(has_let_go && link.is_flushed()) {
+        sleep(LOOK_EVERY).await;
+        link.receive(&mut scratch, |message: ToFrontend<Output>| {
+            if let Update::Serving { bundles, .. } = message.update {
+                has_let_go = !bundles.iter().any(|bundle| digests.contains(bundle));
+            }
+        })?;
+        if link.version().is_some() {
+            for &digest in std::mem::take(&mut untold) {
+                link.send(&ToServer::<&[u8]>::Recall(digest))?;
+            }
+        }
+        link.flush()?;
+    }
+    Ok(())
+}
+
+fn parse_digest(hex: &str) -> Option<Digest> {
+    let byte = |at: usize| u8::from_str_radix(hex.get(2 * at..2 * at + 2)?, 16).ok();
+    Some(Digest((0..32).map(byte).collect::<Option<Vec<_>>>()?.try_into().ok()?))
+}

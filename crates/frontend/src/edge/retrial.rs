@@ -1,0 +1,180 @@
+//! Asks the old version what the canary missed, to tell the canary's faults from its clients'.
+//!
+//! A client chooses its `timeout`, its inputs and when it hangs up, and can foresee which requests
+//! the canary will get. So a miss counts only if the old version would have answered.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tailcut_bundle::{Bundle, Input};
+use tailcut_core::Digest;
+use tailcut_core::frontend::{Cause, Miss, Refusal, Tenant};
+use tailcut_fleet::rollout::Trial;
+
+use crate::dispatch::{self, Dispatcher};
+
+/// The old version must answer this many times running, or a `timeout` that either version meets
+/// only now and then would condemn the canary.
+const TRIES: usize = 6;
+/// For an old version that has had no query here yet, to show how long it takes.
+const TO_BE_TIMED: Duration = Duration::from_secs(5);
+const ROWS_TO_TIME: usize = 32;
+/// Times are alike to within one of this many steps in each doubling.
+const STEPS: f64 = 8.0;
+
+/// A request that was sent to the canary, as the old version would be asked it.
+#[derive(Clone)]
+pub struct Case {
+    pub trial: Arc<Trial>,
+    pub old: Arc<Bundle>,
+    pub rows: Vec<Bytes>,
+    pub tenant: Tenant,
+    pub allowed: Duration,
+    pub exact_only: bool,
+    pub min_confidence: f32,
+    pub most_rebuilt: f32,
+}
+
+impl Case {
+    /// Puts blank rows in the place of the client's. Each is a little different, or it could come
+    /// under suspicion itself.
+    pub fn disarm(&mut self) {
+        for row in &mut self.rows {
+            let mut blank = vec![0; row.len()];
+            rand::fill(&mut blank[..row.len().min(3)]);
+            *row = blank.into();
+        }
+        self.exact_only = true;
+    }
+}
+
+/// Misses that are alike share one retrial, or a canary that fails would multiply the load.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Likeness {
+    old: Digest,
+    tenant: Tenant,
+    refusal: &'static str,
+    exact_only: bool,
+    doublings_of_rows: u32,
+    steps_of_time: i32,
+}
+
+#[derive(Clone)]
+pub struct Retrials {
+    dispatcher: Dispatcher,
+    /// For each that is under way, where its misses are to be counted.
+    open: Arc<Mutex<HashMap<Likeness, Vec<Arc<Trial>>>>>,
+    /// Held while the old version is being timed, which one retrial can do for all.
+    timing: Arc<tokio::sync::Mutex<()>>,
+    runtime: tokio::runtime::Handle,
+}
+
+enum Verdict {
+    Counts,
+    /// The old version missed it too.
+    Excused,
+    /// The old version answered, and then missed.
+    Doubtful,
+}
+
+impl Retrials {
+    pub fn new(dispatcher: Dispatcher) -> Self {
+        let (open, timing) = Default::default();
+        Self { dispatcher, open, timing, runtime: tokio::runtime::Handle::current() }
+    }
+
+    /// The request stays open in its trial until there is a verdict.
+    pub fn judge(&self, case: Case, refusal: Refusal) {
+        let likeness = Likeness {
+            old: case.old.digest(),
+            tenant: case.tenant,
+            refusal: refusal.reason(),
+            exact_only: case.exact_only,
+            doublings_of_rows: case.rows.len().max(1).ilog2(),
+            steps_of_time: (STEPS * case.allowed.as_secs_f64().log2()) as i32,
+        };
+        {
+            let mut open = self.open.lock().unwrap();
+            let alike = open.entry(likeness.clone()).or_default();
+            alike.push(case.trial.clone());
+            if alike.len() > 1 {
+                return;
+            }
+        }
+        let this = self.clone();
+        self.runtime.spawn(async move {
+            let verdict = this.hear(&case, refusal).await;
+            for trial in this.open.lock().unwrap().remove(&likeness).unwrap_or_default() {
+                match verdict {
+                    Verdict::Counts => trial.count_request(true, Some(refusal)),
+                    Verdict::Excused => trial.forget_request(true),
+                    Verdict::Doubtful => trial.doubt_request(),
+                }
+            }
+        });
+    }
+
+    async fn hear(&self, case: &Case, refusal: Refusal) -> Verdict {
+        for answered in 0..TRIES {
+            let cause = self.ask(case).await;
+            // A model that fails on an input does so every time.
+            if refusal == Refusal::ModelFailed {
+                return if cause == Some(Cause::Input) {
+                    Verdict::Excused
+                } else {
+                    Verdict::Counts
+                };
+            }
+            // It may be the canary that has filled the servers, or ended them, or taken their cores.
+            let is_hindered = match cause {
+                None => continue,
+                Some(Cause::NoRoom | Cause::ServerQueue | Cause::StalledServer) => true,
+                Some(Cause::SlowModel) => answered == 0 && self.ask(case).await.is_some(),
+                Some(_) => false,
+            };
+            if !(is_hindered && self.has_ample_time(case).await) {
+                return if answered == 0 { Verdict::Excused } else { Verdict::Doubtful };
+            }
+            break;
+        }
+        Verdict::Counts
+    }
+
+    /// Whether the old version could have run its rows twice over, at the best pace that it has had.
+    async fn has_ample_time(&self, case: &Case) -> bool {
+        let least = async || self.dispatcher.least_times(case.old.digest()).await;
+        let _turn = self.timing.lock().await;
+        if least().await.is_none() {
+            let rows = vec![case.rows[0].clone(); ROWS_TO_TIME];
+            let mut blanks = Case { rows, allowed: TO_BE_TIMED, ..case.clone() };
+            blanks.disarm();
+            self.ask(&blanks).await;
+        }
+        least().await.is_none_or(|it| case.allowed >= it.exact * 2 * case.rows.len() as u32)
+    }
+
+    /// Why the old version missed it, if it did.
+    async fn ask(&self, case: &Case) -> Option<Cause> {
+        let deadline = Instant::now() + case.allowed;
+        let submit = |(data, row): (&Bytes, _)| {
+            self.dispatcher.submit(dispatch::Request {
+                bundle: case.old.clone(),
+                input: Input::new(data.clone(), None, row),
+                opens_batch: (row == 0).then_some(case.rows.len()),
+                tenant: case.tenant,
+                deadline,
+                delay: None,
+                exact_only: case.exact_only,
+                min_confidence: case.min_confidence,
+                most_rebuilt: case.most_rebuilt,
+                trace_parent: None,
+                tracking: None,
+            })
+        };
+        let rows = join_all(Vec::from_iter(case.rows.iter().zip(0..).map(submit))).await;
+        rows.into_iter().find_map(Result::err).map(|Miss { cause, .. }| cause)
+    }
+}

@@ -1,0 +1,9 @@
+# 525. A late write could leave a node's old report in the store
+
+**How it showed.** We put an earlier report back under a server's lease, as a paused member of etcd might on waking. `status` went on calling the server behind, and a rollout would have waited for it. Pausing real members did not bring it about.
+
+**The cause.** A node wrote its keys again only if they were missing or held a goodbye.
+
+**The fix.** It also does if they have its own address and are not what it last wrote.
+
+**The test.** `test_a_report_that_a_late_write_has_replaced_is_written_again` in `tests/test_catching_up.py`. It failed before.

@@ -1,0 +1,9 @@
+# 528. A rollout did not wait for a request that was still being parsed
+
+**How it showed.** A review doubted it ([journal 511](511-a-review-of-the-changed-tests.md)). With the frontend's worker held up through a promotion, the request was refused as `unavailable`.
+
+**The cause.** It was given its version before it was parsed, and the token that a rollout waits for only afterwards.
+
+**The fix.** It takes the token first.
+
+**The test.** `test_a_rollout_leaves_its_version_to_a_request_that_is_still_being_parsed` in `tests/test_withdrawals.py`. It failed before.

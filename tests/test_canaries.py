@@ -1,0 +1,153 @@
+"""A canary is rolled back for its own misses, and never for its clients'."""
+
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from clients import INFER, connect, json_request, request
+from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from test_commands import models
+from test_gone_clients import post
+from test_triton_api import stream
+from test_withdrawals import answer
+from variants import constant, ending_in, node
+
+
+def malformed(fleet, images):
+    request(fleet, INFER, json_request(images[:1, :, :9]))
+
+
+def no_photo(fleet, _):
+    request(fleet, "/classify", b"no photo")
+
+
+def hopeless(fleet, images):
+    request(fleet, INFER, json_request(images[:1], {"timeout": 1}))
+
+
+def too_short(fleet, images):
+    """Time enough to reach a server, and a third of what the model takes there."""
+    request(fleet, INFER, json_request(images[:1], {"timeout": 10_000}))
+
+
+def impatient(fleet, images):
+    with closing(connect(fleet.http)) as connection:
+        connection.sendall(post(json_request(images[:1])))
+        time.sleep(0.01)
+
+
+def on_trial(nodes, share, send):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server(*["--inject-median-ms=30"] * (send in [too_short, impatient]), lanes=64).ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", f"--canary={share}", "--manual")
+    return fleet
+
+
+@pytest.mark.parametrize("send", [malformed, no_photo, hopeless, too_short, impatient])
+def test_bad_requests_do_not_condemn_a_canary_that_has_all_the_traffic(nodes, images, send):
+    fleet = on_trial(nodes, 1, send)
+    for _ in range(150):
+        send(fleet, images)
+    nodes.run("rollout", "promote")
+
+
+@pytest.mark.parametrize("send", [malformed, hopeless, too_short])
+def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images, send):
+    fleet = on_trial(nodes, 0.5, send)
+    # The first answer of a run shows that the next requests go to the canary too.
+    last = "2"
+    for _ in range(400):
+        last, before = answer(fleet, images[:1]), last
+        if (before, last) == ("1", "2"):
+            for _ in range(3):
+                send(fleet, images)
+    assert nodes.run("rollout", "promote", check=False).returncode == 0
+
+
+@pytest.mark.parametrize("clients, lanes, timeout_ms", [(1, 16, 20), (8, 2, 100)])
+def test_a_flood_of_hopeless_requests_does_not_condemn_a_canary(
+    nodes, images, clients, lanes, timeout_ms
+):
+    """Its one input falls under suspicion, or it leaves the old version no room either."""
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    slow = ["--inject-median-ms=500", "--inject-sigma=0.2"]
+    assert all(server.ready() for server in [nodes.server(*slow, lanes=lanes) for _ in range(5)])
+    fleet, end = nodes.frontend(policy="auto"), time.monotonic() + 12
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+
+    def flood(image):
+        while time.monotonic() < end:
+            request(fleet, INFER, json_request(image[None], {"timeout": 1000 * timeout_ms}))
+
+    with ThreadPoolExecutor(clients) as pool:
+        list(pool.map(flood, images[:clients]))
+    nodes.run("rollout", "promote")
+
+
+def slow_model(path):
+    """The demo's answers, after a few tenths of a second of sums that come to nothing."""
+    steps = [constant("copies", [1, 100_000]), node("Tile", ["raw", "copies"], ["0"])]
+    steps += [node("Sin", [str(it)], [str(it + 1)]) for it in range(200)]
+    steps += [constant("across", [1]), node("ReduceMax", ["200", "across"], ["most"])]
+    steps += [constant("zero", np.float32(0))]
+    steps += [node("Mul", ["most", "zero"], ["none"]), node("Add", ["raw", "none"], ["scores"])]
+    return ending_in(path, steps, ["scores"])
+
+
+@pytest.mark.parametrize("hangs_up", [False, True])
+@pytest.mark.parametrize("share", [0.5, 1])
+def test_a_canary_that_is_too_slow_for_its_clients_rolls_back(
+    nodes, images, tmp_path, share, hangs_up
+):
+    nodes.run("deploy", DEMO_BUNDLE)
+    slow = slow_model(tmp_path / "fashion.onnx")
+    nodes.run("deploy", slow, "--version=2", "--form=logits")
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", f"--canary={share}", "--manual", "--new-tensors")
+
+    def is_rolled_back():
+        for _ in range(4):
+            if hangs_up:
+                with closing(connect(fleet.http)) as connection:
+                    connection.sendall(post(json_request(images[:1])))
+                    select.select([connection], [], [], 0.05)
+            else:
+                request(fleet, INFER, json_request(images[:1], {"timeout": 50_000}))
+        return not models(nodes)[0]["rollout"]
+
+    wait_until(is_rolled_back, "the rollback")
+    assert "rolled back 2 -> 1" in nodes.run("status").stdout
+
+
+def test_an_answer_that_is_refused_as_it_leaves_does_not_speak_for_the_canary(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    (first := nodes.server()).ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    with stream(fleet) as (send, receive):
+        # The later messages are answered by the second server, and wait behind the first.
+        with frozen(first.process.pid):
+            send(images[:1])
+            time.sleep(0.2)
+            nodes.server().ready()
+            time.sleep(3)
+            for row in range(1, 5):
+                send(images[row : row + 1], timeout=500_000)
+            time.sleep(1.5)
+        answers = sum(receive()[1] is None for _ in range(5))
+
+    def counted_as_answered():
+        trial = models(nodes)[0]["trial"]
+        return None if trial["open"] else trial["new"]["all"] - trial["new"]["missed"]
+
+    wait_until(counted_as_answered, "the counts")
+    assert counted_as_answered() == answers

@@ -1,0 +1,84 @@
+"""Nodes that are cut off from the store together, or for long."""
+
+import time
+
+import pytest
+
+from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from test_commands import models
+from test_withdrawals import answer, cut_off, distant_frontend
+
+
+def island(nodes):
+    """A server and a frontend that reach the store by the link which `cut_off` takes away."""
+    (nodes.folder / "link").symlink_to("store")
+    distant = f"--store={nodes.folder}/link"
+    (server := nodes.server(distant)).ready()
+    return server.process, nodes.frontend(flags=[distant])
+
+
+def wait_for_leases_to_end(nodes, servers=0):
+    def have_ended():
+        return f"servers {servers}," in (it := nodes.run("status").stdout) and "frontends 0" in it
+
+    wait_until(have_ended, "the leases to end")
+
+
+@pytest.mark.parametrize("has_lapsed", [False, True])
+def test_a_frontend_and_servers_that_are_all_cut_off_stop_serving_what_was_undeployed(
+    nodes, images, has_lapsed
+):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    with cut_off(nodes):
+        if has_lapsed:
+            wait_for_leases_to_end(nodes)
+        assert answer(fleet, images[:1]) == "1"
+        nodes.run("undeploy", "fashion", "--force")
+        assert answer(fleet, images[:1]) == "unavailable"
+        nodes.run("deploy", DEMO_BUNDLE)
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the store to have the last word")
+
+
+def test_frontends_pass_a_rollback_on_when_no_command_waits(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    _, fleet = island(nodes)
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        nodes.server().ready()
+        nodes.frontend()
+        assert answer(fleet, images[:1]) == "2"
+        nodes.run("rollout", "rollback", "--detach")
+        wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
+
+
+@pytest.mark.parametrize("order", [["undeploy", "fashion", "--force"], ["rollout", "rollback"]])
+def test_no_withdrawal_is_confirmed_while_nodes_that_nobody_reaches_could_answer(nodes, order):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    server, fleet = island(nodes)
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    with frozen(server.pid, *fleet.pids("frontends")):
+        wait_for_leases_to_end(nodes)
+        doubt = nodes.run(*order, check=False)
+        assert doubt.returncode and not doubt.stdout and "may go on answering" in doubt.stderr
+        assert not any(model["rollout"] for model in models(nodes))
+    # The dead are no cause for doubt.
+    server.kill()
+    server.wait()
+    nodes.run(*order)
+
+
+def test_a_move_does_not_strand_a_quiet_frontend_that_is_cut_off(nodes, images):
+    nodes.run("configure", "fashion", "--before-deploy", "--place-on=old")
+    nodes.run("deploy", DEMO_BUNDLE)
+    for label in ["old", "new"]:
+        nodes.server(f"--label={label}").ready()
+    fleet, _ = distant_frontend(nodes), nodes.frontend()
+    with cut_off(nodes):
+        nodes.run("configure", "fashion", "--place-on=new")
+        for quiet_s in [40, 90]:
+            time.sleep(quiet_s)
+            assert answer(fleet, images[:1]) == "1"
