@@ -8,4 +8,5 @@
 
 **The test.** `test_a_model_that_loops_as_it_loads_is_stopped` in `tests/test_self_checks.py` failed without the fix. In a review's reproduction the server was idle afterwards, and drained.
 
-**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.
+**The attack.** An independent attempt deployed a model with one endless operator. It keeps a core until the server ends, though the server still stops when asked. ONNX Runtime looks for an interruption only between operators, so only a trial in another process could stop it.
+`test_one_endless_operator_in_a_load_is_stopped` shows it, and is expected to fail.

@@ -4,6 +4,6 @@
 
 **The cause.** The operators of `ai.onnx.ml` have their weights as attributes, and ONNX Runtime keeps those in memory that it does not take from our allocator.
 
-**The fix.** There is none yet. The server's checks find such a flip, as they find any fault outside the seal. To close the window, it would have to run each query on two copies.
+**The fix.** [The seal now takes in operators](600-operators-are-sealed-too.md).
 
-**The test.** `test_no_answer_leaves_with_a_flipped_bit_in_a_classical_models_weights` in `tests/test_self_checks.py` shows it, and is expected to fail.
+**The test.** `test_no_answer_leaves_with_a_flipped_bit_in_a_classical_models_weights` in `tests/test_self_checks.py` showed it.

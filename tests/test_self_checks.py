@@ -48,6 +48,11 @@ def start_behind(nodes, backends: list[StandIn]) -> list:
     return [server.ready() and server for server in servers]
 
 
+def cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def is_in(inputs: dict, image: np.ndarray) -> bool:
     return np.array_equal(inputs.get("image"), image[None])
 
@@ -117,7 +122,6 @@ def test_a_fault_outside_the_weights_is_found_by_running_a_query_again(nodes, im
     server.wait_for_log("out of service")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the weights are sealed")
 def test_no_answer_leaves_with_a_fault_outside_the_weights(nodes, images):
     bundle, _, flip_it = serve_with_a_setting_to_flip(nodes)
     fleet, image = nodes.frontend(), images[:1] * (np.arange(28) > 0)[:, None]
@@ -127,7 +131,6 @@ def test_no_answer_leaves_with_a_fault_outside_the_weights(nodes, images):
     assert code != 200 or np.abs(body["outputs"][0]["data"] - right).max() <= 1e-4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tensors are sealed")
 def test_no_answer_leaves_with_a_flipped_bit_in_a_classical_models_weights(nodes, images):
     weights = np.random.default_rng(0).normal(size=100).astype(np.float32)
     model = onnx.load(ending_in(path := nodes.folder / "fashion.onnx", UNIT_VECTOR, ["scores"]))
@@ -187,12 +190,32 @@ def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
     state = [[port(f"go{it}"), port(f"kept{it}", onnx.TensorProto.FLOAT, None)] for it in ("", 2)]
     steps = [node("Identity", [name], [f"{name}2"]) for name in ("go", "kept")]
     inputs = [port("turn", onnx.TensorProto.INT64), *state[0]]
-    model = onnx.load(DEMO_BUNDLE / "model.onnx")
-    model.graph.node[-1].output[0] = "raw"
     body = onnx.helper.make_graph(steps, "body", inputs, state[1])
     loop = node("Loop", ["", "always", "raw"], ["scores"], body=body)
-    model.graph.node.extend([constant("always", True), loop])
+    deploy_untried(nodes, [constant("always", True), loop])
+    nodes.server("--inference-timeout-ms=100").wait_for_log("still running after")
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an operator cannot be interrupted")
+def test_one_endless_operator_in_a_load_is_stopped(nodes):
+    pool = [constant("size", [1, 1, 4000, 4000]), node("ReduceMax", ["raw"], ["most"], keepdims=0)]
+    pool += [node("Expand", ["most", "size"], ["wide"])]
+    pool += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[2000, 2000])]
+    pool += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
+    deploy_untried(nodes, [*pool, node("Min", ["raw", "least"], ["scores"])])
+    # Or it might be the second to load, and so at the lowest priority.
+    nodes.run("undeploy", "sound", "--force")
+    server = nodes.server("--inference-timeout-ms=100")
+    pid, log = server.process.pid, server.log
+    wait_until(lambda: cpu_s(pid) > 2 or "still running" in log.read_text(), "a long load")
+    assert "still running after" in log.read_text()
+
+
+def deploy_untried(nodes, ending: list):
+    """As a bundle, since `deploy` would run a bare model itself."""
+    model = onnx.load(DEMO_BUNDLE / "model.onnx")
+    model.graph.node[-1].output[0] = "raw"
+    model.graph.node.extend(ending)
     nodes.run("deploy", ending_in(nodes.folder / "sound.onnx", UNIT_VECTOR, ["scores"]))
     [sound] = nodes.folder.glob("store/bundles/*")
     manifest = json.loads((sound / "manifest.json").read_text()) | {"model": "looping"}
@@ -201,7 +224,6 @@ def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
     manifest["files"] = {"model.onnx": sha256((bundle / "model.onnx").read_bytes()).hexdigest()}
     (bundle / "manifest.json").write_text(json.dumps(manifest))
     nodes.run("deploy", bundle)
-    nodes.server("--inference-timeout-ms=100").wait_for_log("still running after")
 
 
 def test_a_server_that_is_wrong_and_cannot_reload_exits(nodes):

@@ -43,7 +43,10 @@ fn load() -> Result<Environment, String> {
     let log = |level: LogLevel, _: &str, _: &str, _: &str, text: &str| match level {
         LogLevel::Error | LogLevel::Fatal => tracing::warn!("ONNX Runtime: {text}"),
         // While it starts, which is before its level can be set, it lists the devices it finds.
-        _ => tracing::debug!("ONNX Runtime: {text}"),
+        _ => {
+            crate::runtime::hear(text);
+            tracing::debug!("ONNX Runtime: {text}");
+        }
     };
     let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
     let environment = builder.build().map_err(|error| error.to_string())?;

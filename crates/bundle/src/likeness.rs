@@ -34,6 +34,10 @@ pub struct Difference {
 }
 
 impl Difference {
+    pub fn of(gap: f64, largest: f64) -> Self {
+        Self { gap, share: (gap / largest.max(NEAR_ZERO)) as f32 }
+    }
+
     fn beyond_floats(share: f32) -> Self {
         Self { gap: if share > 0.0 { f64::INFINITY } else { 0.0 }, share }
     }
@@ -44,6 +48,21 @@ impl Difference {
 }
 
 impl Bundle {
+    /// Every value of an output. What is no float is a number that stands for its bytes.
+    pub fn numbers(&self, output: &Output) -> Vec<f64> {
+        let mut numbers = Vec::from_iter(output.iter().map(|&score| f64::from(score)));
+        let others = self.others(output).unwrap_or_default();
+        for (TensorSpec { datatype, .. }, tensor) in
+            self.manifest().other_outputs.iter().zip(others)
+        {
+            let of_bytes =
+                |it: &[u8]| it.iter().take(6).rfold(0.0, |sum, &it| 256.0 * sum + f64::from(it));
+            let number = |it| datatype.float(it).unwrap_or_else(|| of_bytes(it));
+            numbers.extend(datatype.values(tensor.data).map(number));
+        }
+        numbers
+    }
+
     /// Rounding can flip a whole number, a text or an open side of a shape in a near tie. So those
     /// count only where there are no floats to go by.
     pub fn difference(&self, a: &Output, b: &Output) -> Difference {
@@ -88,7 +107,7 @@ fn spread(pairs: impl Iterator<Item = (f64, f64)>) -> Option<Difference> {
     let size = |a: f64, b: f64| if a == b && a <= MASKED { 0.0 } else { a.abs().max(b.abs()) };
     let each = pairs.map(|(a, b)| ((a - b).abs(), size(a, b)));
     let (widest, largest) = each.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
-    Some(Difference { gap: widest, share: (widest / largest.max(NEAR_ZERO)) as f32 })
+    Some(Difference::of(widest, largest))
 }
 
 #[cfg(test)]

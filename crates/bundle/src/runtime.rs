@@ -18,7 +18,7 @@ pub use self::device::{Device, Provider};
 pub(crate) use self::outputs::element;
 pub use self::seal::Damaged;
 use self::seal::Seal;
-pub(crate) use self::seal::register_allocator;
+pub(crate) use self::seal::{hear, register_allocator};
 use crate::tensor::floats;
 use crate::{Bundle, BundleError, Datatype, InputTensor, MODEL_FILE, Output, PARITY_FILE, library};
 
@@ -61,26 +61,28 @@ impl Interrupter {
 impl Runtime {
     pub fn load(bundle: &Bundle) -> Result<Self> {
         let environment = library::environment()?;
-        let open = |onnx: &[u8]| Ok((Device::ONE_CORE.open(environment, onnx)?, Seal::default()));
+        let open =
+            |_, onnx: &[u8]| Ok((Device::ONE_CORE.open(environment, onnx)?, Seal::default()));
         Self::load_by(open, bundle, LONGEST_WARM_UP)
     }
 
     /// For serving: on the CPU its weights can be [verified](Self::verify).
     pub fn load_on(bundle: &Bundle, device: Device, limit: Duration) -> Result<Self> {
         let environment = library::environment()?;
-        Self::load_by(|onnx| device.open_sealed(environment, onnx), bundle, limit)
+        let open = |role, onnx: &[u8]| device.open_sealed(environment, bundle.graph(role), onnx);
+        Self::load_by(open, bundle, limit)
     }
 
     /// Loads both models and runs each kind of job. That shows that they fit the manifest, and
     /// spares the first query their first allocations.
     fn load_by(
-        open: impl Fn(&[u8]) -> Result<(Session, Seal)>,
+        open: impl Fn(Role, &[u8]) -> Result<(Session, Seal)>,
         bundle: &Bundle,
         limit: Duration,
     ) -> Result<Self> {
-        let open = |(_, file)| {
+        let open = |(role, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
-            let session = open(&bundle.read_verified(file)?);
+            let session = open(role, &bundle.read_verified(file)?);
             let path = bundle.dir().join(file);
             session.map_err(|error| BundleError::Invalid { path, problem: error.to_string() })
         };
@@ -100,9 +102,16 @@ impl Runtime {
         Ok(runtime)
     }
 
-    /// Reads all the weights of the model in `role`, to see that they are as they were loaded.
+    /// Reads the weights and operators of the model in `role`, to see that they are as they were loaded.
     pub fn verify(&self, role: Role) -> Result<(), Damaged> {
         self.sessions[usize::from(role.is_parity())].1.verify()
+    }
+
+    /// For a fresh copy, after another was found damaged by this input. What that changes here too
+    /// is the model's own doing, in a branch that the warm-up did not take, and is sealed no more.
+    pub fn rehearse(&mut self, limit: Duration, role: Role, input: &[u8]) {
+        _ = self.run_within(limit, role, input);
+        self.sessions[usize::from(role.is_parity())].1.forget_changed();
     }
 
     /// How much [`verify`](Self::verify) reads.

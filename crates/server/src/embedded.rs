@@ -23,6 +23,7 @@ const TIMED_RUNS: usize = 5;
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
+const MOST_REHEARSALS: usize = 16;
 
 impl Settings {
     /// How far an output may be from an earlier one.
@@ -49,6 +50,8 @@ pub struct Embedded {
     samples: Mutex<VecDeque<Arc<Probe>>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
+    /// The latest jobs after which a copy was damaged. Each fresh copy runs them first.
+    rehearsals: Mutex<VecDeque<(Role, Vec<u8>)>>,
     watchdog: Watchdog,
     /// Of the slowest kind of job.
     cost: Duration,
@@ -102,6 +105,7 @@ impl Embedded {
             samples: Mutex::default(),
             takes_samples,
             wants_sample: takes_samples.into(),
+            rehearsals: Mutex::default(),
             watchdog,
             cost,
             is_inline,
@@ -148,7 +152,12 @@ impl Engine for Embedded {
         let began = Instant::now();
         let ran = self.watchdog.over(thread, &mut runtime, |it| it.run(role, input));
         // After the run, since only that shows that the weights were whole all through it.
-        runtime.verify(role).map_err(|damaged| Mishap::Wrong(damaged.into()))?;
+        if let Err(damaged) = runtime.verify(role) {
+            let rehearsals = &mut self.rehearsals.lock().unwrap();
+            rehearsals.truncate(MOST_REHEARSALS - 1);
+            ran.iter().for_each(|_| rehearsals.push_front((role, input.into())));
+            return Err(Mishap::Wrong(damaged.into()));
+        }
         let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
@@ -195,6 +204,10 @@ impl Engine for Embedded {
         for runtime in self.runtimes.iter().chain([&self.spare]) {
             let mut fresh = priority
                 .run(|| Runtime::load_on(&self.bundle, self.settings.device, self.limit()))?;
+            let rehearsals = self.rehearsals.lock().unwrap().clone();
+            for (role, input) in rehearsals {
+                priority.run(|| fresh.rehearse(self.limit(), role, &input));
+            }
             let hand = hands.next().unwrap_or_default();
             self.check_copy(&mut fresh, hand, priority)?;
             std::mem::swap(&mut fresh, &mut runtime.lock().unwrap());
@@ -216,6 +229,8 @@ pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Durati
     for _ in 0..TIMED_RUNS {
         let start = Instant::now();
         runtime.run(role, &input)?;
+        // For a large table or forest, this is most of a job.
+        runtime.verify(role)?;
         fastest = fastest.min(start.elapsed());
     }
     Ok(fastest)

@@ -1,0 +1,161 @@
+//! A checksum of a session's weights and operators, as they lie in memory.
+//!
+//! ONNX Runtime folds, reorders and packs weights as it loads them, and does not say where it puts
+//! them. So we give it allocators of ours: a model is what it took while loading, and kept. That is
+//! all of its `tensors`, and the `objects` that it made while it was building operators. Its other
+//! objects, such as threads and caches, change as it runs.
+
+#![expect(unsafe_code, reason = "there is no safe way to give ONNX Runtime an allocator")]
+
+mod objects;
+mod tensors;
+
+use std::alloc::{self, Layout};
+use std::cell::{Cell, RefCell};
+use std::ffi::c_void;
+use std::mem;
+use std::ptr::{self, NonNull};
+use std::sync::Arc;
+
+use ort::sys::OrtAllocator;
+
+pub use self::tensors::register_allocator;
+
+/// What a session logs before and after it builds its operators. It gives no other sign of that.
+const OPERATORS_BEGIN: &str = "Saving initialized tensors.";
+const OPERATORS_END: &str = "Session successfully initialized.";
+
+thread_local! {
+    /// It has no destructor, so it can be read while its thread ends.
+    static PHASE: Cell<Phase> = const { Cell::new(Phase::Idle) };
+    /// What this thread has allocated, while it is loading a session.
+    static TAKEN: RefCell<Vec<Arc<Block>>> = const { RefCell::new(Vec::new()) };
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Idle,
+    Loading,
+    Operators,
+}
+
+fn phase() -> Phase {
+    PHASE.get()
+}
+
+/// Follows the log of the session that this thread is loading, if it is loading one.
+pub fn hear(line: &str) {
+    match phase() {
+        Phase::Loading if line == OPERATORS_BEGIN => PHASE.set(Phase::Operators),
+        Phase::Operators if line == OPERATORS_END => PHASE.set(Phase::Loading),
+        _ => {}
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("its weights have changed in memory")]
+pub struct Damaged;
+
+#[derive(Default)]
+pub struct Seal(Vec<(Arc<Block>, u32)>);
+
+impl Seal {
+    /// Seals whatever `load` leaves in our allocators. Operators count only if we [`hear`] of them.
+    pub fn over<T>(load: impl FnOnce() -> T) -> (T, Self) {
+        PHASE.set(Phase::Loading);
+        let loaded = load();
+        let has_ended = PHASE.replace(Phase::Idle) == Phase::Loading;
+        let is_wanted = |it: &Arc<Block>| is_in_use(it) && (has_ended || it.is_tensor());
+        let kept = TAKEN.take().into_iter().filter(is_wanted);
+        (loaded, Self(kept.map(|block| (block.clone(), block.checksum())).collect()))
+    }
+
+    /// Leaves out what the first runs have written to, which is working space and no weight.
+    pub fn forget_changed(&mut self) {
+        self.0.retain(|(block, checksum)| is_in_use(block) && block.checksum() == *checksum);
+    }
+
+    /// The session must not be running.
+    pub fn verify(&self) -> Result<(), Damaged> {
+        let is_whole =
+            |(block, sum): &(Arc<Block>, _)| block.checksum() == *sum || !is_in_use(block);
+        if self.0.iter().all(is_whole) { Ok(()) } else { Err(Damaged) }
+    }
+
+    pub fn has_operators(&self) -> bool {
+        self.0.iter().any(|(block, _)| !block.is_tensor())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|(block, _)| block.len).sum()
+    }
+}
+
+/// ONNX Runtime holds one count of it until it frees it, and a seal may hold another.
+struct Block {
+    data: NonNull<u8>,
+    len: usize,
+    origin: Origin,
+}
+
+enum Origin {
+    Rust(NonNull<u8>, Layout),
+    Malloc,
+}
+
+// SAFETY: it owns plain bytes, which we read only while their session is idle.
+unsafe impl Send for Block {}
+unsafe impl Sync for Block {}
+
+/// Returns ONNX Runtime's count of a new block.
+fn keep(block: Block) -> *const Block {
+    let block = Arc::new(block);
+    if phase() != Phase::Idle {
+        TAKEN.with_borrow_mut(|taken| taken.push(block.clone()));
+    }
+    Arc::into_raw(block)
+}
+
+fn is_in_use(block: &Arc<Block>) -> bool {
+    Arc::strong_count(block) > 1
+}
+
+impl Block {
+    fn is_tensor(&self) -> bool {
+        matches!(self.origin, Origin::Rust(..))
+    }
+
+    fn checksum(&self) -> u32 {
+        // SAFETY: the range is within the allocation, and a block that gets sealed starts as zeros.
+        crc32fast::hash(unsafe { std::slice::from_raw_parts(self.data.as_ptr(), self.len) })
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        // SAFETY: that is where it came from, and nobody holds it any more.
+        unsafe {
+            match self.origin {
+                Origin::Rust(start, layout) => alloc::dealloc(start.as_ptr(), layout),
+                Origin::Malloc => libc::free(self.data.as_ptr().cast()),
+            }
+        }
+    }
+}
+
+type Alloc = unsafe extern "system" fn(*mut OrtAllocator, usize) -> *mut c_void;
+type Throwing = unsafe extern "system-unwind" fn(*mut OrtAllocator, usize) -> *mut c_void;
+
+/// ONNX Runtime would write through a null pointer, and fails the inference only on a C++ exception.
+/// Rust cannot throw one, so we ask its own allocator for more than any machine has.
+fn throw_out_of_memory() -> ! {
+    let mut own = ptr::null_mut();
+    // SAFETY: that allocator is never freed. It is C++, and every frame of ours may be unwound.
+    unsafe {
+        let _ = (ort::api().GetAllocatorWithDefaultOptions)(&mut own);
+        if let Some(alloc) = own.as_ref().and_then(|it| it.Alloc) {
+            mem::transmute::<Alloc, Throwing>(alloc)(own, usize::MAX / 4);
+        }
+    }
+    std::process::abort()
+}

@@ -1,0 +1,26 @@
+# 600. Operators were outside the seal
+
+**How it showed.** A flipped bit in a [classical model's weights](424-weights-that-are-no-tensors.md), or in any operator's attribute, gave wrong exact answers. In a network of EfficientNet-Lite0's size and shape, a flip in an activation's slope made 10 of 10 wrong.
+
+**The cause.** An operator keeps its attributes, trees and tables in memory from C++'s `operator new`, and not from the allocator that we give ONNX Runtime.
+
+**The fix.** The executable now has its own `operator new` and `operator delete`, and the seal takes in what a session allocated while it built its operators. Two lines of its log say when that is. If a release stops writing them, the server warns and seals the tensors alone.
+Running each query on two copies would have doubled the work, and missed a fault that both share.
+
+Two runs each of one client and a one-lane server on a shared machine. The times are the server's own means.
+
+| | An inference before | After |
+|---|--:|--:|
+| The demo's model | 116, 119 us | 100, 115 us |
+| That network | 10.5, 11.5 ms | 10.3, 13.7 ms |
+| 300 trees of 1,023 nodes | 213, 446 us | 970, 606 us |
+
+A forest pays most, since a query reads little of it. The time to verify now counts when a server decides whether a model is cheap enough for its serving loop.
+
+An operator that changes itself would pass for damage. We put 645 of ONNX's own test cases, of 165 operators, into a branch that no warm-up takes, and ran them on ONNX Runtime 1.32 with one thread and two. On 1.22 it lacked nine of them.
+Only `RegexFullMatch` changed itself, and [a layer that writes to its weights](601-a-model-that-writes-to-its-weights.md). So a model with a regular expression, or with both random numbers and branches, has only its tensors sealed.
+
+**What is left.** Those models' operators, the code, the graph's plan and a value in the middle of an inference are outside the seal. Only a second run of every query would see them. That is 100% more work, where a fleet has 25%, and a 32 ms model would pass a 60 ms deadline.
+
+**The test.** `test_no_answer_leaves_with_a_fault_outside_the_weights` and `test_no_answer_leaves_with_a_flipped_bit_in_a_classical_models_weights` were expected to fail, and now pass. `test_no_answer_leaves_with_a_flipped_bit_in_a_leaf_that_no_probe_reaches` in `tests/test_seals.py` failed without the fix.
+`test_no_answer_leaves_with_a_fault_outside_the_seal` shows what is left, and is expected to fail. Two servers also answered 63,184 queries with no false alarm while each loaded and dropped ten other models.

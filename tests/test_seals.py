@@ -1,0 +1,147 @@
+"""What a server seals: all that a flipped bit could spoil, and nothing that changes by itself."""
+
+import time
+
+import numpy as np
+import onnx
+import pytest
+
+from bit_flips import flip
+from clients import INFER, json_request, request
+from fleets import wait_until
+from test_self_checks import A_FEW_CHECKS_S, deploy
+from variants import UNIT_VECTOR, constant, ending_in, node, run
+
+BLACK = np.zeros((1, 1, 28, 28), np.uint8)
+LIGHT = [
+    node("Cast", ["image"], ["pixels"], to=1),
+    node("ReduceMax", ["pixels"], ["light"], keepdims=0),
+]
+
+
+def if_black(*steps) -> list:
+    """The steps make `dark` of `raw`, in a branch that no warm-up and no probe takes."""
+
+    def branch(steps, name):
+        port = onnx.helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, ["N", 10])
+        return onnx.helper.make_graph(steps, name, [], [port])
+
+    dark, lit = branch(steps, "dark"), branch([node("Neg", ["raw"], ["lit"])], "lit")
+    choice = node("If", ["is_black"], ["scores"], then_branch=dark, else_branch=lit)
+    test = [constant("half", np.float32(0.5)), node("Less", ["light", "half"], ["is_black"])]
+    return [*LIGHT, *test, choice]
+
+
+def deploy_at_opset_20(nodes, ending: list, *domains):
+    model = onnx.load(ending_in(path := nodes.folder / "fashion.onnx", UNIT_VECTOR, ["scores"]))
+    del model.graph.node[-len(UNIT_VECTOR) :]
+    model.graph.node.extend(ending)
+    model.graph.output[0].type.tensor_type.shape.dim[1].dim_param = "width"
+    model.opset_import[0].version = 20
+    model.opset_import.extend(domains)
+    onnx.save(model, path)
+    nodes.run("deploy", path)
+    return path
+
+
+@pytest.mark.parametrize("flags", [[], ["--inference-threads=2"]], ids=["one thread", "two"])
+def test_no_answer_leaves_with_a_flipped_bit_in_a_leaf_that_no_probe_reaches(nodes, flags):
+    leaf = np.float32(0.7654321)
+    tree = node(
+        "TreeEnsembleRegressor",
+        ["row"],
+        ["scores"],
+        domain="ai.onnx.ml",
+        n_targets=1,
+        nodes_treeids=[0, 0, 0],
+        nodes_nodeids=[0, 1, 2],
+        nodes_featureids=[0, 0, 0],
+        nodes_modes=["BRANCH_LEQ", "LEAF", "LEAF"],
+        nodes_values=[0.5, 0.0, 0.0],
+        nodes_truenodeids=[1, 0, 0],
+        nodes_falsenodeids=[2, 0, 0],
+        target_treeids=[0, 0],
+        target_nodeids=[1, 2],
+        target_ids=[0, 0],
+        target_weights=[float(leaf), 2.0],
+    )
+    row = [constant("one", [1, 1]), node("Reshape", ["light", "one"], ["row"])]
+    path = deploy_at_opset_20(
+        nodes, [*LIGHT, *row, tree], onnx.helper.make_opsetid("ai.onnx.ml", 3)
+    )
+    (server := nodes.server(*flags, lanes=1)).ready()
+    fleet = nodes.frontend()
+    assert flip(server.process.pid, leaf.tobytes(), bit=22)
+
+    def answer():
+        code, body = request(fleet, INFER, json_request(BLACK))
+        return code == 200 and body["outputs"][0]["data"]
+
+    assert wait_until(answer, "an answer") == pytest.approx(run(path, BLACK)["scores"][0])
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [node("Elu", ["raw"], ["dark"])],
+        [node("RandomNormalLike", ["raw"], ["dark"])],
+        [
+            node("Cast", ["raw"], ["text"], to=onnx.TensorProto.STRING),
+            node("RegexFullMatch", ["text"], ["is_low"], pattern=".*1.*2.*"),
+            node("Cast", ["is_low"], ["dark"], to=1),
+        ],
+    ],
+    ids=lambda steps: steps[len(steps) // 2].op_type,
+)
+def test_a_branch_that_is_first_taken_by_a_query_is_no_damage(nodes, steps):
+    deploy_at_opset_20(nodes, if_black(*steps))
+    (server := nodes.server()).ready()
+    assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
+    assert "out of service" not in server.log.read_text()
+
+
+def serve_unsealed(nodes):
+    """A pattern changes as it is used, so no operator beside it is sealed."""
+    slope = np.float32(0.1234567)
+    steps = [
+        node("Cast", ["raw"], ["text"], to=onnx.TensorProto.STRING),
+        node("RegexFullMatch", ["text"], ["is_low"], pattern="-.*"),
+        node("Cast", ["is_low"], ["signs"], to=1),
+        constant("half", np.float32(0.5)),
+        node("Sub", ["light", "half"], ["lit"]),
+        node("LeakyRelu", ["lit"], ["shift"], alpha=float(slope)),
+        node("Add", ["signs", "shift"], ["scores"]),
+    ]
+    path = deploy_at_opset_20(nodes, [*LIGHT, *steps])
+    (server := nodes.server()).ready()
+    return path, server, lambda: flip(server.process.pid, slope.tobytes(), bit=22)
+
+
+def test_a_fault_outside_the_seal_is_found_by_running_a_query_again(nodes):
+    _, server, flip_it = serve_unsealed(nodes)
+    assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
+    assert flip_it()
+    server.wait_for_log("its output for a known input is off")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes running each query twice")
+def test_no_answer_leaves_with_a_fault_outside_the_seal(nodes):
+    path, _, flip_it = serve_unsealed(nodes)
+    fleet = nodes.frontend()
+    flip_it()
+    code, body = request(fleet, INFER, json_request(BLACK))
+    assert code != 200 or body["outputs"][0]["data"] == pytest.approx(run(path, BLACK)["scores"][0])
+
+
+def test_a_model_that_writes_to_its_own_weights_costs_one_reload(nodes):
+    """In training, this layer keeps its running means where it found them."""
+    names = ["scale", "bias", "mean", "variance"]
+    weights = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
+    layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
+    deploy(nodes, if_black(*weights, layer))
+    (server := nodes.server()).ready()
+    fleet = nodes.frontend()
+    wait_until(lambda: request(fleet, INFER, json_request(BLACK))[0] == 200, "an answer")
+    time.sleep(A_FEW_CHECKS_S)
+    assert request(fleet, INFER, json_request(BLACK))[0] == 200
+    assert server.log.read_text().count("out of service") <= 1
