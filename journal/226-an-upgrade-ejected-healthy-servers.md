@@ -13,4 +13,4 @@ with a long overdue job sooner. It takes `Failed` as confirmed, which a backend'
 **The test.** `test_a_dispute_costs_no_server_of_the_previous_release` in `tests/test_upgrade.py` failed without the fix, and `crates/wire/tests/versions.rs` pins the bytes. The server's offer in that file now names version 4.
 In a review's reproduction, none of the four was ejected, and the wrong server left.
 
-**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way. The changed offer in `versions.rs` is pinned as exactly as before.
+**The attack.** An independent attempt put a wrong server of 0.2 beside a sound one and two of this release, under a frontend of each release, for 20,000 queries. No sound server left. The changed offer in `versions.rs` is pinned as exactly as before.

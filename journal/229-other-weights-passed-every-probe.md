@@ -8,7 +8,7 @@
 
 The server keeps the bundle's own model on the CPU, and compares real answers with it. On probation it does so before they leave, and sends the right output in place of a wrong one. So the first mismatch
 ends wrong answers, and yet one odd input removes no server. Only gross errors on three inputs do. It costs that copy's memory, up to a twentieth of a core, and a second's worth of queries that each wait for the CPU
-after a load or a break. Where the CPU is too slow for the deadline, those miss it. A model that really draws random numbers is still not compared.
+after a load or a break. Where the CPU is too slow for the deadline, those miss it. A model that really draws random numbers is [compared in another way](603-a-random-model-was-never-checked.md).
 
 **The test.** `test_an_idle_dropout_hides_no_other_weights` and `test_other_weights_that_no_probe_shows_give_no_answer` in `tests/test_wrong_backends.py` failed without the fix. A review's reproduction had no wrong answer of 1,000 in either case.
 

@@ -9,4 +9,4 @@ The longest period is 3 s. A model of over about 5 ms is now checked at normal p
 
 **The test.** `test_a_busy_server_does_not_put_off_a_slow_check` in `tests/test_self_checks.py` failed without the fix. A review's reproduction had no wrong answer, busy or not.
 
-**The attack.** An independent attempt only read this fix.
+**The attack.** An independent attempt kept a real server of a slow model busy on one core, and flipped a bit outside the seal. It left service in 2.3 s.

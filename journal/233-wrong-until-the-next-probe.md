@@ -19,11 +19,12 @@ That is about 15% more for the demo and 9% for the photo model. The last is the 
 Five forms of Lite0, in floats, halves and three kinds of int8, gave the same output as before, bit for bit, on one input.
 
 **What is left.** The checksum does not see an operator's settings, the code, a value in the middle of an inference, or the memory of a backend or an accelerator. Only a second run of every query could, which would
-double the work. Those faults still give wrong answers until a check finds them.
+double the work. Later work closed much of that, for [operators](600-operators-are-sealed-too.md) and for [backends](602-weights-that-change-in-a-running-backend.md).
 
 **The test.** `test_no_answer_leaves_with_a_flipped_bit_though_no_probe_shows_it` in `tests/test_self_checks.py` failed without the fix. The audit's drill now allows no wrong answer, where it allowed 5 s of them. A review's three flips under load gave no wrong answer of 36,215.
-`test_no_answer_leaves_with_a_fault_outside_the_weights` and `test_weights_that_change_inside_a_running_backend_give_no_wrong_answer` show what is left, and are expected to fail.
+`test_no_answer_leaves_with_a_fault_outside_the_weights` and `test_weights_that_change_inside_a_running_backend_give_no_wrong_answer` showed what was left.
 
 **The attack.** An independent attempt served 18 kinds of model: halves, four in int8, branches, loops, functions, recurrent layers, sparse weights and 28 MB of matrix. All matched Python's onnxruntime, and all were sealed. No photo model was tried.
 Flips in packed matrices, subgraphs, functions and recurrent layers gave no wrong answer. It found that [a failed allocation killed the server](420-an-allocation-that-failed-killed-the-server.md), and that [some weights are not sealed](424-weights-that-are-no-tensors.md).
 The test of the seal failed with the allocator taken out. The audit's changed drill is stricter, and still needs each flipped server to be named.
+A second attempt ran the server's tests on ONNX Runtime 1.22, and a photo-sized network on two threads. It found [a false alarm](601-a-model-that-writes-to-its-weights.md).

@@ -8,4 +8,4 @@
 
 **The test.** `test_no_query_follows_one_that_timed_out_into_a_backend_that_batches` in `tests/test_wrong_backends.py` failed without the fix. A review's reproduction had no changed answer in 12 pauses.
 
-**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.
+**The attack.** An independent attempt paused a real Triton that batches, past the timeout and under four clients, with a model whose rows mix. None of 1,402 answers was wrong, and the backend was never called wrong.

@@ -8,4 +8,4 @@
 
 **The test.** `test_no_input_is_blamed_for_an_answer_that_is_not_its_models` is back unchanged, in `tests/test_wrong_backends.py`. It and `test_an_input_is_blamed_only_if_the_bundles_own_model_fails_on_it` failed without the fix. In a review's reproduction, none of 1,631 inputs was blamed.
 
-**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.
+**The attack.** An independent attempt unloaded, reloaded, paused and killed a real Triton and a real MLServer under four clients. No input was blamed. One on which the model really gives NaN was, behind both.

@@ -10,4 +10,4 @@ default code works on probabilities. Any other finite score is passed on, and `t
 **The test.** `test_a_class_may_be_masked_with_the_lowest_float`. It failed without the fix, and the review's reproduction no longer shows
 the bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** An independent attempt served such a model through a real Triton and a real MLServer. The scores were the model's own, and `/classify` gave the masked class 0.

@@ -8,4 +8,4 @@
 
 **The test.** `test_an_answer_of_over_ten_megabytes_of_json_is_read` in `tests/test_wrong_backends.py` failed without the fix. In a review's reproduction the server became ready.
 
-**The attack.** An independent attempt read the fix and ran the review's reproduction again, which showed no bug. It tried no other way.
+**The attack.** An independent attempt read an output of 900,000 floats from a real MLServer, as JSON, and from a real Triton. Both matched the model's.

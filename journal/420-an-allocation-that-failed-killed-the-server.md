@@ -7,3 +7,5 @@
 **The fix.** When ours has no memory, it asks ONNX Runtime's own allocator for an impossible amount, and lets that one's exception pass. It costs nothing.
 
 **The test.** `test_an_input_that_asks_for_more_memory_than_there_is_kills_no_server` in `tests/test_self_checks.py` failed without the fix. The case that first showed it now gets `model_failed`, and its server lives.
+
+**The attack.** An independent attempt limited a real server's address space, so that a vector inside an operator could not be had, on one thread and on two. The input got `model_failed`, and the next was answered.

@@ -9,4 +9,4 @@ is probed again, and the backend goes on probation. It costs one more request fo
 
 **The test.** `test_a_backend_that_says_503_while_it_is_ready_stays_in_service` in `tests/test_wrong_backends.py` failed without the fix. `test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights` passes before and after it.
 
-**The attack.** An independent attempt [broke it](513-a-503-hid-a-wrong-parity-model.md).
+**The attack.** An independent attempt [broke it](513-a-503-hid-a-wrong-parity-model.md). Another, on a real Triton with a full queue, saw the server stay in service and [good inputs go into quarantine](606-a-full-triton-put-inputs-in-quarantine.md).

@@ -6,4 +6,6 @@
 
 **The fix.** After a doubt, the parity model takes all its probes before it gets another query. While a backend keeps saying 503, that adds to its load.
 
-**The test.** `test_a_gateway_that_is_always_ready_hides_no_wrong_parity_model`, in `tests/test_wrong_backends.py`, failed before the fix. In six reruns of the first case no server's backend got more than one such query, which we take to have been under way already, and 2 reconstructions in all had the planted class. Nobody else has tried to break this mend.
+**The test.** `test_a_gateway_that_is_always_ready_hides_no_wrong_parity_model`, in `tests/test_wrong_backends.py`, failed before the fix. In six reruns of the first case no server's backend got more than one such query, which we take to have been under way already, and 2 reconstructions in all had the planted class.
+
+**The attack.** An independent attempt filled a real Triton until it said 503, which showed [another bug](606-a-full-triton-put-inputs-in-quarantine.md). It did not try a real gateway, or a wrong parity model behind one.

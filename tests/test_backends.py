@@ -1,9 +1,12 @@
 """Servers that pass inference to a real Triton or MLServer."""
 
+import base64
 import hashlib
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,10 +14,12 @@ import pytest
 import clients
 import variants
 from backends import MlServer, Triton
+from bit_flips import flip_a_bias
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, wait_until
 from linear_bundle import CHANNELS, HEIGHT, WIDTH, Linear
-from variants import EVERY_KIND, WITH_ROWS, assert_same, ending_in
+from monitoring import metric
+from variants import EVERY_KIND, PAST_A_SLOW_PROBATION, SLOW, WITH_ROWS, assert_same, ending_in
 
 SECOND = DEMO_BUNDLE.with_name("2")
 THEIR_NAMES = [
@@ -116,6 +121,66 @@ def test_triton_serves_uploaded_bundles_through_a_rollout_and_a_crash(nodes, tri
     wait_until(lambda: not is_ready(fleet), "the server to withdraw")
     triton.start()
     assert wait_until(lambda: answered_by(fleet, images[:4]), "an answer") == "2"
+
+
+def test_weights_that_are_replaced_in_a_running_triton_give_no_wrong_answer(nodes, triton, images):
+    path = ending_in(nodes.folder / "fashion.onnx", SLOW, ["scores"])
+    other = ending_in(nodes.folder / "other.onnx", SLOW, ["scores"], SECOND / "model.onnx")
+    nodes.run("deploy", path)
+    triton.start()
+    (server := nodes.server(f"--backend={triton.url}", "--backend-upload", lanes=2)).ready()
+    fleet, right = nodes.frontend(), variants.run(path, images[:1])["scores"][0]
+    [name] = (it["name"] for it in triton.call("/v2/models/stats")["model_stats"])
+
+    def is_answered() -> bool:
+        code, body = request(fleet, INFER, json_request(images[:1]))
+        assert code != 200 or np.abs(body["outputs"][0]["data"] - right).max() <= 1e-4
+        return code == 200
+
+    for _ in range(PAST_A_SLOW_PROBATION):
+        wait_until(is_answered, "an answer")
+    files = {"file:1/model.onnx": base64.b64encode(other.read_bytes()).decode()}
+    config = {"backend": "onnxruntime", "parameters": {"by": {"string_value": "another"}}}
+    load = {"parameters": {"config": json.dumps(config), **files}}
+    with ThreadPoolExecutor(1) as pool:
+        loading = pool.submit(triton.call, f"/v2/repository/models/{name}/load", load)
+        while not loading.done():
+            is_answered()
+    loading.result()
+    server.wait_for_log("serves again")
+    wait_until(is_answered, "an answer")
+
+
+def test_an_upload_mends_a_triton_whose_weights_are_damaged(nodes, triton, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    triton.start()
+    (server := nodes.server(f"--backend={triton.url}", "--backend-upload")).ready()
+    fleet, threads = nodes.frontend(), Path(f"/proc/{triton.process.pid}/task").iterdir()
+    stubs = [int(pid) for thread in threads for pid in (thread / "children").read_text().split()]
+    assert sum(flip_a_bias(stub, DEMO_BUNDLE, bit=22) for stub in stubs)
+    server.wait_for_log("serves again")
+    assert wait_until(lambda: answered_by(fleet, images[:4]), "an answer") == "1"
+
+
+def test_a_full_triton_puts_no_input_in_quarantine(nodes, triton, images):
+    config = {
+        "max_batch_size": 1,
+        "dynamic_batching": {"default_queue_policy": {"max_queue_size": 1}},
+        "parameters": {"delay_ms": {"string_value": "10"}},
+    }
+    (path := nodes.folder / "config.json").write_text(json.dumps(config))
+    nodes.run("deploy", DEMO_BUNDLE)
+    triton.start()
+    flags = [f"--backend={triton.url}", "--backend-upload", f"--backend-config={path}"]
+    (server := nodes.server(*flags, lanes=8)).ready()
+    fleet, metrics = nodes.frontend(), server.ready()["metrics"]
+
+    def has_been_full() -> bool:
+        request(fleet, INFER, json_request(images[:16]))
+        return "Exceeds maximum queue size" in server.log.read_text()
+
+    wait_until(has_been_full, "a 503")
+    assert metric(metrics, "tailcut_server_dropped_jobs_total", reason="lost") == 0
 
 
 def test_float_inputs_reach_triton_intact(nodes, triton):

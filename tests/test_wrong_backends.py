@@ -186,7 +186,6 @@ def test_a_server_that_sometimes_gives_another_label_is_withdrawn(nodes, images)
     wait_until(lambda: "out of service: s3;" in status(nodes)[1], "a warning")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backend's weights cannot be read")
 def test_weights_that_change_inside_a_running_backend_give_no_wrong_answer(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
     start_behind(nodes, [backend := OffOnQueries(DEMO_BUNDLE, images, lambda it: it)])

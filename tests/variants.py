@@ -59,6 +59,18 @@ UNIT_VECTOR = [
     node("ReduceL2", ["raw", "classes"], ["length"]),
     node("Div", ["raw", "length"], ["scores"]),
 ]
+# It takes some 10 ms on a quick core, and changes no score.
+SLOW = [
+    constant("size", [800, 800]),
+    node("ReduceMax", ["raw"], ["most"], keepdims=0),
+    node("Expand", ["most", "size"], ["wide"]),
+    node("MatMul", ["wide", "wide"], ["big"]),
+    node("ReduceMin", ["big"], ["least"], keepdims=0),
+    node("Max", ["least", "most"], ["high"]),
+    node("Min", ["raw", "high"], ["scores"]),
+]
+# It takes over a second to compare so many of its answers.
+PAST_A_SLOW_PROBATION = 300
 EVERY_KIND = [
     node("Identity", ["raw"], ["scores"]),
     node("ArgMax", ["raw"], ["label"], axis=1, keepdims=0),

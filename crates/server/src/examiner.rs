@@ -26,6 +26,8 @@ const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
 const LONGEST_PERIOD: Duration = Duration::from_secs(3);
 /// Where checks are dear, only one in this many takes in the parity model, which gives no exact answer.
 const ROUNDS_PER_PARITY: usize = 5;
+/// How often the reference is offered the latest answers. It takes as many as its budget allows.
+const AUDIT_EVERY: Duration = Duration::from_millis(100);
 
 /// The model's end. Dropping it ends the thread, which then frees the engine.
 pub struct Examiner {
@@ -115,8 +117,7 @@ impl Shared {
         if standing.trouble.is_none() {
             tracing::error!("{} is out of service: {why}", self.name);
         }
-        // However it comes back, it does so on probation.
-        self.reference.iter().for_each(|reference| reference.doubt());
+        self.reference.iter().for_each(|reference| reference.start_afresh());
         if standing.trouble.replace(why).is_none() {
             (self.tell)(None);
         }
@@ -141,8 +142,7 @@ impl Exam {
         let all = Vec::from_iter(engine.probes());
         let (parity, model): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.role.is_parity());
         for round in 0.. {
-            let rest = due.saturating_duration_since(Instant::now());
-            if woken.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
+            if self.audit_until(due, woken, &all) == Err(RecvTimeoutError::Disconnected) {
                 return;
             }
             let charge = self.standing().charge.take();
@@ -161,15 +161,36 @@ impl Exam {
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
             due = began + self.period;
             self.judge(result, probes);
-            let reference = self.shared.reference.as_ref().filter(|_| self.is_in_service());
-            if let Some(Err(error)) = reference.map(|it| it.audit()) {
-                self.judge(Err(error), probes);
-            }
+            self.audit(&all);
             if self.shared.is_doubted.swap(false, Relaxed) && self.is_in_service() {
                 self.reload_in_service(probes);
             }
             // However many jobs fail, checks must not take their lanes.
             thread::sleep(self.period / 10);
+        }
+    }
+
+    /// Waits until a check is due or asked for. An answer that is wrong should not wait for one.
+    fn audit_until(
+        &mut self,
+        due: Instant,
+        woken: &Receiver<()>,
+        probes: &[&Probe],
+    ) -> Result<(), RecvTimeoutError> {
+        let rest = || due.saturating_duration_since(Instant::now());
+        while self.shared.reference.is_some() && rest() > AUDIT_EVERY {
+            match woken.recv_timeout(AUDIT_EVERY) {
+                Err(RecvTimeoutError::Timeout) => self.audit(probes),
+                woken => return woken,
+            }
+        }
+        woken.recv_timeout(rest())
+    }
+
+    fn audit(&mut self, probes: &[&Probe]) {
+        let reference = self.shared.reference.as_ref().filter(|_| self.is_in_service());
+        if let Some(Err(error)) = reference.map(|it| it.audit()) {
+            self.judge(Err(error), probes);
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod backend;
 mod command;
+mod draws;
 mod driver;
 mod embedded;
 mod engine;

@@ -8,6 +8,7 @@ use rand_pcg::Pcg64;
 use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Code, Output, Role};
 
+use crate::draws::Middle;
 use crate::tolerance::{Off, Tolerance};
 
 /// Of each of the two models. It is a prime, so that copies which take turns all meet every probe.
@@ -19,8 +20,10 @@ const TRIES_IF_IT_MAY_DRAW: usize = 8;
 pub struct Probe {
     pub role: Role,
     pub input: Vec<u8>,
-    /// `None` if the model draws random numbers, so that any sound output will do.
+    /// `None` if the model draws random numbers.
     expected: Option<Output>,
+    /// Then a backend is held to this. Without it, any sound output will do.
+    middle: Option<Middle>,
 }
 
 /// The model answered, and not as it should.
@@ -54,7 +57,7 @@ pub fn record(
         // Stripes may be just what the model cannot bear.
         let mut probes = Vec::from_iter(roles.iter().enumerate().filter_map(|(index, &role)| {
             let input = stripes(bundle, role, index);
-            Some(Probe { role, expected: Some(run(role, &input)?), input })
+            Some(Probe { role, expected: Some(run(role, &input)?), middle: None, input })
         }));
         // A graph shows neither all the operators that are random, nor whether they are ever reached.
         let may_draw = roles.first().is_some_and(|&role| bundle.is_random(role));
@@ -68,6 +71,15 @@ pub fn record(
         all.extend(probes);
     }
     all
+}
+
+/// Learns what to expect of the probes that have no one output.
+pub fn record_draws(bundle: &Bundle, runtime: &mut Runtime, probes: &mut [Probe], limit: Duration) {
+    for Probe { role, input, middle, .. } in probes.iter_mut().filter(|it| it.expected.is_none()) {
+        let is_sound = |output: &Output| bundle.is_plausible(*role, output);
+        *middle =
+            Middle::of(bundle, || runtime.run_within(limit, *role, input).ok().filter(is_sound));
+    }
 }
 
 /// Whether the model gives one output for one input, every time.
@@ -96,7 +108,12 @@ fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
 impl Probe {
     /// A query that has been answered, to see whether it gets that answer again.
     pub fn of_query(input: &[u8], output: &Output) -> Self {
-        Self { role: Role::Model, input: input.into(), expected: Some(output.clone()) }
+        Self {
+            role: Role::Model,
+            input: input.into(),
+            expected: Some(output.clone()),
+            middle: None,
+        }
     }
 
     /// Has `run` answer this. The error is [`Wrong`], or else the one that `run` gave.
@@ -106,11 +123,20 @@ impl Probe {
         tolerance: Tolerance,
         mut run: impl FnMut() -> Result<Output>,
     ) -> Result<()> {
-        let mut tries = if bundle.is_random(self.role) { TRIES_IF_IT_MAY_DRAW } else { 1 };
-        loop {
+        let mut run = || {
             let output = run()?;
             ensure!(bundle.is_plausible(self.role, &output), "its output is NaN or infinite");
-            let Some(off) = self.how_far_off(bundle, tolerance, &output) else { return Ok(()) };
+            Ok(output)
+        };
+        if let Some(middle) = &self.middle {
+            let is_allowed = |bias| tolerance.allows_for_a_probe(self.role, bias);
+            let Some(bias) = middle.bias(bundle, is_allowed, run)? else { return Ok(()) };
+            let how = format!("its random outputs for a known input are all {}", Off(bias));
+            bail!(Wrong { how, is_steady: true });
+        }
+        let mut tries = if bundle.is_random(self.role) { TRIES_IF_IT_MAY_DRAW } else { 1 };
+        loop {
+            let Some(off) = self.how_far_off(bundle, tolerance, &run()?) else { return Ok(()) };
             tries -= 1;
             if tries == 0 {
                 bail!(Wrong {

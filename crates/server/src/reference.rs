@@ -2,10 +2,11 @@
 //!
 //! Probes miss most of a model, so real answers are compared too. On *probation*, each is compared
 //! before it leaves, and the reference's goes in place of a wrong one. That makes one odd input no
-//! reason to leave service. At other times the examiner compares the latest, after they have left.
+//! reason to leave service. A cheap model's answers are compared so at other times too, while that
+//! takes little of a core. The examiner compares the latest of the rest, after they have left.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -34,7 +35,12 @@ const NUDGES: usize = 2;
 const KEPT: usize = 16;
 /// The examiner's comparisons are this many times as far apart as they take.
 const REST_IN_AUDITS: u32 = 20;
-const LONGEST_AUDIT: Duration = Duration::from_millis(50);
+const LONGEST_AUDIT: Duration = Duration::from_millis(5);
+/// To run a model this quick once more adds about as much to an answer's time as the call to a backend.
+const CHEAP: Duration = Duration::from_millis(1);
+/// Outside probation, comparisons have a quarter of a core, and can save that up for this long.
+const REST_IN_COMPARISONS: u32 = 4;
+const LONGEST_SAVING: Duration = Duration::from_secs(4);
 
 pub struct Reference {
     bundle: Arc<Bundle>,
@@ -42,6 +48,7 @@ pub struct Reference {
     limit: Duration,
     /// If not, it can only say whether the model fails on an input.
     is_repeatable: bool,
+    is_cheap: bool,
     runtime: Mutex<Runtime>,
     watchdog: Watchdog,
     record: Mutex<Record>,
@@ -57,6 +64,8 @@ struct Record {
     /// Inputs that it was wrong on. They are always compared, and count against it once.
     odd: VecDeque<Bytes>,
     next_audit: Option<Instant>,
+    /// When the comparisons that were not needed for a probation will have been paid for.
+    paid_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -78,13 +87,16 @@ impl Reference {
         let limit = settings.loading_limit();
         let mut runtime =
             priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
-        let probes = priority.run(|| probes::record(bundle, &mut runtime, Tolerance::None, limit));
+        let mut probes =
+            priority.run(|| probes::record(bundle, &mut runtime, Tolerance::None, limit));
+        priority.run(|| probes::record_draws(bundle, &mut runtime, &mut probes, limit));
         let cost = priority.run(|| embedded::cost(&mut runtime, bundle, Role::Model))?;
         let reference = Self {
             bundle: bundle.clone(),
             tolerance: settings.tolerance(),
             limit,
             is_repeatable: probes::is_repeatable(bundle, &probes),
+            is_cheap: cost < CHEAP,
             runtime: Mutex::new(runtime),
             watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
             record: Mutex::default(),
@@ -98,6 +110,14 @@ impl Reference {
         self.record.lock().unwrap().doubt();
     }
 
+    /// For an engine that has left service. However it comes back, it does so on probation, and
+    /// what it answered before counts against it no more.
+    pub fn start_afresh(&self) {
+        let mut record = self.record.lock().unwrap();
+        record.latest.clear();
+        record.probation = Some(Probation::default());
+    }
+
     /// The output that may leave, given the engine's for a query and its count of doubts.
     pub fn vet(&self, input: &Bytes, output: Output, doubts: u64) -> Result<Output, Mishap> {
         if !self.is_repeatable {
@@ -109,10 +129,31 @@ impl Reference {
         if let Some(mut runtime) = turn.filter(|_| must_compare()) {
             return self.compare(&mut runtime, input, output);
         }
+        if let Some(mut runtime) = self.spare_turn() {
+            let began = Instant::now();
+            let compared = self.compare(&mut runtime, input, output);
+            let paid_at = &mut self.record.lock().unwrap().paid_at;
+            *paid_at =
+                (*paid_at).max(Some(began)).map(|it| it + REST_IN_COMPARISONS * began.elapsed());
+            return compared;
+        }
         let latest = &mut self.record.lock().unwrap().latest;
         latest.truncate(KEPT - 1);
         latest.push_front((input.clone(), output.clone()));
         Ok(output)
+    }
+
+    /// The right to compare an answer that need not be, if that costs little.
+    fn spare_turn(&self) -> Option<MutexGuard<'_, Runtime>> {
+        let paid_at = self.record.lock().unwrap().paid_at;
+        if !self.is_cheap || paid_at > Some(Instant::now() + LONGEST_SAVING) {
+            None
+        } else if self.bundle.graph(Role::Model).may_hang {
+            // One client's slow input must not hold up the other lanes.
+            self.runtime.try_lock().ok()
+        } else {
+            Some(self.runtime.lock().unwrap())
+        }
     }
 
     /// Compares the latest answers, for as long as that is cheap.
@@ -169,7 +210,8 @@ impl Reference {
         drop(record);
         let is_far_off = difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given);
         match self.record.lock().unwrap().was_wrong(input, is_far_off) {
-            true => Err(Mishap::Wrong(Wrong { how, is_steady: false }.into())),
+            // Unless the probes then pass.
+            true => Err(Mishap::Wrong(Wrong { how, is_steady: true }.into())),
             false => Ok(right),
         }
     }
@@ -196,6 +238,7 @@ impl Reference {
                 Ok(fresh) => *runtime = fresh,
                 Err(error) => crate::watchdog::give_up(&format!("{damaged}: {error:#}")),
             }
+            ran.iter().for_each(|_| runtime.rehearse(self.limit, Role::Model, input));
             return Err(DropReason::NotServing);
         }
         match ran {

@@ -72,6 +72,13 @@ fn split(name: &str) -> (&str, Option<&str>) {
     name.split_once("/versions/").map_or((name, None), |(model, version)| (model, Some(version)))
 }
 
+/// Those of Triton's additions to the protocol that a backend has.
+#[derive(Clone, Copy, Default)]
+pub struct Extensions {
+    pub binary: bool,
+    pub statistics: bool,
+}
+
 pub struct Client {
     url: String,
     /// For all but inference.
@@ -107,10 +114,12 @@ impl Client {
         })
     }
 
-    pub fn takes_binary(&self) -> Result<bool> {
+    pub fn extensions(&self) -> Result<Extensions> {
         let (metadata, _) = self.read(self.agent.get(format!("{}/v2", self.url)).call())?;
-        let mut extensions = metadata["extensions"].as_array().into_iter().flatten();
-        Ok(extensions.any(|extension| extension == "binary_tensor_data"))
+        let has = |name: &str| {
+            metadata["extensions"].as_array().is_some_and(|it| it.contains(&name.into()))
+        };
+        Ok(Extensions { binary: has("binary_tensor_data"), statistics: has("statistics") })
     }
 
     /// Unless it `may_open` a connection, it sends only on the one that the lane has.
@@ -125,21 +134,7 @@ impl Client {
             };
             request.send([json.into_bytes(), binary].concat())
         });
-        let answer = self.read(response?).map_err(|error| {
-            let is_crowded = status_of(&error) == Some(503) && self.is_ready(name);
-            if is_crowded { error.context(Crowded) } else { error }
-        });
-        let is_crowded = answer.as_ref().is_err_and(|error| error.is::<Crowded>());
-        if is_crowded {
-            lane.count_doubt();
-        }
-        if answer.as_ref().is_err_and(is_down) && !is_crowded {
-            self.connections.count_break();
-            lane.close();
-        } else if !lane.is_kept() {
-            lane.close();
-        }
-        let (answer, binary) = answer?;
+        let (answer, binary) = self.read_on(lane, name, response?)?;
         // It may be another request's answer, and so another tenant's.
         let how = || {
             format!("it answered the request with the id \"{id}\" under the id {}", answer["id"])
@@ -155,14 +150,52 @@ impl Client {
         job.read(answer, &binary)
     }
 
+    /// How many inferences the model has made since it was loaded, unless we may not know.
+    pub fn inferences(&self, lane: &mut Lane, name: &str) -> Result<Option<u64>> {
+        let url = format!("{}/v2/models/{name}/stats", self.url);
+        let response = lane.call(true, |agent| agent.get(url).call())?;
+        let (answer, _) = match self.read_on(lane, name, response) {
+            Err(error) if matches!(status_of(&error), Some(401 | 403 | 404)) => return Ok(None),
+            answer => answer?,
+        };
+        // A name with no version means the latest.
+        let versions = answer["model_stats"].as_array().into_iter().flatten();
+        let latest = versions.max_by_key(|it| it["version"].as_str()?.parse::<i64>().ok());
+        Ok(latest.and_then(|it| it["inference_count"].as_u64()))
+    }
+
+    /// Like [`read`](Self::read), and notes what the response says of the lane's connection.
+    fn read_on(
+        &self,
+        lane: &mut Lane,
+        name: &str,
+        response: Result<Response<Body>, ureq::Error>,
+    ) -> Result<(Value, Vec<u8>)> {
+        let answer = self.read(response).map_err(|error| {
+            let is_crowded = status_of(&error) == Some(503) && self.is_ready(name);
+            if is_crowded { error.context(Crowded) } else { error }
+        });
+        let is_crowded = answer.as_ref().is_err_and(|error| error.is::<Crowded>());
+        if answer.as_ref().is_err_and(is_down) && !is_crowded {
+            self.connections.count_break();
+            lane.close();
+        } else if !lane.is_kept() {
+            lane.close();
+        }
+        answer
+    }
+
     pub fn is_ready(&self, name: &str) -> bool {
         let response = self.agent.get(format!("{}/v2/models/{name}/ready", self.url)).call();
         response.is_ok_and(|response| response.status().is_success())
     }
 
     /// Loads a model from these very bytes, by Triton's model repository extension.
-    pub fn upload(&self, name: &str, config: &str, onnx: &[u8]) -> Result<()> {
-        let file = BASE64.encode(onnx);
+    pub fn upload(&self, name: &str, config: &Value, onnx: &[u8]) -> Result<()> {
+        // If the configuration is the one that it has, Triton says yes and keeps its old weights.
+        let (mut config, id) = (config.clone(), self.next_id.fetch_add(1, Relaxed));
+        config["parameters"]["tailcut_upload"] = json!({ "string_value": format!("{id:016x}") });
+        let (config, file) = (config.to_string(), BASE64.encode(onnx));
         self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file }))
     }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod connections;
+mod loads;
 mod remote;
 mod tensors;
 
@@ -28,7 +29,7 @@ pub struct Backend {
     settings: Settings,
     client: Client,
     /// Triton's configuration for each model, if we upload them.
-    upload: Option<String>,
+    upload: Option<Value>,
 }
 
 impl Backend {
@@ -69,7 +70,7 @@ impl Backend {
     }
 }
 
-fn triton_config(args: &BackendArgs) -> Result<String> {
+fn triton_config(args: &BackendArgs) -> Result<Value> {
     ensure!(
         [&args.backend_model, &args.backend_parity].iter().all(|name| name.contains("{digest}"))
             && args.backend_model != args.backend_parity,
@@ -84,5 +85,9 @@ fn triton_config(args: &BackendArgs) -> Result<String> {
         })?;
     }
     config.entry("backend").or_insert("onnxruntime".into());
-    Ok(Value::Object(config).to_string())
+    ensure!(
+        config.get("parameters").is_none_or(Value::is_object),
+        "the `parameters` of `--backend-config` must be a JSON object"
+    );
+    Ok(config.into())
 }

@@ -13,8 +13,9 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::client::{Crowded, Unreachable, is_down, status_of};
+use super::client::{Crowded, Extensions, Unreachable, is_down, status_of};
 use super::connections::{Closed, Lane};
+use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
@@ -33,7 +34,7 @@ pub struct Remote {
     /// The model, and then the parity model if there is one.
     models: Vec<Model>,
     probes: Vec<Probe>,
-    binary: AtomicBool,
+    extensions: Mutex<Extensions>,
     /// Whether it passed its last check. If not, it may since have restarted, with no models.
     is_known: AtomicBool,
 }
@@ -45,6 +46,7 @@ struct Model {
     alone: Option<Mutex<Losses>>,
     /// The count of [`Remote::upsets`] at which it last passed all its probes.
     proven_at: AtomicU64,
+    loads: Loads,
 }
 
 #[derive(Default)]
@@ -84,10 +86,17 @@ impl Remote {
                 );
                 Mutex::default()
             });
-            Model { name, file, alone, proven_at: u64::MAX.into() }
+            Model { name, file, alone, proven_at: u64::MAX.into(), loads: Loads::default() }
         };
         let models = bundle.roles().zip([MODEL_FILE, PARITY_FILE]).map(model).collect();
-        Self { backend, bundle, models, probes, binary: false.into(), is_known: false.into() }
+        Self {
+            backend,
+            bundle,
+            models,
+            probes,
+            extensions: Mutex::default(),
+            is_known: false.into(),
+        }
     }
 
     fn upload(&self, is_needed: impl Fn(&str) -> bool) -> Result<()> {
@@ -111,16 +120,19 @@ impl Remote {
         let (arrived, turn) = (Instant::now(), &mut self.turn(role, false));
         ensure!(turn.losses.as_ref().is_none_or(|it| it.last <= Some(arrived)), NotSent);
         for _ in 0..TRIES {
+            let loads = turn.model.loads.seen().loads;
             if !turn.lane.is_proven(self.bundle.digest()) || !self.has_passed_all(turn.model) {
                 self.prove(turn, role).context(Unproven)?;
             }
-            if !turn.lane.is_kept() {
+            let is_kept = turn.lane.is_kept();
+            match self.send(turn, !is_kept, role, input) {
+                Err(error) if error.is::<Closed>() || error.is::<Reloaded>() => {}
+                // Another lane saw a load just after this one was found to be proven.
+                Ok(_) if turn.model.loads.seen().loads != loads => {}
                 // Where no connection carries two requests, a probe on either side must do.
-                let output = self.send(turn, true, role, input)?;
-                return self.prove(turn, role).context(Unproven).map(|()| output);
-            }
-            match self.send(turn, false, role, input) {
-                Err(error) if error.is::<Closed>() => {}
+                Ok(output) if !is_kept => {
+                    return self.prove(turn, role).context(Unproven).map(|()| output);
+                }
                 result => return result,
             }
         }
@@ -180,8 +192,17 @@ impl Remote {
     }
 
     fn send(&self, turn: &mut Turn, may_open: bool, role: Role, input: &[u8]) -> Result<Output> {
-        let job = Job { bundle: &self.bundle, role, input, is_binary: self.binary.load(SeqCst) };
+        let is_binary = self.extensions.lock().unwrap().binary;
+        let job = Job { bundle: &self.bundle, role, input, is_binary };
+        let before = turn.model.loads.seen();
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
+        if output.as_ref().is_err_and(|error| error.is::<Crowded>()) {
+            match self.is_same_load(turn, before) {
+                // So no worker has died, and the input is not to blame.
+                Ok(true) => return output.context(NoRoom),
+                _ => turn.lane.count_doubt(),
+            }
+        }
         match (&mut turn.losses, &output) {
             (Some(losses), Ok(_)) => losses.may_linger = false,
             (Some(losses), Err(error)) if is_down(error) => {
@@ -190,11 +211,24 @@ impl Remote {
             _ => {}
         }
         let output = output?;
+        self.is_same_load(turn, before)?;
         ensure!(
             self.bundle.is_plausible(role, &output),
             "an output is NaN or infinite, or does not fill its shape"
         );
         Ok(output)
+    }
+
+    /// False if the backend cannot tell us, and [`Reloaded`] if it is another.
+    fn is_same_load(&self, turn: &mut Turn, before: Seen) -> Result<bool> {
+        let (client, Turn { model, lane, .. }) = (&self.backend.client, turn);
+        if !self.extensions.lock().unwrap().statistics {
+            return Ok(false);
+        }
+        let count = client.inferences(lane, &model.name).inspect_err(|_| lane.count_doubt());
+        let Some(count) = count.context(Uncounted)? else { return Ok(false) };
+        model.loads.note(before, count, || client.connections.count_break())?;
+        Ok(true)
     }
 
     /// To be told that the backend is full uses up no try.
@@ -205,7 +239,7 @@ impl Remote {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            let is_full = status_of(&error) == Some(TOO_MANY_REQUESTS);
+            let is_full = is_full(&error);
             if is_full || error.is::<Crowded>() {
                 if began.elapsed() > self.backend.settings.timeout() {
                     return Err(if is_full { error.context(NoRoom) } else { error });
@@ -253,8 +287,9 @@ impl Engine for Remote {
     fn check(&self, probes: &[&Probe]) -> Result<()> {
         let client = &self.backend.client;
         if !self.is_known.swap(false, SeqCst) {
-            let binary = self.with_tries(|| client.takes_binary());
-            self.binary.store(binary.context("cannot read the backend's metadata")?, SeqCst);
+            let extensions = self.with_tries(|| client.extensions());
+            *self.extensions.lock().unwrap() =
+                extensions.context("cannot read the backend's metadata")?;
             self.upload(|name| !client.is_ready(name))?;
         }
         let check = |probe: &Probe| {
@@ -295,11 +330,15 @@ impl Drop for Remote {
     }
 }
 
+fn is_full(error: &Error) -> bool {
+    status_of(error) == Some(TOO_MANY_REQUESTS) || error.is::<NoRoom>()
+}
+
 fn drop_reason(error: &Error) -> DropReason {
     let was_sent = error.downcast_ref().is_none_or(Unreachable::was_sent);
-    if status_of(error) == Some(TOO_MANY_REQUESTS) || error.is::<NotSent>() {
+    if is_full(error) || error.is::<NotSent>() {
         DropReason::Busy
-    } else if error.is::<Unproven>() || !was_sent {
+    } else if error.is::<Unproven>() || error.is::<Uncounted>() || !was_sent {
         DropReason::NotServing
     } else if is_down(error) {
         DropReason::Lost

@@ -1,0 +1,12 @@
+# 603. A random model was never checked
+
+**How it showed.** A backend with [another version's weights](229-other-weights-passed-every-probe.md) served for ever, if the model drew random numbers.
+
+**The cause.** No two outputs of such a model are the same, so any output passed. On the embedded runtime that does no harm, since the weights come from verified files and are sealed.
+
+**The fix.** The server draws 32 outputs for each probe on the CPU, and keeps the middle half of each value. A backend is wrong if some value lies on the same side of that in 64 draws running. That needs no assumption about the distribution.
+A sound backend passes in a few draws. It adds 224 inferences on the CPU to the load of such a model. Refusing these models would have stopped honest fleets.
+
+**What is left.** An error of under about three times the noise passes, and so did another version of a model that gives only a sampled label. No check can hold a random model to 1e-4: for noise of 0.1 that takes millions of draws.
+
+**The test.** `test_a_random_model_hides_no_other_weights` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` is expected to fail.

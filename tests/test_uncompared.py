@@ -1,0 +1,105 @@
+"""Backends whose answers cannot each be compared: the model is random, or slow on the CPU."""
+
+import time
+
+import numpy as np
+import pytest
+
+from backends.stand_in import StandIn
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, wait_until
+from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy, start_behind, status
+from test_wrong_backends import OffOnQueries, count_wrong, other_version, scores_for
+from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node
+
+NOISY = [node("RandomNormalLike", ["raw"], ["noise"], scale=0.1)]
+NOISY += [node("Add", ["raw", "noise"], ["scores"])]
+DROPPING = [node("RandomUniformLike", ["raw"], ["luck"]), constant("ratio", np.float32(0.1))]
+DROPPING += [node("Less", ["luck", "ratio"], ["is_dropped"])]
+DROPPING += [node("Where", ["is_dropped", "ratio", "raw"], ["scores"])]
+SAMPLING = [node("Multinomial", ["raw"], ["scores"], dtype=7)]
+
+
+def is_taken(server) -> bool:
+    """Whether it offers the version, or has found its backend wrong."""
+    ready = server.log.with_suffix(".out")
+    wait_until(
+        lambda: ready.read_text() or "does not answer" in server.log.read_text(), "a verdict"
+    )
+    return "does not answer" not in server.log.read_text()
+
+
+@pytest.mark.parametrize("ending", [NOISY, DROPPING, SAMPLING], ids=["noise", "dropout", "a label"])
+def test_a_random_model_is_served_by_a_sound_backend(nodes, images, ending):
+    assert is_taken(nodes.server(*nodes.enter_context(StandIn(deploy(nodes, ending))).flags))
+    assert request(nodes.frontend(), INFER, json_request(images[:8]))[0] == 200
+
+
+@pytest.mark.parametrize("ending", [NOISY, DROPPING], ids=["noise", "dropout"])
+def test_a_random_model_hides_no_other_weights(nodes, ending):
+    deploy(nodes, ending)
+    assert not is_taken(nodes.server(*nodes.enter_context(other_version(nodes, ending)).flags))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes some 10,000 draws to see")
+def test_a_random_model_hides_no_error_that_is_smaller_than_its_noise(nodes):
+    class Nudged(StandIn):
+        def scores(self, name, inputs):
+            return super().scores(name, inputs) + np.float32(0.003)
+
+    assert not is_taken(nodes.server(*nodes.enter_context(Nudged(deploy(nodes, NOISY))).flags))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes running each query twice")
+def test_a_slow_model_that_changes_inside_a_running_backend_gives_no_wrong_answer(nodes, images):
+    bundle = deploy(nodes, SLOW)
+    start_behind(nodes, [backend := OffOnQueries(bundle, images, np.positive)])
+    fleet = nodes.frontend()
+    # A machine that pauses could start another probation, so it has a few tries.
+    for image in images[-3:, None]:
+        for _ in range(PAST_A_SLOW_PROBATION):
+            wait_until(lambda: scores_for(fleet, images[0]) is not None, "an answer")
+        backend.change = np.negative
+        assert count_wrong(fleet, bundle, image) == 0
+        backend.change = np.positive
+
+
+@pytest.mark.parametrize("ending", [SLOW, UNIT_VECTOR], ids=["slow", "cheap"])
+def test_a_backend_that_was_given_other_weights_once_serves_as_soon_as_it_is_mended(
+    nodes, images, ending
+):
+    [server] = start_behind(nodes, [backend := StandIn(deploy(nodes, ending))])
+    fleet, other = nodes.frontend(), nodes.enter_context(other_version(nodes, ending))
+    for image in images[:PAST_A_SLOW_PROBATION]:
+        wait_until(lambda it=image: scores_for(fleet, it) is not None, "an answer")
+    right, backend.sessions = backend.sessions, other.sessions
+    wait_until(lambda: request(fleet, INFER, json_request(images[:64]))[0] != 200, "a refusal")
+    wait_until(lambda: "may have given wrong answers" in status(nodes)[1], "a verdict")
+    assert "right at times" not in status(nodes)[1]
+    backend.sessions = right
+    server.wait_for_log("serves again")
+    time.sleep(A_FEW_CHECKS_S)
+    assert server.log.read_text().count("out of service") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the CPU can settle a tie")
+def test_one_clients_near_ties_do_not_keep_a_backend_at_the_cpus_speed(nodes, images):
+    """The backend has no need of the slow part, and rounds a few inputs in its own way."""
+    deploy(nodes, SLOW)
+    odd = images[100:130]
+    [server] = start_behind(
+        nodes, [OffOnQueries(DEMO_BUNDLE, odd, lambda it: it + np.float32(3e-4))]
+    )
+    fleet = nodes.frontend()
+
+    def cost_of(queries: int) -> float:
+        before = cpu_s(server.process.pid)
+        for image in images[:queries]:
+            scores_for(fleet, image)
+        return cpu_s(server.process.pid) - before
+
+    costs = []
+    for tie in odd:
+        scores_for(fleet, tie)
+        costs.append(cost_of(20))
+    assert np.mean(costs[-10:]) < min(costs[:3]) / 3
