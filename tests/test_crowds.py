@@ -1,24 +1,50 @@
 """Crowds of connections and calls at a door with no tokens: their cost, and who is served."""
 
+import gzip
+import json
 import re
 import resource
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+from PIL import Image
 
 from bare_grpc import WATCH, BareGrpc
-from clients import INFER, connect, json_request, post_head, request
-from crowds import LONG_HEAD, UNFINISHED_FRAME, UNREAD_STREAM, calls, head, relay_call
+from clients import INFER, connect, json_request, post_head, read_response, request
+from crowds import CONTINUATION, (
+    HEADERS,
+    LONG_HEAD,
+    UNFINISHED_FRAME,
+    UNREAD_STREAM,
+    calls,
+    frame,
+    head,
+    relay_call,
+)
 from fleets import frozen, wait_until
 from proxies import Relay, running_proxy
 from test_overload import memory_kb
+from test_pixels import saved
+
+
+@pytest.fixture(autouse=True)
+def many_descriptors():
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+
+
+def join(crowd: ExitStack, address: str, sent: bytes):
+    """Adds a connection that sends as much of this as it can at once, and then stays."""
+    with suppress(OSError):
+        connection = crowd.enter_context(connect(address))
+        connection.setblocking(False)
+        connection.send(sent)
 
 
 def megabytes_taken(fleet, port: str, connections: int, sent: bytes) -> float:
     """From a proxy, by so many connections that each send this and then stay."""
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with running_proxy([fleet.http]) as proxy, ExitStack() as stack:
         before = memory_kb(proxy.process.pid)
         for number in range(connections):
@@ -65,7 +91,6 @@ def resident_mb(pid: int) -> int:
 def test_a_mix_of_crowds_breaks_no_request_that_is_under_way_and_its_memory_comes_back(
     start_fleet, images
 ):
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fleet = start_fleet(policy="plain", read_timeout_ms=60_000)
     [pid], query = fleet.pids("frontends"), json_request(images[:1])
     mix = [
@@ -80,15 +105,57 @@ def test_a_mix_of_crowds_breaks_no_request_that_is_under_way_and_its_memory_come
             relay.call(images[:1], timeout=60_000_000)
             relay.receipt()
             for address, sent in mix * 1500:
-                with suppress(OSError):
-                    connection = crowd.enter_context(connect(address))
-                    connection.setblocking(False)
-                    connection.send(sent)
+                join(crowd, address, sent)
             assert request(fleet, "/v2/health/live", method="GET")[0] == 200
         assert "outputs" in relay.response()
     assert memory_kb(pid) < 512 << 10
     wait_until(lambda: resident_mb(pid) < 100, "the memory to be given back")
     assert request(fleet, INFER, query)[0] == 200
+
+
+def test_a_crowd_and_three_tenants_bombs_take_under_half_a_gibibyte(start_fleet, tmp_path):
+    tokens = [letter * 16 for letter in "abc"]
+    (tmp_path / "tokens").write_text("".join(f"{token[0]} {token}\n" for token in tokens))
+    fleet = start_fleet(policy="plain", tokens=tmp_path / "tokens")
+    photo = saved("PNG", Image.new("RGB", (4300, 4300)))
+    bombs = [(photo, "identity"), (gzip.compress(bytes(15 << 20)), "gzip")]
+    introduced = head() + b"\0\x0dauthorization\x17Bearer " + tokens[0].encode()
+    unfinished = frame(HEADERS, LONG_HEAD, 3) + frame(CONTINUATION, bytes(16_000), 3)[:-1]
+
+    def throw(number: int):
+        body, encoding = bombs[number % 2]
+        shown = {"authorization": f"Bearer {tokens[number % 3]}", "content-encoding": encoding}
+        with suppress(ConnectionError):
+            request(fleet, "/classify", body, shown)
+
+    with ExitStack() as crowd, ThreadPoolExecutor(18) as pool:
+        for number in range(12_000):
+            join(crowd, fleet.grpc, calls(introduced, 1) + unfinished)
+            if number % 100 == 0:
+                pool.submit(throw, number // 100)
+                assert request(fleet, "/v2/health/live", method="GET")[0] == 200
+    assert memory_kb(*fleet.pids("frontends")) < 512 << 10
+
+
+def test_an_honest_crowd_that_is_too_large_for_the_memory_gets_a_response_each(start_fleet, images):
+    fleet = start_fleet(policy="plain", deadline_ms=60_000)
+    query = json.dumps(json_request(images[:1])).encode()
+    with running_proxy([fleet.http]) as proxy, ExitStack() as stack:
+        callers = [stack.enter_context(connect(proxy.http)) for _ in range(12_000)]
+        with frozen(*fleet.pids("frontends")):
+            for caller in callers:
+                caller.sendall(post_head(len(query)) + query)
+        assert {read_response(caller)[0] for caller in callers} <= {200, 429, 504}
+
+
+def test_old_bursts_of_refused_calls_leave_the_room_for_long_heads(start_fleet):
+    fleet = start_fleet(policy="plain")
+    with ExitStack() as crowd:
+        for watcher in (crowd.enter_context(BareGrpc(fleet.grpc)) for _ in range(16)):
+            watcher.head([watcher.call(WATCH) for _ in range(513)][-1])
+        for size in [100] * 300 + [10] * 100:
+            join(crowd, fleet.grpc, calls(head(), size))
+            assert request(fleet, "/v2", headers={"x": "x" * 60_000}, method="GET")[0] == 200
 
 
 def test_a_relay_takes_no_more_headers_than_a_caller_can_send(fleet):

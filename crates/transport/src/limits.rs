@@ -17,7 +17,7 @@ pub struct Limits {
     max_body_mb: u32,
 
     /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused.
-    /// With connections and photos they may hold 280, or three and a half times this if that is more
+    /// With connections and photos they may hold 256, or 3.2 times this if that is more
     /// [default: 80, or five times `--max-body-mb` if that is more]
     #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -50,7 +50,7 @@ impl Limits {
 
     /// For connections and all that their requests hold. The allocator may take half as much again.
     pub(crate) fn room_bytes(&self) -> usize {
-        self.max_buffered_bytes().max(80 * MIB) / 2 * 7
+        self.max_buffered_bytes().max(80 * MIB) / 5 * 16
     }
 }
 

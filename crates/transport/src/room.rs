@@ -119,7 +119,7 @@ impl Room {
         self.is_full.store(kept > most_kept && working > limit / 8, Relaxed);
 
         // Bodies and photos may take their part at any time, and nothing tells us of that.
-        let assured = self.limit / 4;
+        let assured = self.limit / 5;
         let (is_crowded, left) = (total > assured, assured.saturating_sub(total));
         state.recount_at = is_crowded.then(|| now + RECOUNT);
         for (credit, left) in self.credit.iter().zip([left, left.min(left_to_strangers)]) {

@@ -120,7 +120,7 @@ caller:
     flags: {}
     resources:
       requests: { cpu: 200m, memory: 32Mi }
-      limits: { memory: 384Mi }
+      limits: { memory: 512Mi }
 
 # A bundle to deploy and roll out. A Job does that whenever these values change.
 bundle:
