@@ -14,7 +14,8 @@ from PIL import Image
 
 from bare_grpc import WATCH, BareGrpc
 from clients import INFER, connect, json_request, post_head, read_response, request
-from crowds import CONTINUATION, (
+from crowds import (
+    CONTINUATION,
     HEADERS,
     LONG_HEAD,
     UNFINISHED_FRAME,
