@@ -10,4 +10,4 @@ A header named `timeout` is let pass, since gateways set their own.
 **The test.** `test_a_parameter_in_the_wrong_place_is_refused`. It failed without the fix, and the review's reproduction no longer shows the
 bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** On real processes, escapes and other spellings in the URL were refused. A misnamed `parameters` was ignored ([588](588-parameters-that-were-still-overlooked.md)). So are the headers `X-Exact-Only` and `ExactOnly`.

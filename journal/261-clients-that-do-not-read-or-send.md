@@ -10,7 +10,7 @@ progress, or ten seconds more for gRPC and relays. So a client that is paused fo
 KiB unsent, so that a slow reader's progress shows. A stream is busy only while it has a request, and gives up its place when places are
 few. TCP's keep-alive finds machines that have gone.
 
-**The test.** In `tests/test_idle_clients.py`, the tests of an unread HTTP response and of silent streams failed without the fix. In the
+**The test.** In `tests/test_idle_clients.py`, the tests of an unread HTTP response and of silent streams failed without the fix, and later that of an unread gRPC response, with its time limit taken out. In the
 review's reproductions a photo was answered after 14 s, and a new client after 12 s.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** On real processes, connections that read or finished nothing were part of the mix in [580](580-connections-held-what-nobody-counted.md). The memory came back once they had gone.

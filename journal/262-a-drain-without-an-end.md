@@ -11,4 +11,4 @@ is waited for, until a last moment: the longest `timeout` and the read timeout, 
 **The test.** Both tests of drains in `tests/test_idle_clients.py` failed without the fix. In the review's reproductions both doors had
 exited after 4 s, and the whole response came.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** Eight kinds of client kept sending to a real frontend and proxy through a drain: line ends, probes, pings, messages, and heads and bodies a byte at a time. With a read timeout of 1.5 s, both had exited within 4 s.

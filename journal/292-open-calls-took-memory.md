@@ -12,7 +12,7 @@ descriptors. The first form of this fix leaked the calls of a connection that wa
 reproduction showed that, and it was mended.
 
 **The test.** The tests of calls and of the relay in `tests/test_strangers.py` failed without the fix, and
-`test_those_who_were_hung_up_on_leave_nothing_behind` failed with the leak. The test of a stream's requests was not run without it. In the
+`test_those_who_were_hung_up_on_leave_nothing_behind` failed with the leak. The test of a stream's requests failed later, with their count taken out. In the
 review's reproductions the frontend held 1 MiB more, and nothing after the relay's.
 
-**The attack.** Floods of 12,000 connections at a proxy took up to 2.2 GB by long heads and refused calls (490, open in part). A burst of small calls ended an honest connection (491).
+**The attack.** Floods of 12,000 connections at a proxy took up to 2.2 GB by long heads and refused calls (490, 580). A burst of small calls ended an honest connection (491).

@@ -12,4 +12,4 @@ oldest. Fleets with no tokens, and proxies, have no strangers.
 **The test.** `test_strangers_give_their_places_to_a_tenant` and `test_frames_that_are_no_requests_get_little_of_the_thread` failed without
 the fix. In both of the review's reproductions the tenant got every answer.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** On real processes, strangers took the whole thread by connecting again and again ([585](585-strangers-took-the-thread-by-reconnecting.md)).

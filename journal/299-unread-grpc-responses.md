@@ -10,4 +10,4 @@ counts each response too, and refuses if its memory is full. So many outputs of 
 **The test.** `test_grpc_responses_count_against_memory_until_they_are_read` failed without the fix, at both doors. In the review's
 reproduction a frontend grew by 32 MB and a proxy by 65 MB.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** On real processes, 16,000 streams that took no responses were part of the mix in [580](580-connections-held-what-nobody-counted.md), which now bounds what HTTP/2 holds for them.

@@ -10,4 +10,4 @@ always closes its connection, if the request had a body.
 **The test.** `test_a_body_in_a_pipeline_is_never_taken_for_a_request` failed without the fix, at both doors. The review's reproduction ran
 no body in 40 pipelines at either.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** Fourteen ways to leave a body unread or to give two lengths were each sent behind 17 pipelined requests, to a real frontend and proxy. No body was run as a request.

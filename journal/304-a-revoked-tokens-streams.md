@@ -9,4 +9,4 @@
 **The test.** `test_a_revoked_token_ends_its_streams` failed without the fix. In the review's reproduction no stream stayed open, and the
 other tenant got every answer.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** On real processes, a revoked token kept its streams at a proxy ([583](583-a-proxy-read-a-strangers-body.md)), and its connections and health watches at a frontend ([587](587-a-revoked-token-kept-its-connections.md)).

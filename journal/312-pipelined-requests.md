@@ -14,4 +14,4 @@ refusal can wait behind a more patient request.
 **The test.** The tests of pipelines and stamps in `tests/test_late_answers.py` failed without the fix. The review's checks of pipelines,
 drains and mixed faults found no late answer and no dropped request.
 
-**The attack.** An independent attempt sent pipelined HTTP, gRPC calls and streams over TLS through freezes of 4 ms to 2.3 s, on busy cores. About 13,000 requests got one response each, and no connection broke. It did not measure lateness. `Expect: 100-continue`, HTTP/1.0 and bodies in chunks with trailers, cut at every byte of their end, were served rightly, at a proxy too.
+**The attack.** An independent attempt sent pipelined HTTP, gRPC calls and streams over TLS through freezes of 4 ms to 2.3 s, on busy cores. About 13,000 requests got one response each, and no connection broke. It did not measure lateness. `Expect: 100-continue`, HTTP/1.0 and bodies in chunks with trailers, cut at every byte of their end, were served rightly, at a proxy too. A second, on real processes, did measure it (320), and found no pipelined answer late.

@@ -13,4 +13,4 @@ it.
 `test_a_compressed_message_with_an_id_waits_for_no_other` failed without the fix, at a frontend and at a proxy. The review's reproduction
 shows no late answer.
 
-**The attack.** An independent attempt sent pipelined HTTP, gRPC calls and streams over TLS through freezes of 4 ms to 2.3 s, on busy cores. About 13,000 requests got one response each, and no connection broke. It did not measure lateness. An answer that the last look refused was counted as answered (492).
+**The attack.** An independent attempt sent pipelined HTTP, gRPC calls and streams over TLS through freezes of 4 ms to 2.3 s, on busy cores. About 13,000 requests got one response each, and no connection broke. It did not measure lateness. An answer that the last look refused was counted as answered (492). A second, on real processes, did measure it (320), and found no late answer to a message with an `id`.

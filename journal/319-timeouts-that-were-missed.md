@@ -11,4 +11,4 @@ amount of space after the key.
 **The test.** `test_a_timeout_is_not_silently_replaced` and `test_a_proxy_finds_a_timeout_however_it_is_spelt`. Both failed without the fix,
 and the review's two reproductions no longer show the bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** On real processes, decoys and many escapes hid a `timeout` from a proxy ([588](588-parameters-that-were-still-overlooked.md)). An exponent and a string did not.

@@ -6,6 +6,6 @@
 
 **The fix.** All connections share 32 MiB for long heads and for bursts of refusals. The same floods now peak at 129 and 222 MiB. The cost: whoever fills that gets others' long heads refused, and a gRPC client disconnected if it then has more calls turned away at once than it has open.
 
-One part is open. With long gRPC heads and a frame left unfinished, the flood fell only from 1,522 to 986 MiB. Those bytes are in the HTTP/2 library's buffers, which we cannot see into, and nothing was tried for them. By reading, the room that it keeps after a burst of accepted calls is not counted either.
+One part was left open, and [580](580-connections-held-what-nobody-counted.md) mends it. With long gRPC heads and a frame left unfinished, the flood fell only from 1,522 to 986 MiB. Those bytes are in the HTTP/2 library's buffers, which we cannot see into, and nothing was tried for them. By reading, the room that it keeps after a burst of accepted calls is not counted either.
 
-**The test.** `test_a_crowd_takes_a_bounded_part_of_the_memory` in `tests/test_crowds.py`. All three cases were seen to fail without the fix. The last test there shows the open part, and is expected to fail.
+**The test.** `test_a_crowd_takes_a_bounded_part_of_the_memory` in `tests/test_crowds.py`. All three cases were seen to fail without the fix.

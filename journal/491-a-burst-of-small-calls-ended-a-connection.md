@@ -7,3 +7,5 @@
 **The fix.** Refusals are counted against memory (490), and a client is hung up on only if that has no room. A stranger's limit is as it was.
 
 **The test.** `test_a_burst_of_small_calls_that_finds_no_room_ends_no_call_that_is_open` in `tests/test_crowds.py`, seen to fail. In a rerun with grpcio every call got its response.
+
+**The attack.** On real processes, old bursts kept long heads out ([581](581-old-bursts-kept-the-room-for-heads.md)).

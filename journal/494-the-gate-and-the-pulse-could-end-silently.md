@@ -6,4 +6,4 @@
 
 **The fix.** Both are vital, so the process exits.
 
-**The test.** None of its own, since nothing can make them panic. `crates/wire/tests/vital.rs` tests the mechanism.
+**The test.** `crates/transport/tests/vital.rs` gives the gate a service that panics, and failed with the fix taken out. Nothing can make the pulse panic. `crates/wire/tests/vital.rs` tests the mechanism.

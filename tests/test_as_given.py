@@ -83,6 +83,8 @@ def test_a_parameter_in_the_wrong_place_is_refused(fleet):
         (f"{INFER}?exact_only=true", usual, None),
         (f"{INFER}?a=1&exactOnly=1", usual, None),
         (INFER, usual | flag, None),
+        (INFER, usual | {"Parameters": flag}, None),
+        (INFER, usual | {"params": flag}, None),
         (INFER, usual | {"inputs": [usual["inputs"][0] | {"parameters": flag}]}, None),
         (INFER, usual | {"outputs": [{"name": "scores", "parameters": flag}]}, None),
         (INFER, usual, {"Exact-Only": "true"}),
@@ -91,6 +93,7 @@ def test_a_parameter_in_the_wrong_place_is_refused(fleet):
         status, error = request(fleet, path, body, headers)
         assert status == 400 and "put `exact_only` in the request's" in error["error"], error
     assert request(fleet, f"{INFER}?trace=1", usual)[0] == 200
+    assert request(fleet, INFER, usual | {"params": ["a gateway's"]})[0] == 200
 
     tensor = {"name": "image", "datatype": "UINT8", "shape": BLANK.shape}
     call = ModelInferRequest(model_name="fashion", inputs=[tensor], raw_input_contents=[bytes(784)])
@@ -113,6 +116,9 @@ def test_a_proxy_finds_a_timeout_however_it_is_spelt(start_fleet):
         wait_until(lambda: metric(proxy.http, "tailcut_proxy_frontends_ready"), "the frontend")
         for key in keys:
             assert request(proxy, INFER, usual.replace('"timeout"', key))[0] == 200, key
+        for decoys, key in [('"timeout",' * 9, '"timeout"'), ('"\\u006f",' * 70, keys[0])]:
+            body = f'{{"x": [{decoys}0], ' + usual[1:].replace('"timeout"', key)
+            assert request(proxy, INFER, body)[0] == 200, decoys
 
 
 def test_a_model_cannot_take_the_name_of_the_statistics(nodes, tmp_path):

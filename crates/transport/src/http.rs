@@ -7,6 +7,8 @@ use http_body_util::Full;
 use hyper::StatusCode;
 use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
+use serde::Deserialize;
+use serde_json::Value;
 
 use crate::error::{Error, Reason};
 use crate::limits::timeout_of;
@@ -80,7 +82,30 @@ pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
         return timeout_in_query(head.uri.query()?);
     }
     let length = head.headers.get(&JSON_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-    timeout_in_json(length.and_then(|length| body.get(..length)).unwrap_or(body))
+    let json = length.and_then(|length| body.get(..length)).unwrap_or(body);
+    parse_if_in_doubt(json).unwrap_or_else(|| timeout_in_json(json))
+}
+
+/// A search can be misled by the same word elsewhere, or by many escapes. Both are rare.
+fn parse_if_in_doubt(json: &[u8]) -> Option<Option<Duration>> {
+    /// It is parsed on the thread that serves queries.
+    const MOST_BYTES: usize = 256 << 10;
+    #[derive(Deserialize)]
+    struct Body {
+        parameters: Option<Parameters>,
+    }
+    #[derive(Deserialize)]
+    struct Parameters {
+        timeout: Option<Value>,
+    }
+
+    let has_escapes = || memchr::memmem::find(json, br"\u00").is_some();
+    if json.len() > MOST_BYTES || !(has_escapes() || timeout_keys(json).nth(1).is_some()) {
+        return None;
+    }
+    let Body { parameters } = serde_json::from_slice(json).ok()?;
+    let named = parameters.and_then(|it| it.timeout);
+    Some(named.and_then(|it| timeout_of(it.to_string().trim_matches('"'))))
 }
 
 fn is_infer(path: &str) -> bool {

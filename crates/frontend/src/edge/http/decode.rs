@@ -31,6 +31,8 @@ struct Body<'a> {
     exact_only: Option<IgnoredAny>,
     min_confidence: Option<IgnoredAny>,
     allow_partial: Option<IgnoredAny>,
+    #[serde(rename = "Parameters", alias = "parameter", alias = "params", alias = "options")]
+    misnamed: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -95,6 +97,9 @@ pub fn request(
     })?;
     let Body { timeout, exact_only, min_confidence, allow_partial, .. } = request;
     check_absent([timeout, exact_only, min_confidence, allow_partial], "beside `inputs`")?;
+    // Such a member may be a gateway's own, so it is refused only if it holds one of ours.
+    let misnamed = request.misnamed.and_then(|it| serde_json::from_str(it.get()).ok());
+    TensorParameters::check_absent(&misnamed.unwrap_or_default(), "under another name")?;
     let manifest = bundle.manifest();
     let Parameters { options, binary_data_output, mistake } =
         request.parameters.unwrap_or_default();
@@ -106,10 +111,7 @@ pub fn request(
     let outputs = request.outputs.unwrap_or_default();
     let mut parameters = outputs.iter().map(|output| output.parameters).chain([tensor.parameters]);
     for it in parameters.clone().flatten() {
-        check_absent(
-            [it.timeout, it.exact_only, it.min_confidence, it.allow_partial],
-            "on a tensor",
-        )?;
+        it.check_absent("on a tensor")?;
     }
     if parameters.any(|it| it.is_some_and(|it| it.shared_memory_region.is_some())) {
         return Err(unsupported::error(unsupported::SHARED_MEMORY));
@@ -150,6 +152,15 @@ pub fn request(
 fn check_absent(found: [Option<IgnoredAny>; 4], place: &str) -> Result<(), Error> {
     let mut names = Options::NAMES.iter().zip(found).filter(|(_, value)| value.is_some());
     names.try_for_each(|(name, _)| check_misplaced(name, place))
+}
+
+impl TensorParameters {
+    fn check_absent(&self, place: &str) -> Result<(), Error> {
+        check_absent(
+            [self.timeout, self.exact_only, self.min_confidence, self.allow_partial],
+            place,
+        )
+    }
 }
 
 impl Output<'_> {
