@@ -17,19 +17,71 @@ from test_gone_clients import post
 TIMEOUT_S, GRACE_S = 0.005, 0.005
 
 
+def holding_up(node, fifo):
+    """A node that reads this file as it starts is held up for as long as the result is open."""
+
+    def open_fifo():
+        assert node.process.poll() is None, node.log.read_text()
+        with suppress(OSError):
+            return os.open(fifo, os.O_WRONLY | os.O_NONBLOCK)
+
+    return open(wait_until(open_fifo, "it to read"), "w")
+
+
 def test_a_frontend_that_is_starting_takes_no_connection_before_it_can_read_it(nodes):
     os.mkfifo(tokens := nodes.folder / "tokens")
     http, grpc = (f"127.0.0.1:{port}" for port in free_ports(2))
     node = nodes.start("frontend", f"--http={http}", f"--grpc={grpc}", f"--tokens={tokens}")
-
-    def open_tokens():
-        assert node.process.poll() is None, node.log.read_text()
-        with suppress(OSError):
-            return os.open(tokens, os.O_WRONLY | os.O_NONBLOCK)
-
-    # It is held up for as long as this is open.
-    with open(wait_until(open_tokens, "it to read"), "w"), pytest.raises(ConnectionRefusedError):
+    with holding_up(node, tokens), pytest.raises(ConnectionRefusedError):
         connect(http).close()
+
+
+def test_a_proxy_that_is_starting_takes_no_connection_before_it_can_read_it(nodes):
+    os.mkfifo(authorities := nodes.folder / "authorities")
+    http, frontend = (f"127.0.0.1:{port}" for port in free_ports(2))
+    flags = f"--http={http}", f"--frontends=https://{frontend}", f"--frontends-ca={authorities}"
+    with holding_up(nodes.start("proxy", *flags), authorities):
+        pytest.raises(ConnectionRefusedError, connect, http)
+
+
+def test_a_crowd_whose_time_is_up_is_refused_unparsed(start_fleet, images, tmp_path):
+    """Had they been parsed, their shape would be found to be wrong."""
+    (tokens := tmp_path / "tokens").write_text(f"ann {'a' * 16}\n")
+    fleet = start_fleet(policy="plain", tokens=tokens)
+
+    def query(timeout_us: int, token="a" * 16, **changes) -> bytes:
+        body = json.dumps(json_request(images[:1], {"timeout": timeout_us}, **changes)).encode()
+        return post_head(len(body), f"Authorization: Bearer {token}") + body
+
+    with ExitStack() as stack:
+        *crowd, patient, stranger = (stack.enter_context(connect(fleet.http)) for _ in range(300))
+        with frozen(*fleet.pids("frontends")):
+            for connection in crowd:
+                connection.sendall(query(5000, shape=[1]))
+            patient.sendall(query(0))
+            stranger.sendall(query(5000, token="b" * 16))
+            time.sleep(0.2)
+        assert {read_response(connection)[0] for connection in crowd} in ({504}, {400, 504})
+        assert [read_response(it)[0] for it in (patient, stranger)] == [200, 401]
+        for connection in crowd:
+            connection.sendall(query(0))
+            assert read_response(connection)[0] == 200
+
+
+def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    fleet = start_fleet(policy="plain", deadline_ms=4)
+    body = b"GET /v2/health/ready HTTP/1.1\r\n\r\n" * 600
+    head = b"POST /classify HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body)
+    with ExitStack() as stack:
+        crowd = [stack.enter_context(connect(fleet.http)) for _ in range(3000)]
+        with frozen(*fleet.pids("frontends")):
+            for connection in crowd:
+                connection.sendall(head + body)
+        assert 429 in {read_response(connection)[0] for connection in crowd}
+        for connection in crowd:
+            connection.sendall(b"GET /v2/health/live HTTP/1.1\r\n\r\n")
+            assert read_response(connection) == (200, {"live": True})
 
 
 @pytest.mark.parametrize("is_shown", [True, False], ids=["at its start", "the default"])
@@ -60,7 +112,7 @@ def wait_for_responses(connections: list, each: int):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one thread reads and refuses the whole backlog"
+    strict=True, raises=AssertionError, reason="3,000 writes alone take longer than that"
 )
 def test_a_frontend_that_wakes_refuses_its_backlog_at_once(start_fleet, images):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)

@@ -1,5 +1,6 @@
 //! `tailcut proxy`.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use tailcut_core::client::Config;
 use tailcut_secure::{CallerTls, EdgeTls, Exposure};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::memory::Memory;
-use tailcut_transport::{Door, Limits, Listener, Port, Protocol, runtime};
+use tailcut_transport::{Door, Limits, Listener, Port, Protocol, Reserved, runtime};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Driver;
@@ -65,30 +66,38 @@ pub fn run(args: Args) -> Result<()> {
     served
 }
 
+/// Where callers will connect.
+enum Place {
+    Tcp(Reserved),
+    Unix(String),
+}
+
+fn taken(address: impl Display, flag: &str) -> String {
+    format!("cannot listen on {address}; pass another address to `{flag}`")
+}
+
 async fn serve(args: Args) -> Result<()> {
     let Args { patience, limits, .. } = args;
     ensure!((0.0..1.0).contains(&patience), "`--patience` is {patience}; pass 0 or more, below 1");
-    let (mut ports, mut needs_tokens) = (Vec::new(), false);
-    let mut listen = |address: &str, flag, protocol| {
-        let listening = if let Some(path) = address.strip_prefix("unix:") {
+    let (mut places, mut needs_tokens) = (Vec::new(), false);
+    let mut reserve = |address: &str, flag, protocol| {
+        let (place, address) = if let Some(path) = address.strip_prefix("unix:") {
             ensure!(args.tls.is_none(), "`--tls` is not for a Unix socket");
-            Listener::unix(path).map(|listener| (listener, address.to_owned()))
+            (Place::Unix(path.to_owned()), address.to_owned())
         } else {
             let advice = || format!("`{flag}` is `{address}`; write `IP:PORT` or `unix:PATH`");
             let address = address.parse().with_context(advice)?;
             args.exposure.check(address, &[("--tls", args.tls.is_some())])?;
             needs_tokens |= args.exposure.needs_guards(address);
-            Listener::tcp(address).map(|(listener, address)| (listener, address.to_string()))
+            let (port, address) = Reserved::tcp(address).with_context(|| taken(address, flag))?;
+            (Place::Tcp(port), address.to_string())
         };
-        let (listener, address) = listening.with_context(|| {
-            format!("cannot listen on {address}; pass another address to `{flag}`")
-        })?;
         let tls = args.tls.as_ref().map(|dir| EdgeTls::new(dir, Protocol::alpn(protocol)));
-        ports.push(Port { listener, protocol, tls: tls.transpose()? });
+        places.push((place, taken(&address, flag), protocol, tls.transpose()?));
         Ok(address)
     };
-    let http = listen(&args.http, "--http", Protocol::Http)?;
-    let grpc = args.grpc.as_ref().map(|it| listen(it, "--grpc", Protocol::Grpc)).transpose()?;
+    let http = reserve(&args.http, "--http", Protocol::Http)?;
+    let grpc = args.grpc.as_ref().map(|it| reserve(it, "--grpc", Protocol::Grpc)).transpose()?;
     let is_encrypted = args.frontends.iter().any(|name| name.tls);
     ensure!(
         is_encrypted || args.frontends_ca.is_none(),
@@ -110,6 +119,15 @@ async fn serve(args: Args) -> Result<()> {
         }
     };
     _ = timeout(CONNECT_PATIENCE, connected).await;
+    // Only now, since a request's time runs while it waits to be accepted.
+    let mut ports = Vec::new();
+    for (place, taken, protocol, tls) in places {
+        let listening = match place {
+            Place::Tcp(port) => port.listen(),
+            Place::Unix(path) => Listener::unix(&path),
+        };
+        ports.push(Port { listener: listening.context(taken)?, protocol, tls });
+    }
     tailcut_observe::log::announce(serde_json::json!({ "http": http, "grpc": grpc }));
 
     let (mut stdin, mut nowhere) = (tokio::io::stdin(), tokio::io::sink());

@@ -54,6 +54,8 @@ pub struct Proxy {
 }
 
 impl Service for Proxy {
+    const NAME: &str = "proxy";
+
     async fn http(
         &self,
         request: Request<Incoming>,
@@ -106,6 +108,10 @@ impl Service for Proxy {
 
     fn bytes_held(&self) -> usize {
         self.memory.held()
+    }
+
+    fn usual_timeout(&self, model: &str) -> Option<Duration> {
+        self.client.deadline_of(model)
     }
 
     fn turned_away(&self, error: &Error) {
@@ -202,7 +208,7 @@ impl Proxy {
     ) -> Result<Response, Error> {
         let timeout = self.timeout(protocol, head, &body).await;
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
-            return Err(Error::shed("proxy").because(Cause::Client));
+            return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();

@@ -54,6 +54,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Io for S {}
 
 /// What answers the requests that come in by a [`Door`].
 pub trait Service: Send + Sync + 'static {
+    /// What refusals call this process.
+    const NAME: &str;
+
     /// `gone` ends if the client goes. Poll it only once the body has been read.
     fn http(
         &self,
@@ -93,7 +96,10 @@ pub trait Service: Send + Sync + 'static {
         false
     }
 
-    /// There was no room for a call, or for a connection and so for the request that it was opened for.
+    /// For a request that names none, if that is known. The model at `/classify` has an empty name.
+    fn usual_timeout(&self, model: &str) -> Option<Duration>;
+
+    /// The door has refused a request by itself, or a connection and so the request that it was opened for.
     fn turned_away(&self, _error: &Error) {}
 
     /// Ends once all requests so far have been sent on their way, if another task does that.
@@ -272,7 +278,7 @@ impl<S: Service> Door<S> {
     async fn converse_in_http(&self, socket: impl Io, line: &Arc<Line>) {
         let (mut socket, patience) =
             (&SharedSocket::new(socket, line.clone()), self.limits.read_timeout());
-        let conversation = Conversation::new(&*self.service, socket, line);
+        let conversation = Conversation::new(&*self.service, socket, line, &self.limits);
         let ending = self.supervise(pin!(conversation.run()), line, patience).await;
         if conversation.is_upgraded() {
             socket.want(Wanted::Everything);
@@ -378,8 +384,11 @@ fn is_unread(line: &Line, patience: Duration) -> bool {
 /// Many new connections at once would hold up the requests that are under way, and would all be
 /// served as late as the last of them. But in triage they get only a glance, and any may be hasty.
 async fn pace(accepted: u64) {
-    let at_once =
-        if Triage::shared().is_under_way() { ACCEPTED_AT_ONCE.1 } else { ACCEPTED_AT_ONCE.0 };
+    let at_once = if Triage::shared().under_way().is_some() {
+        ACCEPTED_AT_ONCE.1
+    } else {
+        ACCEPTED_AT_ONCE.0
+    };
     if accepted.is_multiple_of(at_once) {
         tokio::task::yield_now().await;
     }
@@ -404,13 +413,7 @@ async fn wait_for_requests(until: Instant) {
 
 /// Writes an error for a client whose request hyper never got to see.
 async fn send_error(socket: &mut impl Io, error: &Error) {
-    let (_, status, _) = error.reason.codes();
-    let body = error.to_json();
-    let response = format!(
-        "HTTP/1.1 {status}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\
-         connection: close\r\n\r\n{body}",
-        body.len()
-    );
+    let response = http::spell_out(error, true);
     let _ = timeout(LINGER, socket.write_all(response.as_bytes())).await;
 }
 

@@ -1,14 +1,15 @@
 //! Keeps a process that is short of CPU from spending it on requests that will be late anyway.
 //!
 //! All work shares one queue, which a request goes through four times: to be read, sent on, heard of
-//! and answered. Left to grow, that queue makes every answer late. Refusing does not cure that, since
-//! reading and refusing a small request costs most of what answering it does. So requests wait here
-//! instead, where waiting costs nothing, and only two milliseconds' work is let in at a time.
+//! and answered. Left to grow, that queue makes every answer late. Refusing alone does not cure that,
+//! since refusals can fill a core too. So requests wait here, where waiting costs nothing, and only two
+//! milliseconds' work is let in at a time.
 //!
-//! They go in order, until some have been waiting without a break for two deadlines. That is
-//! overload. Then the newest go first, since they can still be answered in time, and those that have
-//! been passed over get a small part of the CPU, to be refused with. HTTP/1 clients cannot send more
-//! meanwhile, and so slow down to what we can do.
+//! They go in order, until the wait has grown by half a deadline or has not ended for two. That is
+//! overload. Then the newest go first, since they can still be answered in time. Those that have been
+//! passed over are refused, with as much of the CPU as that takes, up to three quarters of it. If even that
+//! leaves them late, it is better spent on answers, and they get only an eighth. HTTP/1 clients cannot
+//! send more meanwhile, and so slow down to what we can do.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -21,20 +22,27 @@ use crate::triage::Triage;
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
 const ROUND: Duration = Duration::from_millis(2);
-const TURNS: (f32, f32) = (8.0, 128.0);
+const TURNS: (f32, f32) = (8.0, 256.0);
 /// In overload, a request is stale once it has waited for one part in this many of its time.
 const STALE: u32 = 4;
-/// While fresh requests wait, stale ones get one round in this many: more while their refusals would
-/// still come in time.
-const STALE_EVERY: (u32, u32) = (3, 8);
+/// While both kinds wait, stale requests get so many of every eight rounds: the second number once
+/// their refusals have been late for `LATE_FOR` deadlines.
+const STALE_ROUNDS: (u32, u32) = (6, 1);
+const LATE_FOR: u32 = 4;
+/// A round's time includes work for earlier rounds, so refusals would look dearer than they are.
+const FEWEST_REFUSALS: f32 = 32.0;
 /// With more than this waiting, accepting a connection is a waste of CPU.
 const CROWD: usize = 8192;
+/// After a freeze, the first so many tasks to be woken may be all that there are.
+const BACKLOG_CROWD: u64 = 64;
 
 /// Leave to go on.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     /// How long the request waited, if that was for overload.
     passed_over: Duration,
+    /// Many others have been waiting too, so a refusal should cost as little as it can.
+    pub(crate) is_in_crowd: bool,
 }
 
 impl Turn {
@@ -66,8 +74,8 @@ impl Gate {
     pub async fn turn(&self, arrived: Instant) -> Turn {
         let turn = {
             let mut queue = self.queue.lock().unwrap();
-            if queue.waiting.is_empty() && Triage::shared().is_under_way() {
-                return Turn::default();
+            if let (true, Some(polls)) = (queue.waiting.is_empty(), Triage::shared().under_way()) {
+                return Turn { is_in_crowd: polls > BACKLOG_CROWD, ..Turn::default() };
             } else if let Some(turn) = queue.pass(arrived, Instant::now()) {
                 return turn;
             }
@@ -116,7 +124,9 @@ struct Queue<W> {
     /// By arrival, and then by a number that tells them apart.
     waiting: BTreeMap<(Instant, u64), W>,
     waiters_seen: u64,
-    behind_since: Option<Instant>,
+    /// Since when some have been waiting, and how long the oldest had then.
+    behind: Option<(Instant, Duration)>,
+    late_since: Option<Instant>,
     round: Round,
     rounds: u32,
     /// The turns in a round, for requests that are served and for stale ones, which cost less.
@@ -130,7 +140,8 @@ impl<W> Queue<W> {
             deadline,
             waiting: BTreeMap::new(),
             waiters_seen: 0,
-            behind_since: None,
+            behind: None,
+            late_since: None,
             round: Round::InOrder,
             rounds: 0,
             sizes: [4.0 * TURNS.0; 2],
@@ -155,7 +166,7 @@ impl<W> Queue<W> {
         };
         (is_its_round && self.taken < *self.size()).then(|| {
             self.taken += 1.0;
-            Turn { passed_over }
+            Turn { passed_over, is_in_crowd: self.behind.is_some() }
         })
     }
 
@@ -166,20 +177,25 @@ impl<W> Queue<W> {
 
     /// `grant` returns whether the waiter was still there.
     fn start_round(&mut self, now: Instant, mut grant: impl FnMut(W, Turn) -> bool) {
-        let is_overload = now - *self.behind_since.get_or_insert(now) > 2 * self.deadline;
         let [oldest, newest] = [self.waiting.first_key_value(), self.waiting.last_key_value()]
             .map(|end| end.map_or(now, |((arrived, _), _)| *arrived));
-        let has_stale = self.is_stale(oldest, now);
-        let every = if now - oldest < self.deadline { STALE_EVERY.0 } else { STALE_EVERY.1 };
-        let is_owed = has_stale && self.rounds.is_multiple_of(every);
+        let (since, first_wait) = *self.behind.get_or_insert((now, now - oldest));
+        let is_overload = self.round != Round::InOrder
+            || now - since > 2 * self.deadline
+            || now - oldest > first_wait + self.deadline / 2;
+        let (has_stale, had_stale) = (self.is_stale(oldest, now), self.round == Round::Stale);
+        self.late_since = (now - oldest > self.deadline).then(|| self.late_since.unwrap_or(now));
+        let is_in_vain = self.late_since.is_some_and(|it| now - it > LATE_FOR * self.deadline);
+        let share = if is_in_vain { STALE_ROUNDS.1 } else { STALE_ROUNDS.0 };
+        let is_owed = has_stale && self.rounds * share % 8 < share;
         self.round = match is_overload {
             false => Round::InOrder,
             true if is_owed || self.is_stale(newest, now) => Round::Stale,
             true => Round::Fresh,
         };
         // A backlog that is all fresh, as a client with a few hundred connections keeps, stays in order.
-        let newest_first = self.round == Round::Fresh && has_stale;
-        (self.rounds, self.taken) = (self.rounds.wrapping_add(1), 0.0);
+        let newest_first = self.round == Round::Fresh && (has_stale || had_stale);
+        (self.rounds, self.taken) = ((self.rounds + 1) % 8, 0.0);
         loop {
             let mut keys = self.waiting.keys();
             let Some(&key) = (if newest_first { keys.next_back() } else { keys.next() }) else {
@@ -194,13 +210,15 @@ impl<W> Queue<W> {
 
     /// Learns how many requests make a round, and returns whether another is needed.
     fn end_round(&mut self, took: Duration) -> bool {
+        let fewest = if self.round == Round::Stale { FEWEST_REFUSALS } else { TURNS.0 };
         let (taken, size) = (self.taken, self.size());
         if taken >= *size {
             let fitting = taken * ROUND.div_duration_f32(took);
-            *size = size.midpoint(fitting).clamp(TURNS.0, TURNS.1);
+            *size = size.midpoint(fitting).clamp(fewest, TURNS.1);
         }
         if self.waiting.is_empty() {
-            (self.behind_since, self.round, self.taken) = (None, Round::InOrder, 0.0);
+            (self.behind, self.round, self.taken) = (None, Round::InOrder, 0.0);
+            self.late_since = None;
         }
         !self.waiting.is_empty()
     }
@@ -212,17 +230,18 @@ mod tests {
 
     const DEADLINE: Duration = Duration::from_millis(60);
     const ANSWER: Duration = Duration::from_micros(40);
-    const REFUSAL: Duration = Duration::from_micros(25);
+    const REFUSAL: Duration = Duration::from_micros(16);
 
     /// A core that can answer 25,000 requests a second, for clients with 8,000 connections.
     struct Core {
         queue: Queue<Instant>,
         now: Instant,
+        late_refusals: u32,
     }
 
     impl Core {
         fn new() -> Self {
-            Self { queue: Queue::new(DEADLINE), now: Instant::now() }
+            Self { queue: Queue::new(DEADLINE), now: Instant::now(), late_refusals: 0 }
         }
 
         /// Offers `rate` for a second. Returns how many were answered in time, and how many refused.
@@ -241,6 +260,7 @@ mod tests {
                 self.queue.start_round(now, |arrived, turn| {
                     let is_answered = !turn.is_shed(timeout) && now + took - arrived < timeout;
                     *if is_answered { &mut answered } else { &mut refused } += 1;
+                    self.late_refusals += u32::from(now + took - arrived >= timeout);
                     took += if is_answered { ANSWER } else { REFUSAL };
                     true
                 });
@@ -252,8 +272,22 @@ mod tests {
     }
 
     #[test]
+    fn refusals_are_in_time_for_as_long_as_the_core_can_make_them() {
+        for (rate, least_answered) in [(30_000, 20_000), (40_000, 14_000), (50_000, 7000)] {
+            let mut core = Core::new();
+            for _ in 0..3 {
+                let (answered, _) = core.offer(rate, DEADLINE);
+                assert!(answered > least_answered, "{answered} of {rate}");
+            }
+            assert_eq!(core.late_refusals, 0, "at {rate}");
+            assert!(core.offer(12_000, DEADLINE).0 > 11_900);
+            assert_eq!(core.offer(12_000, DEADLINE).1, 0);
+        }
+    }
+
+    #[test]
     fn overload_leaves_most_of_the_best_rate_and_ends_with_the_load() {
-        for rate in [30_000, 50_000, 125_000] {
+        for rate in [30_000, 75_000, 125_000] {
             let mut core = Core::new();
             core.offer(rate, DEADLINE);
             let (answered, refused) = core.offer(rate, DEADLINE);

@@ -14,8 +14,8 @@ use memchr::memmem;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::arrival::Arrival;
-use crate::http::Sketch;
 use crate::line::Line;
+use crate::sketch::Sketch;
 use crate::triage::HASTY;
 use crate::{Io, MAX_TIMEOUT, Protocol, grpc};
 

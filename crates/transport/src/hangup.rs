@@ -17,11 +17,12 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::line::{Line, Unsent};
-use crate::memory::Lease;
+use crate::memory::{Lease, SMALL_BYTES};
 
 const RESPONSE_START: &[u8] = b"HTTP/1.";
 /// All of a small request, so that it takes no second read.
 const PEEK_BYTES: usize = 4 << 10;
+const DISCARDED_AT_ONCE: usize = 64 << 10;
 /// A head is counted once it has outgrown this, the buffer that hyper starts with.
 const USUAL_HEAD_BYTES: usize = 8 << 10;
 
@@ -78,6 +79,39 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SharedSocket<S> {
     /// The first byte of the next request, which hyper will read again, if there is one.
     pub async fn peek(&self) -> Option<u8> {
         poll_fn(|cx| self.0.lock().unwrap().poll_peek(cx)).await
+    }
+
+    /// What has been read, and not yet given to hyper.
+    pub fn read_early(&self) -> Bytes {
+        self.0.lock().unwrap().read_early.clone()
+    }
+
+    /// Throws away the next so many bytes, which belong to a request that hyper need not see.
+    pub async fn discard(&self, bytes: usize) -> io::Result<()> {
+        let mut left = {
+            let early = &mut self.0.lock().unwrap().read_early;
+            bytes - early.split_to(bytes.min(early.len())).len()
+        };
+        poll_fn(|cx| {
+            let (socket, enough) =
+                (&mut self.0.lock().unwrap().socket, left.saturating_sub(SMALL_BYTES));
+            while left > enough {
+                let mut scrap = [MaybeUninit::uninit(); DISCARDED_AT_ONCE];
+                let mut scrap = ReadBuf::uninit(&mut scrap[..left.min(DISCARDED_AT_ONCE)]);
+                ready!(Pin::new(&mut *socket).poll_read(cx, &mut scrap))?;
+                if scrap.filled().is_empty() {
+                    return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+                }
+                left -= scrap.filled().len();
+            }
+            if left == 0 {
+                return Poll::Ready(Ok(()));
+            }
+            // A fast uploader must not keep the thread from other queries.
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await
     }
 
     pub fn want(&self, wanted: Wanted) {

@@ -35,44 +35,20 @@ pub fn describe(error: &Error) -> Response {
     response
 }
 
+/// The bytes of [`describe`]'s response, for a request that hyper has not seen.
+pub(crate) fn spell_out(error: &Error, is_last: bool) -> String {
+    let ((word, status, _), body) = (error.reason.codes(), error.to_json());
+    let (length, closing) = (body.len(), if is_last { "connection: close\r\n" } else { "" });
+    format!(
+        "HTTP/1.1 {status}\r\ncontent-type: application/json\r\nreason: {word}\r\n\
+         content-length: {length}\r\n{closing}\r\n{body}"
+    )
+}
+
 /// Tells the client not to reuse the connection. Hyper closes one whose body is left unread.
 pub fn closing(mut response: Response) -> Response {
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     response
-}
-
-/// A POST that hyper has not read, or its start.
-pub(crate) struct Sketch<'a> {
-    path: &'a str,
-    query: &'a str,
-    /// As much of it as there is.
-    body: &'a [u8],
-    /// How much of the body is JSON, unless it is compressed.
-    json_length: Option<usize>,
-}
-
-impl<'a> Sketch<'a> {
-    pub fn of(bytes: &'a [u8]) -> Option<Self> {
-        let mut headers = [httparse::EMPTY_HEADER; 32];
-        let mut head = httparse::Request::new(&mut headers);
-        let httparse::Status::Complete(head_length) = head.parse(bytes).ok()? else { return None };
-        let header = |name: &str| head.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name));
-        let number = |name| str::from_utf8(header(name)?.value).ok()?.parse::<usize>().ok();
-        let (target, length) = (head.path?, number("content-length")?);
-        let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let body = bytes[head_length..].get(..length).unwrap_or(&bytes[head_length..]);
-        let json_length = number(JSON_LENGTH.as_str()).unwrap_or(length);
-        let json_length = header("content-encoding").is_none().then_some(json_length);
-        (head.method == Some("POST")).then_some(Self { path, query, body, json_length })
-    }
-
-    /// Its `timeout`, or that it has none, if that shows.
-    pub fn timeout(&self) -> Option<Option<Duration>> {
-        match is_infer(self.path) {
-            true => self.body.get(..self.json_length?).map(timeout_in_json),
-            false => Some(timeout_in_query(self.query)),
-        }
-    }
 }
 
 /// The `timeout` of a request, without parsing all of it. A proxy holds the request to it.
@@ -108,16 +84,16 @@ fn parse_if_in_doubt(json: &[u8]) -> Option<Option<Duration>> {
     Some(named.and_then(|it| timeout_of(it.to_string().trim_matches('"'))))
 }
 
-fn is_infer(path: &str) -> bool {
+pub(crate) fn is_infer(path: &str) -> bool {
     path.trim_end_matches('/').ends_with("/infer")
 }
 
-fn timeout_in_query(query: &str) -> Option<Duration> {
+pub(crate) fn timeout_in_query(query: &str) -> Option<Duration> {
     let parameters = form_urlencoded::parse(query.as_bytes());
     timeout_of(&parameters.filter(|(name, _)| name == "timeout").last()?.1)
 }
 
-fn timeout_in_json(json: &[u8]) -> Option<Duration> {
+pub(crate) fn timeout_in_json(json: &[u8]) -> Option<Duration> {
     let value = |key_ends: usize| {
         let rest = json[key_ends..].trim_ascii_start().strip_prefix(b":")?.trim_ascii_start();
         let rest = String::from_utf8_lossy(&rest[..rest.len().min(64)]);

@@ -15,12 +15,16 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
+use tailcut_core::frontend::Cause;
+use tokio::io::AsyncWriteExt;
 
 use crate::arrival::Arrival;
+use crate::error::Error;
 use crate::gate::Turn;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::line::Line;
-use crate::{Io, Origin, Service, http};
+use crate::sketch::Sketch;
+use crate::{Due, Io, Limits, Origin, Service, http};
 
 /// Bounds a request's head, and how much of a body is read in one turn.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -29,15 +33,21 @@ pub(crate) struct Conversation<'a, S, T> {
     service: &'a S,
     socket: &'a SharedSocket<T>,
     line: &'a Arc<Line>,
+    limits: &'a Limits,
     has_responded: AtomicBool,
     is_last: AtomicBool,
     is_upgraded: AtomicBool,
 }
 
 impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
-    pub fn new(service: &'a S, socket: &'a SharedSocket<T>, line: &'a Arc<Line>) -> Self {
+    pub fn new(
+        service: &'a S,
+        socket: &'a SharedSocket<T>,
+        line: &'a Arc<Line>,
+        limits: &'a Limits,
+    ) -> Self {
         let (has_responded, is_last, is_upgraded) = Default::default();
-        Self { service, socket, line, has_responded, is_last, is_upgraded }
+        Self { service, socket, line, limits, has_responded, is_last, is_upgraded }
     }
 
     pub fn is_upgraded(&self) -> bool {
@@ -61,12 +71,53 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
                     self.line.gate.turn(arrival.of_last().earliest).await
                 }
             };
-            let is_open = Box::pin(self.exchange(arrival, turn)).await;
+            let is_open = match self.refusal_at_sight(arrival, turn) {
+                Some((length, refusal)) => Box::pin(self.refuse(length, refusal)).await,
+                None => Box::pin(self.exchange(arrival, turn)).await,
+            };
             self.socket.forget_head();
             if !is_open {
                 return;
             }
         }
+    }
+
+    /// In a crowd, a request that is to be refused anyway is spared hyper, and its body is not kept.
+    /// Gives its length and its refusal.
+    fn refusal_at_sight(&self, arrival: Arrival, turn: Turn) -> Option<(usize, Error)> {
+        if !turn.is_in_crowd || self.service.is_draining() || self.line.closing_since().is_some() {
+            return None;
+        }
+        let bytes = self.socket.read_early();
+        let sketch = Sketch::of(&bytes).filter(|it| self.service.is_welcome(&it.credentials()))?;
+        let length = sketch.length.filter(|&length| length <= self.limits.max_body_bytes())?;
+        let (model, timeout) = (sketch.model()?, sketch.timeout()?);
+        let timeout = timeout.or_else(|| self.service.usual_timeout(model))?;
+        let arrival = if length < bytes.len() { arrival } else { arrival.of_last() };
+        let due = Due::new(arrival.doubt());
+        due.set(arrival.earliest + timeout);
+        // If more of it is to come it may be a photo, whose time has not begun.
+        let refusal = if turn.is_shed(timeout) {
+            Error::shed(S::NAME)
+        } else if length <= bytes.len() && arrival.earliest.elapsed() >= timeout {
+            due.explain(Error::too_late("read").because(Cause::Socket))
+        } else {
+            return None;
+        };
+        self.line.introduce(|| true);
+        self.service.turned_away(&refusal);
+        Some((length, refusal))
+    }
+
+    /// Returns whether the connection is open for another request.
+    async fn refuse(&self, length: usize, refusal: Error) -> bool {
+        let (_busy, mut socket) = (self.line.busy(), self.socket);
+        let rest = tokio::time::timeout(self.limits.read_timeout(), socket.discard(length));
+        let is_fit = matches!(rest.await, Ok(Ok(())));
+        let response = http::spell_out(&refusal, !is_fit);
+        socket.write_all(response.as_bytes()).await.is_ok()
+            && socket.flush().await.is_ok()
+            && is_fit
     }
 
     /// Serves one request, and returns whether the connection is open for another.

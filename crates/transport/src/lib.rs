@@ -36,6 +36,7 @@ mod origin;
 pub mod relay;
 mod room;
 pub mod runtime;
+mod sketch;
 mod socket;
 mod strangers;
 pub mod triage;

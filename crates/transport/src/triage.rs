@@ -38,6 +38,7 @@ struct State {
     /// When a task last ran.
     seen: Option<Instant>,
     polls: u64,
+    polls_at_waking: u64,
     /// When the last pause began, until its backlog is through.
     paused: Option<Instant>,
     waiting: BTreeMap<Key, Waker>,
@@ -71,8 +72,10 @@ impl Triage {
         CURRENT.with(Arc::clone)
     }
 
-    pub fn is_under_way(&self) -> bool {
-        self.0.lock().unwrap().paused.is_some()
+    /// While a backlog is being sorted, how often a task has been woken for that.
+    pub fn under_way(&self) -> Option<u64> {
+        let state = self.0.lock().unwrap();
+        state.paused.map(|_| state.polls - state.polls_at_waking)
     }
 
     /// Takes note that a task runs, on a thread that had nothing to do until `idle_until`.
@@ -82,7 +85,7 @@ impl Triage {
         let seen = state.seen.replace(now).map_or(idle_until, |seen| seen.max(idle_until));
         state.polls += 1;
         if now - seen > LONG_PAUSE {
-            state.paused = Some(seen);
+            (state.paused, state.polls_at_waking) = (Some(seen), state.polls);
             tokio::spawn(tailcut_wire::vital(self.clone().let_go(seen, now)));
         }
         state.paused

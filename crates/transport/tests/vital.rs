@@ -23,12 +23,18 @@ struct Flags {
 struct Broken;
 
 impl Service for Broken {
+    const NAME: &str = "test";
+
     async fn http(&self, _: Request<Incoming>, _: Origin, _: impl Future + Send) -> http::Response {
         pending().await
     }
 
     async fn grpc(self: Arc<Self>, _: Request<Incoming>, _: Origin) -> grpc::Response {
         pending().await
+    }
+
+    fn usual_timeout(&self, _: &str) -> Option<Duration> {
+        None
     }
 
     async fn catch_up(&self) {

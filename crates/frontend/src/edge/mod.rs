@@ -144,7 +144,7 @@ impl Caller {
     /// Refuses a request that was passed over for too long while this frontend was short of CPU.
     fn shed(&self, deadline: Instant) -> Result<(), Error> {
         let is_shed = self.turn.is_shed(deadline - self.arrived);
-        if is_shed { Err(Error::shed("frontend")) } else { Ok(()) }
+        if is_shed { Err(Error::shed(Edge::NAME)) } else { Ok(()) }
     }
 }
 
@@ -161,6 +161,8 @@ impl Edge {
 }
 
 impl Service for Edge {
+    const NAME: &str = "frontend";
+
     async fn http(
         &self,
         request: Request<Incoming>,
@@ -200,6 +202,11 @@ impl Service for Edge {
 
     fn is_draining(&self) -> bool {
         self.draining.load(Relaxed)
+    }
+
+    fn usual_timeout(&self, model: &str) -> Option<Duration> {
+        let named = *self.catalog.deadlines.borrow().get(model)?;
+        Some(named.unwrap_or_else(|| self.settings.deadline()))
     }
 
     fn turned_away(&self, error: &Error) {
