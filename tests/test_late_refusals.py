@@ -70,7 +70,7 @@ def test_a_crowd_whose_time_is_up_is_refused_unparsed(start_fleet, images, tmp_p
 
 def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    fleet = start_fleet(policy="plain", deadline_ms=4)
+    fleet = start_fleet(policy="plain", deadline_ms=12)
     body = b"GET /v2/health/ready HTTP/1.1\r\n\r\n" * 600
     head = b"POST /classify HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body)
     with ExitStack() as stack:

@@ -104,7 +104,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         } else {
             return None;
         };
-        self.line.introduce(|| true);
+        self.line.introduce(&sketch.credentials(), self.service);
         self.service.turned_away(&refusal);
         Some((length, refusal))
     }
