@@ -77,6 +77,16 @@ def test_a_photo_gets_no_more_memory_than_its_header_asked_for(nodes, trick):
     assert status == (400 if trick == "decoy" else 413), body
 
 
+def test_a_webp_gets_no_room_for_partitions_that_it_lacks(fleet):
+    frame = bytes.fromhex(
+        "d001009d012a0400254000260104a00274ba01f80003b000fef2eb7ffcd815cd73eff7ff"
+    )
+    chunk = b"WEBPVP8 " + struct.pack("<I", len(frame)) + frame
+    status, body = request(fleet, PATIENT, b"RIFF" + struct.pack("<I", len(chunk)) + chunk)
+    # It would be `too_large` if the decoder had taken that memory.
+    assert (status, body["reason"]) == (400, "bad_input")
+
+
 def test_odd_but_sound_photos_are_answered(nodes, tmp_path):
     model = model_giving(tmp_path / "colour.onnx", np.float32([1, 2]), (3, 32, 32))
     fleet = serving(nodes, model, "--form=logits")

@@ -8,6 +8,7 @@ mod file;
 mod fit;
 mod meter;
 mod orientation;
+mod partitions;
 mod scans;
 mod zeros;
 
@@ -194,6 +195,7 @@ impl<'a> Photo<'a> {
     fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         let decode = |file| self.decode_as(ImageFormat::WebP, file, allowance);
         if file::webp_begins_again(self.file)
+            || !partitions::are_there(self.file)
             || zeros::webp_with_fewer(self.file).is_some_and(|shorter| decode(shorter).is_ok())
         {
             return Err(damaged(CUT_OFF));
