@@ -6,6 +6,8 @@ use crate::Time;
 const DRIFT: u32 = 1000;
 /// Delays that differ by no more than this are taken to be the same.
 const JITTER: Duration = Duration::from_millis(5);
+/// So are those that differ by one part in this many. A backlog clears far sooner than that.
+const ALIKE: u32 = 32;
 /// A backlog clears, so a delay that stays the same for this long is a change in the clocks: a
 /// machine that is suspended or migrated does not count the time that it was away.
 const LASTING: Duration = Duration::from_millis(200);
@@ -41,7 +43,7 @@ impl PeerClock {
     fn has_lasted(&mut self, delay: Duration, now: Time) -> bool {
         // The drift that has been forgiven meanwhile must not pass for a change.
         let is_same = |&(lag, since): &(Duration, Time)| {
-            lag.abs_diff(delay) <= JITTER + 2 * (now - since) / DRIFT
+            lag.abs_diff(delay) <= JITTER + lag / ALIKE + 2 * (now - since) / DRIFT
         };
         let same = self.lag.filter(is_same);
         self.lag = (delay > JITTER).then_some(same.unwrap_or((delay, now)));
@@ -59,6 +61,38 @@ mod tests {
         clock.prompt_arrival(Time::ZERO, Time::ZERO);
         let sent = (1..20).map(|turn| Time::ZERO + Duration::from_secs(turn * gap_s));
         sent.filter(|&at| clock.prompt_arrival(at, at + lost) < at + lost).count()
+    }
+
+    #[test]
+    fn a_backlog_that_takes_long_to_read_is_still_seen_to_be_late() {
+        let (mut clock, ms) = (PeerClock::default(), Duration::from_millis);
+        clock.prompt_arrival(Time::ZERO, Time::ZERO);
+        // After a freeze of 2 s, it is read at twice the pace at which it was sent.
+        for turn in 1..1900 {
+            let (sent_at, now) = (Time::ZERO + ms(2 * turn), Time::ZERO + ms(2000 + turn));
+            assert!(clock.prompt_arrival(sent_at, now) < sent_at + ms(10));
+        }
+    }
+
+    /// A wide network, or a busy frontend, delays each message by its own amount.
+    #[test]
+    fn so_is_one_whose_messages_take_uneven_times() {
+        for gap_ms in [2, 20, 200, 2000] {
+            let (mut clock, lost) = (PeerClock::default(), Duration::from_secs(5));
+            clock.prompt_arrival(Time::ZERO, Time::ZERO);
+            let mut now = Time::ZERO;
+            let is_late = |turn: u64| {
+                let sent_at = Time::ZERO + Duration::from_millis(turn * gap_ms);
+                now = now.max(sent_at + lost + Duration::from_millis(turn % 2 * 12));
+                clock.prompt_arrival(sent_at, now) + lost / 2 < now
+            };
+            let late = (1..20_000 / gap_ms).map(is_late).filter(|&it| it).count() as u64;
+            assert!(
+                late * gap_ms <= 6000,
+                "one each {gap_ms} ms was late for {} ms",
+                late * gap_ms
+            );
+        }
     }
 
     #[test]

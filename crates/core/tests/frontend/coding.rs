@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Disconnect, Event, Policy, Refusal};
@@ -196,6 +197,20 @@ fn under_parm_a_group_that_never_fills_lets_go_of_its_inputs() {
     h.answer(1);
     h.run_until(3000, &[]);
     // A group holds its code for as long as its inputs. The others are the harness and the version.
+    assert_eq!(Arc::strong_count(&h.versions[0]), 2);
+}
+
+#[test]
+fn so_does_one_whose_members_were_refused_or_hung_up_or_had_unequal_times() {
+    let mut h = Harness::new(Policy::Parm, 10, 5);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(5));
+    h.query(10);
+    h.query(100);
+    h.turn_away(&h.jobs(10)[0]);
+    h.handle(Event::ClientsGone(Box::new(|&client| client == 100)));
+    h.run_until(3000, &[]);
+    h.answer(1);
+    h.run_until(8000, &[]);
     assert_eq!(Arc::strong_count(&h.versions[0]), 2);
 }
 

@@ -95,6 +95,30 @@ fn good_groups_do_not_hide_that_the_reconstructions_which_are_served_are_wrong()
 }
 
 #[test]
+fn nor_do_they_where_the_lost_jobs_never_run() {
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    h.warm_up(32);
+    for group in 0..3000 {
+        let start = h.now_ms();
+        (4 * group..4 * group + 4).for_each(|input| h.query(input));
+        h.run_until(start + 32, &[]);
+        let lost = (group % 4 == 0).then(|| h.sent.remove(0));
+        for sent in std::mem::take(&mut h.sent) {
+            let error = i64::from(lost.is_some() && sent.job.role.is_parity());
+            h.reply(&sent, sent.job.bundle, sent.job.input + error);
+        }
+        if let Some(lost) = lost {
+            h.run_until(start + 60, &[lost.link]);
+            std::mem::take(&mut h.sent).iter().chain([&lost]).for_each(|sent| h.turn_away(sent));
+        }
+        if h.frontend.status().versions[0].withheld {
+            return;
+        }
+    }
+    panic!("750 wrong reconstructions were served");
+}
+
+#[test]
 fn reconstructions_stop_when_checks_do() {
     assert!(rebuilt(&mut timed(), 10_000..10_400, (1.0, 0), Harness::turn_away) < 150);
 }

@@ -81,3 +81,18 @@ fn a_frontend_finds_the_last_server_of_a_large_fleet() {
         assert_eq!(Vec::from_iter(h.sent.iter().map(|it| it.server)), [survivor]);
     }
 }
+
+#[test]
+fn it_finds_the_last_server_whichever_that_is_and_the_next_when_that_dies() {
+    let mut h = Harness::new(Policy::Auto, 0, RACKS);
+    h.dead.extend(0..750);
+    join(&mut h, 0, None);
+    for (query, survivor) in (0..).zip((0..750).step_by(107)) {
+        h.dead = Vec::from_iter((0..750).filter(|&server| server != survivor));
+        std::mem::take(&mut h.servers).into_keys().for_each(|it| h.handle(Event::LinkDown(it)));
+        h.run_until(h.now_ms() + 15_000, &[]);
+        h.query(query);
+        h.answer(query);
+        assert_eq!(h.jobs(query)[0].server, survivor);
+    }
+}

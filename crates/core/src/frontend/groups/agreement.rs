@@ -13,9 +13,9 @@ use crate::{Code, Time};
 
 /// One complete group in this many is checked.
 const SAMPLE_EVERY: u64 = 2;
-/// Of reconstructions that are served with no check between them, one in this many gets a job for one.
+/// Of reconstructions that are served with none of them checked, one in this many gets a job for that.
 const CHECK_EVERY: u64 = 8;
-/// This many with no check between them mean that those jobs come to nothing.
+/// This many with no check of any kind between them mean that those jobs come to nothing.
 const MOST_UNCHECKED: u64 = 64;
 /// The average spans about this many checks, which puts its noise near one point.
 const WINDOW: f32 = 256.0;
@@ -49,6 +49,8 @@ pub struct Agreement {
     /// Reconstructions served since the last check, and since when those have been too many.
     unchecked: u64,
     in_doubt_since: Time,
+    /// Those since one of them was checked itself. Complete groups say too little about them.
+    unverified: u64,
     state: State,
 }
 
@@ -86,6 +88,7 @@ impl Agreement {
             classes: Classes::new(average, floor),
             unchecked: 0,
             in_doubt_since: Time::ZERO,
+            unverified: 0,
             state,
         }
     }
@@ -117,13 +120,13 @@ impl Agreement {
     /// Counts a reconstruction that a client has had, and returns whether to check it at a cost. If
     /// checks have stopped coming for longer than they could `take`, so do reconstructions.
     pub fn served(&mut self, take: Duration, now: Time) -> bool {
-        self.unchecked += 1;
+        (self.unchecked, self.unverified) = (self.unchecked + 1, self.unverified + 1);
         if self.unchecked == MOST_UNCHECKED {
             self.in_doubt_since = now;
         } else if self.unchecked > MOST_UNCHECKED && now - self.in_doubt_since > take {
             (self.state, self.unchecked) = (State::resting(REST.0, now), 0);
         }
-        self.unchecked.is_multiple_of(CHECK_EVERY)
+        self.unverified.is_multiple_of(CHECK_EVERY)
     }
 
     /// Takes a group that has ended, and spends its outputs on checks.
@@ -162,6 +165,7 @@ impl Agreement {
         if self.stance(now) == Stance::Withhold {
             return;
         }
+        self.unverified = 0;
         let agrees = code.same_label(exact, rebuilt);
         let average =
             self.where_needed + (f32::from(u8::from(agrees)) - self.where_needed) / WINDOW;
