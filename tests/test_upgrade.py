@@ -73,6 +73,7 @@ def test_no_frontend_uses_an_outvoted_server_of_the_previous_release(nodes, prev
 
     wait_until(lambda: has_wrong_rows(first), "a wrong answer")
     wait_until(lambda: is_always_right(first, 30), "a spot check")
+    assert any("outvoted this one" in log.read_text() for log in nodes.folder.glob("*.log"))
     # Three requests are too few for a spot check of its own.
     second = nodes.frontend()
     time.sleep(2)

@@ -82,6 +82,11 @@ pub enum Action<C: Code, T> {
         servers: Vec<ServerInfo>,
         code: Arc<C>,
     },
+    /// A server has been outvoted, and gets no more queries for this version until it is borne out.
+    Shunned {
+        server: ServerInfo,
+        code: Arc<C>,
+    },
 }
 
 impl<C: Code, T> Action<C, T> {

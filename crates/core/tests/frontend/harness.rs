@@ -309,7 +309,7 @@ impl Harness {
                     told.push(self.servers[&link])
                 }
                 Action::Share(suspects) => self.shared = suspects,
-                Action::CrossedFloor(_) | Action::Differed { .. } => {}
+                Action::CrossedFloor(_) | Action::Differed { .. } | Action::Shunned { .. } => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {
                         Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),

@@ -368,6 +368,7 @@ impl Driver {
                 }
                 Action::Share(suspects) => _ = self.suspects.send_replace(suspects),
                 Action::Differed { servers, code } => self.reporter.differed(&servers, &code),
+                Action::Shunned { server, code } => self.reporter.shunned(&server, &code),
                 Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
                 Action::Send { link, message } => {
                     if let (Some(tracer), ToServer::Run(job)) = (&mut self.tracer, &message)

@@ -56,6 +56,17 @@ impl Reporter {
         );
     }
 
+    pub fn shunned(&self, server: &ServerInfo, bundle: &Bundle) {
+        let Manifest { model, version, .. } = bundle.manifest();
+        tracing::warn!(
+            server = &*server.name,
+            model,
+            version,
+            "two servers outvoted this one, and no frontend uses it until it gets that input right; \
+             replace it, or see `--tolerance` if its processor is of another kind"
+        );
+    }
+
     pub fn crossed_floor(&self, status: &VersionStatus<Bundle>) {
         let Agreement { model, version, live, floor, withheld, .. } = agreement(status);
         let [agreement, floor] = [live, floor].map(|share| (f64::from(share) * 1e3).round() / 1e3);

@@ -1,6 +1,6 @@
 //! Keeping queries from the servers that are on [probation](crate::frontend::trust::Probation).
 
-use super::Servers;
+use super::{ServerInfo, Servers};
 use crate::frontend::trust::{Culprit, Witness};
 use crate::point::ServerId;
 use crate::protocol::LinkId;
@@ -35,6 +35,10 @@ impl Servers {
     pub fn ready_for_trial(&self, Culprit { server, bundle }: Culprit) -> Option<LinkId> {
         let mut links = self.links.iter().filter(|link| link.server_id == server && link.is_up());
         Some(links.find(|link| link.offered.contains(&bundle) && link.flights().is_empty())?.id)
+    }
+
+    pub fn find(&self, server: ServerId) -> Option<&ServerInfo> {
+        self.ring.find(server)
     }
 
     pub fn is_linked_to(&self, server: ServerId) -> bool {

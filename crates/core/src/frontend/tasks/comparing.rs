@@ -105,6 +105,10 @@ impl<C: Code, T> Tasks<C, T> {
         if odd.ran_our_job {
             self.dispute(odd.link, bundle, by, true);
         }
+        if case.on_trial.is_none() {
+            let (server, code) = (self.servers.find(odd.server).cloned(), case.code.clone());
+            self.actions.extend(server.map(|server| Action::Shunned { server, code }));
+        }
         let (input, answer) = (case.code.detach(&case.input), case.answers.remove(1));
         self.probation.accuse(Culprit { server: odd.server, bundle }, input, answer, now);
         self.apply_probation();
