@@ -133,6 +133,19 @@ fn only_so_many_answers_are_rebuilt_for_a_model_that_is_too_slow() {
 }
 
 #[test]
+fn a_smaller_job_that_could_not_be_used_takes_no_lane() {
+    for (most_rebuilt, smaller_jobs) in [(0.0, 0), (1.0, 1)] {
+        let h = &mut timed();
+        h.query_with(1, |query| {
+            query.deadline = query.deadline - Duration::from_millis(32);
+            query.most_rebuilt = most_rebuilt;
+        });
+        h.run_until(h.now_ms() + 28, &[]);
+        assert_eq!(h.sent.iter().filter(|it| it.job.role.is_parity()).count(), smaller_jobs);
+    }
+}
+
+#[test]
 fn no_such_limit_holds_for_a_server_that_has_died_or_frozen() {
     for dies in [true, false] {
         let h = &mut timed();

@@ -60,6 +60,9 @@ impl<C: Code, T> Tasks<C, T> {
             return Err(Refusal::Deadline);
         } else if attempt.wait > attempt.longest_wait {
             return Err(Refusal::Overloaded);
+        } else if why == Why::Precaution && attempt.role.is_parity() && self.is_past_rebuilding(id)
+        {
+            return Err(Refusal::Overloaded);
         }
         self.pay_for(id, why, attempt.role)?;
         self.send(id, route, attempt, now);
@@ -105,6 +108,14 @@ impl<C: Code, T> Tasks<C, T> {
         let schedule = Schedule::new(timing, now, schedule.expires);
         let longest_wait = (schedule.expires - timing.median) - now;
         Attempt { role, schedule, wait, longest_wait, start_by: schedule.last_start }
+    }
+
+    /// Whether the model is too slow for the task, and no more answers may be rebuilt for that.
+    fn is_past_rebuilding(&self, id: JobId) -> bool {
+        let Task { code, schedule: Schedule { began, timing, expires, .. }, .. } = &self.table[&id];
+        let is_spent = |it: &Version<C>| it.rebuilt.used(it.budget.stays_saturated()) > 1.0;
+        *began + timing.nearly_all > *expires
+            && self.versions.get(code.digest()).is_some_and(is_spent)
     }
 
     /// Whether the task may have a smaller job than its own.
