@@ -18,4 +18,4 @@ misses went from 5, 5 and 4 to 3, 4 and 1, which is noise.
 fix. In a review's reproduction none of the last 1,000 answers is rebuilt now, though there [the
 limit](224-a-slow-model-had-no-limit.md) would stop them too. The tests lift that limit.
 
-**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.
+**The attack.** An independent attempt, in the core's harness, found that [good groups put off every check](552-good-groups-put-off-every-check.md) of reconstructions whose own jobs never ran.

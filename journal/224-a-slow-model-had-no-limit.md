@@ -14,4 +14,4 @@ answered approximately. `--most-rebuilt 1` gives the old behaviour.
 `crates/core/tests/frontend/evidence.rs` failed before, and the test after it holds that faults are not limited. A
 review's reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.
+**The attack.** An independent attempt slowed every simulated server by 1.7, 2 and 3 times, beside 1% of stalls. At most 0.6% of queries were rebuilt with `--most-rebuilt 0`, and 3.4% with 0.05, so the limit held. But the fix left [jobs that could not be used](553-smaller-jobs-that-could-not-be-used.md).

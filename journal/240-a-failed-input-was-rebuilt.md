@@ -12,4 +12,4 @@ has ended, and rebuilds none of them until it has had an exact answer. It refuse
 **The test.** `an_input_that_the_model_has_failed_on_is_not_rebuilt_until_it_has_been_answered` in
 `crates/core/tests/frontend/evidence.rs` failed before. In a review's reproduction none of 293 was rebuilt.
 
-**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.
+**The attack.** An independent attempt played 400 random runs of `crates/core/tests/frontend/chaos.rs`, with several tenants, lost, frozen and faulty servers, and an input that always fails. It was never rebuilt after the first report. No real processes were used.

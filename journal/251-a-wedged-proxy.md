@@ -8,4 +8,4 @@
 
 **The test.** `two_frontends_that_fall_silent_among_the_deadlines_cost_no_call_its_outcome`, in `crates/core/tests/client.rs`, failed before the fix. `a_vital_tasks_panic_ends_the_process` tests the guard. Neither of the review's two reproductions shows it now.
 
-**The attack.** An independent attempt read this fix and reran the two reproductions. It found no fault.
+**The attack.** An independent attempt played 200 random runs of `crates/core/tests/client_chaos.rs`, with frozen frontends and a paused client. None panicked, and each call had one outcome in time. But those runs do not reach this bug with its fix taken out, so they show only that no other was found.

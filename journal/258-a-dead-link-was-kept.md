@@ -8,4 +8,4 @@
 
 **The test.** `a_dead_connection_is_replaced_however_patient_its_calls_are`, in `crates/core/tests/client.rs`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** An independent attempt read this fix and reran the reproduction. It found no fault.
+**The attack.** An independent attempt played 200 random runs of `crates/core/tests/client_chaos.rs`, in which every connection is forgotten at times, under calls of 10 ms to 30 s. In each, every call was answered from 35 s after the faults. No real processes were used.

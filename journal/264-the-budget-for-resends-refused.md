@@ -14,4 +14,4 @@ room.
 `crates/core/tests/frontend/rescue.rs` and `inputs_that_fail_leave_the_resends_for_the_others` in `strikes.rs` failed
 before. In a review's two reproductions no good query was refused.
 
-**The attack.** An independent attempt read this fix and ran the reproduction again, and tried no other way. It found nothing.
+**The attack.** An independent attempt, in the core's harness, found that [a query did not ask again](549-a-patient-query-stayed-on-a-frozen-server.md) if there had been no server for it.

@@ -12,4 +12,4 @@ outbox is moved once for each flush. A frozen server is now cut off by its jobs'
 failed before. No test times the stall. In a review's reproductions every batch was answered, and under TLS another
 client's slowest responses took 36 to 59 ms.
 
-**The attack.** An independent attempt only read this fix and ran its tests. It found nothing.
+**The attack.** On real processes, an independent attempt sent six rows of nearly 16 MiB to one server of one lane, also while that was frozen for 1.5 s. All were answered, and no link was cut. TLS was not tried.

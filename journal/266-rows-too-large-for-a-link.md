@@ -10,4 +10,4 @@ covers versions that are deployed already, and floats that cannot travel as pixe
 **The test.** `test_no_row_is_taken_that_a_server_would_not_take`. It failed without the fix, and the review's two reproductions no longer
 show the bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** On real processes, an independent attempt sent rows of 16,773,120 bytes, which is 3 KiB under the limit. They were answered, and no link was cut.

@@ -13,4 +13,4 @@ is still refused, unless it follows such a silence.
 **The test.** `a_peer_that_was_suspended_is_soon_believed_again_however_little_it_sends` in `crates/core/src/clock.rs`
 failed before. In a review's reproduction the first query was refused and the next five were exact.
 
-**The attack.** An independent attempt only read this fix and ran its tests. It found nothing.
+**The attack.** An independent attempt, on the clock alone, found that [an uneven network](554-a-suspension-on-an-uneven-network.md) kept a suspended peer from being believed again.

@@ -11,4 +11,4 @@ requests.
 **The test.** `under_parm_a_group_that_never_fills_lets_go_of_its_inputs` in `crates/core/tests/frontend/coding.rs`
 failed before. In a review's reproduction the large requests were answered.
 
-**The attack.** An independent attempt only read this fix and ran its tests. It found nothing.
+**The attack.** An independent attempt, in the core's harness, gave a group members that were turned away, hung up, or had far more time than the others. It was let go, as a test in `coding.rs` now holds.

@@ -10,4 +10,4 @@ back and run.
 **The test.** `a_query_takes_as_much_room_with_a_receipt_as_without` in `crates/core/tests/frontend/collection.rs` failed without the fix.
 In the review's reproduction the tenant ran 44 rows a second with receipts and 42 without.
 
-**The attack.** This was not attacked.
+**The attack.** On real processes, an independent attempt sent batches with made-up receipts and hung up within 12 ms, many times a second. The other tenant had all of its 154 queries answered.

@@ -14,3 +14,5 @@ floor, after about 90 checks. A class that is always worse than that still stops
 **The test.** `a_class_that_was_always_hard_does_not_stop_the_reconstructions_of_a_thousand` in
 `crates/core/tests/frontend/evidence.rs` failed before. The test after it shows that one class in 1,000 still stops them
 if it drifts, or is always lost.
+
+**The attack.** An independent attempt gave 1,000 classes each its own steady agreement in the core's harness, from 100% down to 60%, 45% or 30%. In 600,000 groups of each, reconstructions never stopped. No real model was tried.

@@ -12,3 +12,5 @@ that holds the model is still always left outside. The cost is that a tenant wit
 all the servers of a small model that it harms.
 
 **The test.** The two tests `a_tenant_that_is_blamed_for_a_fault_keeps_…` in `crates/core/tests/frontend/tenants.rs` failed before.
+
+**The attack.** An independent attempt, in the core's harness, found that [a part chosen during an outage](548-a-fence-set-in-an-outage.md) starved its tenant for 50 s.

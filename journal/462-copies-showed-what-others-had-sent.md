@@ -11,3 +11,5 @@ more servers than before. It costs a second table of 4,093 entries. A tenant who
 another's still shares its output, and so may be answered early. SECURITY.md says so.
 
 **The test.** `copies_of_an_input_do_not_show_whether_another_tenant_has_sent_it` in `crates/core/tests/frontend/tenants.rs` failed before.
+
+**The attack.** An independent attempt only read this fix. It found no other sign of another tenant's inputs than those in SECURITY.md.

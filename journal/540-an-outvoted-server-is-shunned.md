@@ -13,3 +13,4 @@ Each return costs each frontend 100 jobs. What is left is in [the guide](../docs
 
 **The test.** `crates/core/tests/frontend/probation.rs`, which replaces the test that let one wrong answer through.
 On real processes, `test_no_frontend_uses_an_outvoted_server_of_the_previous_release` in `tests/test_upgrade.py` failed before.
+Five of the first file's tests fail with the shunning taken out. A server of this release was also restarted still wrong, and gave no wrong answer; once mended it was let back, and with a `--tolerance` it was never shunned.

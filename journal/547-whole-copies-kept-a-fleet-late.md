@@ -9,6 +9,6 @@ That doubled the load on servers that slow down as they fill, which left no time
 Of 60 runs of that fleet, 25 had a spell and now none does, and their misses fell from 10% to 5%.
 
 Seed 820700 is no outage. Its model takes 48 ms of 60 behind a slow network, and over 200 s it missed 32% with its faults and 35% without. The check compares only 420 queries.
-That fleet now reaches this level sooner: from 10 s to 40 s it missed 25 to 30%, and now 35%. `plain` misses 25% there.
+That fleet now reaches this level sooner: from 10 s to 40 s it missed 25 to 30%, and now 35%. `plain` misses 25% there, and [part of the rest was wasted jobs](553-smaller-jobs-that-could-not-be-used.md).
 
 **The test.** `lab/sim/tests/recovery.rs` failed before, on five of its seeds at least.

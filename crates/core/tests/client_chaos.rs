@@ -96,18 +96,21 @@ impl Chaos {
 
     fn upset(&mut self) {
         let Some(&link) = self.links.choose(&mut self.rng) else { return };
+        let longest = *[100, 100, 3000].choose(&mut self.rng).unwrap();
         match self.rng.random_range(0..6) {
             0 => {
                 self.links.retain(|&it| it != link);
                 self.handle(Event::LinkDown(link));
             }
-            1 => self.silent.extend(self.links.iter().map(|&it| (it, u64::MAX))),
+            1 if self.rng.random_bool(0.1) => {
+                self.silent.extend(self.links.iter().map(|&it| (it, u64::MAX)))
+            }
             2 => {
                 let frontends = self.rng.random_range(1..=5);
                 self.list(frontends);
             }
             3 => self.ms += self.rng.random_range(1..100),
-            _ => _ = self.silent.insert(link, self.ms + self.rng.random_range(1..3000)),
+            _ => _ = self.silent.insert(link, self.ms + self.rng.random_range(1..longest)),
         }
     }
 
@@ -134,12 +137,13 @@ fn play(seed: u64) {
     let rng = Pcg32::seed_from_u64(seed);
     let it = &mut Chaos { client, rng, ms: 0, links, silent, messages, open, refused };
     it.list(1 + seed as usize % 4);
+    let (upsets, calls) = if seed % 3 == 0 { (0.005, 0.05) } else { (0.05, 0.7) };
     while it.ms < RECOVERED_MS + 1000 {
-        if it.ms < FAULTS_END_MS && it.rng.random_bool(0.005) {
+        if it.ms < FAULTS_END_MS && it.rng.random_bool(upsets) {
             it.upset();
         }
         it.step();
-        if it.rng.random_bool(0.05) {
+        if it.rng.random_bool(if it.ms < FAULTS_END_MS { calls } else { 0.05 }) {
             let (caller, timeout_ms) =
                 (it.ms, *[10, 60, 60, 2000, 30_000].choose(&mut it.rng).unwrap());
             it.open.insert(caller, it.ms + timeout_ms);
