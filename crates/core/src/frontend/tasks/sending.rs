@@ -58,10 +58,10 @@ impl<C: Code, T> Tasks<C, T> {
         let attempt = self.most_faithful(id, &route, now);
         if now >= attempt.start_by {
             return Err(Refusal::Deadline);
-        } else if attempt.wait > attempt.longest_wait {
-            return Err(Refusal::Overloaded);
-        } else if why == Why::Precaution && attempt.role.is_parity() && self.is_past_rebuilding(id)
-        {
+        }
+        let is_useless =
+            why == Why::Precaution && attempt.role.is_parity() && self.is_past_rebuilding(id);
+        if attempt.wait > attempt.longest_wait || is_useless {
             return Err(Refusal::Overloaded);
         }
         self.pay_for(id, why, attempt.role)?;

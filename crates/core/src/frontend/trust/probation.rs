@@ -26,6 +26,9 @@ pub struct Culprit {
     pub bundle: Digest,
 }
 
+/// A server, and the output that it gave.
+type Testimony<C> = (Witness, <C as Code>::Output);
+
 struct Record<C: Code> {
     culprit: Culprit,
     evidence: Option<Evidence<C>>,
@@ -37,7 +40,7 @@ struct Record<C: Code> {
 /// The input that it got wrong, and what another server gave for it.
 struct Evidence<C: Code> {
     input: C::Input,
-    answer: (Witness, C::Output),
+    answer: Testimony<C>,
     retry_at: Time,
 }
 
@@ -71,13 +74,7 @@ impl<C: Code> Probation<C> {
         self.0.iter_mut().find(|it| it.culprit == culprit)
     }
 
-    pub fn accuse(
-        &mut self,
-        culprit: Culprit,
-        input: C::Input,
-        answer: (Witness, C::Output),
-        now: Time,
-    ) {
+    pub fn accuse(&mut self, culprit: Culprit, input: C::Input, answer: Testimony<C>, now: Time) {
         let is_listed = self.find(culprit).is_some_and(|it| it.is_listed);
         self.0.retain(|it| it.culprit != culprit);
         let evidence = Some(Evidence { input, answer, retry_at: now + RETRY_EVERY });
@@ -103,11 +100,7 @@ impl<C: Code> Probation<C> {
     }
 
     /// The input that it got wrong and the right answer, if it is time to try that again.
-    pub fn retry(
-        &mut self,
-        culprit: Culprit,
-        now: Time,
-    ) -> Option<(C::Input, (Witness, C::Output))> {
+    pub fn retry(&mut self, culprit: Culprit, now: Time) -> Option<(C::Input, Testimony<C>)> {
         let evidence = self.find(culprit)?.evidence.as_mut().filter(|it| now >= it.retry_at)?;
         evidence.retry_at = now + RETRY_EVERY;
         Some((evidence.input.clone(), evidence.answer.clone()))
