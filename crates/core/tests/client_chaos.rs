@@ -137,7 +137,7 @@ fn play(seed: u64) {
     let rng = Pcg32::seed_from_u64(seed);
     let it = &mut Chaos { client, rng, ms: 0, links, silent, messages, open, refused };
     it.list(1 + seed as usize % 4);
-    let (upsets, calls) = if seed % 3 == 0 { (0.005, 0.05) } else { (0.05, 0.7) };
+    let (upsets, calls) = if seed.is_multiple_of(3) { (0.005, 0.05) } else { (0.05, 0.7) };
     while it.ms < RECOVERED_MS + 1000 {
         if it.ms < FAULTS_END_MS && it.rng.random_bool(upsets) {
             it.upset();
