@@ -303,6 +303,9 @@ impl Harness {
                     self.asked_to_collect.push(link)
                 }
                 Action::Send { message: ToServer::Reload, .. } => panic!("0.2 would misread that"),
+                Action::Send { message: ToServer::Recall(_), .. } => {
+                    panic!("it is not sent from here")
+                }
                 Action::Send { link, message: ToServer::Disputed(dispute) } => {
                     let told =
                         if dispute.is_outvoted { &mut self.outvoted } else { &mut self.reloaded };
