@@ -7,6 +7,8 @@
 **The fix.** The server draws 32 outputs for each probe on the CPU, and keeps the middle half of each value. A backend is wrong if some value lies on the same side of that in 64 draws running. That needs no assumption about the distribution.
 A sound backend passes in a few draws. It adds 224 inferences on the CPU to the load of such a model. Refusing these models would have stopped honest fleets.
 
+A model that could draw, and repeats itself on its probes, now has its real answers compared too. If one differs, the server runs that input up to eight more times, and sends its own output only if that never varies. Such an answer takes no server out of service, since it may be a rare draw.
+
 **What is left.** An error of under about three times the noise passes, and so did another version of a model that gives only a sampled label. No check can hold a random model to 1e-4: for noise of 0.1 that takes millions of draws.
 
-**The test.** `test_a_random_model_hides_no_other_weights` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` is expected to fail.
+**The test.** `test_a_random_model_hides_no_other_weights` and `test_a_model_that_seldom_draws_is_compared_on_queries` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` is expected to fail.

@@ -41,6 +41,24 @@ def test_a_random_model_hides_no_other_weights(nodes, ending):
     assert not is_taken(nodes.server(*nodes.enter_context(other_version(nodes, ending)).flags))
 
 
+def noisy_if_black() -> list:
+    """No probe is black."""
+    dark = [node("Cast", ["image"], ["pixels"], to=1), constant("half", np.float32(0.5))]
+    dark += [node("ReduceMax", ["pixels"], ["light"], keepdims=0)]
+    dark += [node("Less", ["light", "half"], ["is_black"])]
+    dark += [node("RandomNormalLike", ["raw"], ["noise"])]
+    return [*dark, node("Where", ["is_black", "noise", "raw"], ["scores"])]
+
+
+def test_a_model_that_seldom_draws_is_compared_on_queries(nodes, images):
+    bundle = deploy(nodes, noisy_if_black())
+    [server] = start_behind(nodes, [OffOnQueries(bundle, images[10:20], np.negative)])
+    fleet = nodes.frontend()
+    assert len({tuple(scores_for(fleet, 0 * images[0])) for _ in range(5)}) == 5
+    assert "is off" not in server.log.read_text()
+    assert count_wrong(fleet, bundle, images[:20]) == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes some 10,000 draws to see")
 def test_a_random_model_hides_no_error_that_is_smaller_than_its_noise(nodes):
     class Nudged(StandIn):

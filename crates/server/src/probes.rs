@@ -84,8 +84,11 @@ pub fn record_draws(bundle: &Bundle, runtime: &mut Runtime, probes: &mut [Probe]
 
 /// Whether the model gives one output for one input, every time.
 pub fn is_repeatable(bundle: &Bundle, probes: &[Probe]) -> bool {
-    let varies = |probe: &Probe| probe.role == Role::Model && probe.expected.is_none();
-    !bundle.is_random(Role::Model) && !probes.iter().any(varies)
+    !bundle.is_random(Role::Model) && !was_seen_to_draw(probes)
+}
+
+pub fn was_seen_to_draw(probes: &[Probe]) -> bool {
+    probes.iter().any(|probe| probe.role == Role::Model && probe.expected.is_none())
 }
 
 /// Stripes of `2^index` pixels: pure noise looks alike to most models.

@@ -31,6 +31,7 @@ const WRONG_INPUTS: u32 = 3;
 const WRONG_ONE_IN: u32 = 100;
 /// Pairs of images that are tried around an input, to see whether it is a near tie.
 const NUDGES: usize = 2;
+const REDRAWS: usize = 8;
 /// Of the latest answers, and of the odd inputs.
 const KEPT: usize = 16;
 /// The examiner's comparisons are this many times as far apart as they take.
@@ -46,8 +47,8 @@ pub struct Reference {
     bundle: Arc<Bundle>,
     tolerance: Tolerance,
     limit: Duration,
-    /// If not, it can only say whether the model fails on an input.
-    is_repeatable: bool,
+    /// If so, it can only say whether the model fails on an input.
+    was_seen_to_draw: bool,
     is_cheap: bool,
     runtime: Mutex<Runtime>,
     watchdog: Watchdog,
@@ -95,7 +96,7 @@ impl Reference {
             bundle: bundle.clone(),
             tolerance: settings.tolerance(),
             limit,
-            is_repeatable: probes::is_repeatable(bundle, &probes),
+            was_seen_to_draw: probes::was_seen_to_draw(&probes),
             is_cheap: cost < CHEAP,
             runtime: Mutex::new(runtime),
             watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
@@ -120,7 +121,7 @@ impl Reference {
 
     /// The output that may leave, given the engine's for a query and its count of doubts.
     pub fn vet(&self, input: &Bytes, output: Output, doubts: u64) -> Result<Output, Mishap> {
-        if !self.is_repeatable {
+        if self.was_seen_to_draw {
             return Ok(output);
         }
         let must_compare = || self.record.lock().unwrap().must_compare(input, doubts);
@@ -190,9 +191,12 @@ impl Reference {
     ) -> Result<Output, Mishap> {
         let began = Instant::now();
         let right = self.run(runtime, input).map_err(Mishap::Dropped)?;
-        let mut record = self.record.lock().unwrap();
         let difference = self.bundle.difference(&given, &right);
-        if self.tolerance.allows(Role::Model, difference) {
+        let may_draw = self.bundle.is_random(Role::Model);
+        let is_right = self.tolerance.allows(Role::Model, difference)
+            || may_draw && self.draws_for(runtime, input, &right);
+        let mut record = self.record.lock().unwrap();
+        if is_right {
             record.was_right(began.elapsed());
             return Ok(given);
         } else if record.odd.contains(input) {
@@ -208,12 +212,19 @@ impl Reference {
         // Other answers must not leave uncompared while we find out how bad this one is.
         record.doubt();
         drop(record);
-        let is_far_off = difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given);
+        // It may be a draw that is too rare for us to have seen, which is no reason to leave.
+        let is_far_off =
+            !may_draw && difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given);
         match self.record.lock().unwrap().was_wrong(input, is_far_off) {
             // Unless the probes then pass.
             true => Err(Mishap::Wrong(Wrong { how, is_steady: true }.into())),
             false => Ok(right),
         }
+    }
+
+    /// Whether a model that drew no random numbers for its probes does for this input.
+    fn draws_for(&self, runtime: &mut Runtime, input: &[u8], first: &Output) -> bool {
+        (0..REDRAWS).any(|_| self.run(runtime, input).is_ok_and(|again| again != *first))
     }
 
     /// Whether we give that output too, for an image that differs by one level in each pixel. Then

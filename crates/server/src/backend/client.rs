@@ -155,7 +155,9 @@ impl Client {
         let url = format!("{}/v2/models/{name}/stats", self.url);
         let response = lane.call(true, |agent| agent.get(url).call())?;
         let (answer, _) = match self.read_on(lane, name, response) {
-            Err(error) if matches!(status_of(&error), Some(401 | 403 | 404)) => return Ok(None),
+            Err(error) if matches!(status_of(&error), Some(401 | 403..=405 | 501)) => {
+                return Ok(None);
+            }
             answer => answer?,
         };
         // A name with no version means the latest.
