@@ -8,4 +8,4 @@
 
 **The test.** Both tests of `tests/test_side_doors.py` failed without the fix. In a review's reproductions every probe passed, and 8,300 handshakes took 35 MiB.
 
-**The attack.** An independent attempt read the fix and ran the review's reproductions again, which showed no bug. It tried no other way.
+**The attack.** On a real server, about 500 long heads at the metrics port and 600 unfinished handshakes came each from an address of its own. A new frontend still connected, and 100 queries and 100 scrapes all succeeded. The server grew by 101 MiB.

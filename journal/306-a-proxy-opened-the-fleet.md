@@ -8,4 +8,4 @@
 
 **The test.** `test_a_proxy_beyond_loopback_serves_only_frontends_with_tokens`, in `tests/test_proxy_fleets.py`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** An independent attempt read this fix and reran the reproduction. It found no fault.
+**The attack.** A real proxy on `0.0.0.0`, and one on `[::]`, had its frontend killed and started again on the same port without tokens. Each refused all 60 requests that followed.

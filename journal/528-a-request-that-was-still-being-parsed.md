@@ -1,6 +1,6 @@
 # 528. A rollout did not wait for a request that was still being parsed
 
-**How it showed.** A review doubted it ([journal 511](511-a-review-of-the-changed-tests.md)). With the frontend's worker held up through a promotion, the request was refused as `unavailable`.
+**How it showed.** A review doubted it ([journal 511](511-a-review-of-the-changed-tests-and-the-last-fixes.md)). With the frontend's worker held up through a promotion, the request was refused as `unavailable`.
 
 **The cause.** It was given its version before it was parsed, and the token that a rollout waits for only afterwards.
 

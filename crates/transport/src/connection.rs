@@ -351,9 +351,10 @@ impl<S: Service> Door<S> {
                 () = sleep(patience / 4) => {}
             }
             let crowded = self.places.available_permits() <= self.few_places;
+            let is_in_the_way = crowded || line.open_calls() > 0;
             match line.activity() {
                 _ if is_unread(line, to_read) => return Ending::Closed,
-                _ if line.has_lost_its_token(&*self.service) => break,
+                _ if line.has_lost_its_token(&*self.service) && is_in_the_way => break,
                 (Activity::ReadingHead, time) if time >= patience => return Ending::StalledHead,
                 (Activity::Idle, time) if time >= patience && crowded => break,
                 // A stream may be silent for as long as nobody needs its place.
