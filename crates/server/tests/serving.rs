@@ -94,6 +94,7 @@ impl Server {
         let mut frontend = Frontend(Link::new(socket));
         frontend.0.flush().unwrap();
         assert_eq!(frontend.hear_bundles(), [bundle(1).digest()]);
+        assert_eq!(frontend.hear(), Update::Tolerates(0.0));
         frontend
     }
 }
