@@ -10,4 +10,4 @@ So a frontend that is left behind by any rollout now refuses where it answered, 
 **The test.** `test_a_frontend_that_cannot_fetch_the_old_version_does_not_stay_on_the_bad_one` in `tests/test_withdrawals.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 `going_back_waits_for_half_of_the_frontends` in `crates/fleet/src/rollout/tests.rs` has the other half.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** On real processes, `undeploy --force` waited while no frontend could fetch the old version, and confirmed only once both served it.

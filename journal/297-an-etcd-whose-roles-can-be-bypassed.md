@@ -8,4 +8,4 @@
 
 **The test.** `test_a_secured_fleet_refuses_an_etcd_whose_roles_can_be_bypassed`, in `tests/test_stores.py`, failed before the fix. In the review's reproduction, `deploy` now refuses the etcd.
 
-**The attack.** An independent attempt only read this fix, and found no break.
+**The attack.** On real processes, four commands were refused on a secured 3.5.1, also when `--allow-etcd` named `unknown`, `3.5` or `3.5.10`.

@@ -8,3 +8,5 @@ frontend condemned the canary in 6 of 40 rollouts at 0.2% of misses, and in 30 o
 **The fix.** One frontend's verdict allows for bunches of k, and the model then rolled none back. The sum's margin is as it was. With k of 16, a frontend that cannot write to the store stops a failing canary about four times later.
 
 **The test.** `one_lost_run_on_one_frontend_is_no_verdict_however_long_the_runs` in `crates/fleet/src/rollout/tests.rs`. It failed without the fix.
+
+**The attack.** On real processes, four frontends served a sound canary for 20 s while one or all of three servers froze every 2 s. It was promoted. Its k was 4.

@@ -7,3 +7,5 @@
 **The fix.** The order is refused then, and says when to give it again.
 
 **The test.** `a_rollback_is_not_confirmed_while_the_last_one_is_being_given_up` in `crates/fleet/src/rollout/tests.rs`. It failed without the fix.
+
+**The attack.** On real processes, nine pairs of orders were raced, and each ended as one order of the two would. None met a way back that was being given up.

@@ -7,3 +7,5 @@
 **The fix.** They are compared first too.
 
 **The test.** `test_a_start_that_is_refused_abandons_no_rollout` in `tests/test_withdrawals.py`. It failed without the fix.
+
+**The attack.** On real processes, `start --replace` of an unknown version was raced with `promote` and with `canary`, and abandoned nothing.

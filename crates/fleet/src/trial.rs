@@ -95,6 +95,15 @@ impl Counts {
         self.misses_more(bunch) || self.answers_fewer(bunch) || self.harms_servers()
     }
 
+    /// Whether it has missed most of its requests, and the old version has done better if it could.
+    /// A canary that fills the servers makes both miss nearly all, and is then hardly worse.
+    pub(crate) fn is_mostly_missed(&self) -> bool {
+        let Self { old, new, .. } = *self;
+        let old_share = (old.all - old.missed + 1) as f64 / (old.all + 2) as f64;
+        let answered = (new.all - new.missed) as f64;
+        new.missed > new.all / 2 && TOLERATED_RATIO * answered < old_share * new.all as f64
+    }
+
     /// Whether enough of the canary's requests have ended. Those that will fail often end last.
     pub(crate) fn are_settled(&self) -> bool {
         self.open.saturating_mul(ENDED_FOR_EACH_OPEN) <= self.new.all

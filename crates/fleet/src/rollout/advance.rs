@@ -81,8 +81,10 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let is_replaced = frontends.done >= rollout.witnesses.len() && impatient;
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
     let all_have_expired = waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
-    let is_settled =
-        rollout.plan.keep_if_worse || Counts::of(model, fleet).are_settled() || all_have_expired;
+    let counts = Counts::of(model, fleet);
+    let is_settled = rollout.plan.keep_if_worse || counts.are_settled() || all_have_expired;
+    let is_unproven =
+        !rollout.plan.keep_if_worse && counts.new.all >= ENOUGH_TRIES && counts.is_mostly_missed();
     let is_old_in_use =
         fleet.iter().any(|node| node.finishing.contains(&model.name)) && !all_have_expired;
     let switched = frontends.all() || impatient;
@@ -106,6 +108,9 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
                 store(Rollout { phase: Phase::Canary, witnesses, ..rollout.clone() })
             } else if has_new_witnesses(model, fleet) {
                 store(Rollout { witnesses: present(model, fleet).collect(), ..rollout.clone() })
+            } else if is_unproven && held_for.is_zero() {
+                // If the whole fleet was in trouble, the canary may yet show that it can answer.
+                enter(Phase::RollingBack { reason: counts.summary().filter(|_| impatient)? })
             } else if is_tried && is_settled && held_for.is_zero() {
                 enter(Phase::Promoting)
             } else if is_tried && waited >= held_for && !held_for.is_zero() {

@@ -363,3 +363,19 @@ fn one_lost_run_on_one_frontend_is_no_verdict_however_long_the_runs() {
     fleet[11].trials.insert("m".into(), counted(64, 64));
     assert!(matches!(phase_after(&model, &fleet, NOW), Some(Phase::RollingBack { .. })));
 }
+
+#[test]
+fn a_canary_that_starves_the_old_version_too_is_not_promoted() {
+    let model = closing();
+    let phase = |[old, new]: [u64; 2], waited| {
+        let [old, new] = [old, new].map(|missed| Tally { all: 445, missed, harmful: 0 });
+        let mut fleet = fleet(&model);
+        fleet[10].trials.insert("m".into(), Counts { old, new, ..Counts::default() });
+        phase_after(&model, &fleet, waited)
+    };
+    for missed in [[427, 445], [445, 445]] {
+        assert_eq!(phase(missed, NOW), None);
+        assert!(matches!(phase(missed, PATIENCE), Some(Phase::RollingBack { .. })));
+    }
+    assert_eq!(phase([300, 300], NOW), Some(Phase::Promoting), "the trouble is not its own");
+}
