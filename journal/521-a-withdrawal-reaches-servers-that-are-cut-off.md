@@ -4,10 +4,10 @@
 
 **The cause.** Only the store told of a withdrawal, and it forgot a node 12 s after it last heard of it.
 
-**The fix.** Each node leaves a trace that lasts for a day, unless it says goodbye. After a version ends, the command and the driving frontends dial every server that has not confirmed, and recall it. The server lets go, and believes that only until it has read the store. An answer takes a frontend and a server, so `rollback` and `undeploy` fail if one of each is still unconfirmed. A node whose port refuses a connection is dead.
+**The fix.** Each node leaves a trace that lasts for a day, unless it says goodbye. After a version ends, the command and the driving frontends dial every server that has not confirmed, and recall it. The server lets go, and believes that only until it has read the store. An answer takes a frontend and a server, so `rollback` and `undeploy` fail if one of each is still unconfirmed. A node whose port refuses a connection is dead, as is one whose address another has taken.
 
-The costs: a key for each node, a message in the wire's version 4, and up to 12 s more for a command while nodes are silent. After a machine with a frontend and one with a server have died, those two commands exit non-zero for a day, though they do their work. Any member's certificate can recall a version from a server that cannot reach the store. Nodes of older releases leave no trace, and heed no recall.
+The costs: a key for each node, a message in the wire's version 4, and up to 12 s more for a command while nodes are silent. After a machine with a frontend and one with a server have died, those two commands exit non-zero for a day, though they do their work. Any member's certificate can recall a version from a server that cannot reach the store. Nodes of older releases leave no trace, and heed no recall, so their servers count as unconfirmed while they offer the version.
 
 **What is left cannot be mended.** Take a frontend and a server that reach only each other and their clients. In one run the store and all else are down. In another they are up behind a cut, and the version is withdrawn. The two nodes get the same messages at the same times in both runs, so they act alike. They must answer in the first, for as long as it lasts. So they answer in the second, and all that the rest can do is not to confirm. The rest cannot tell them from dead machines either, so that doubt must end some time, or last for ever after any crash. We chose a day.
 
-**The test.** The first three in `tests/test_cut_off.py`, which all failed before.
+**The test.** The first five in `tests/test_cut_off.py`, which all failed without their part of it.

@@ -1,11 +1,15 @@
 """Nodes that are cut off from the store together, or for long."""
 
+import os
+import signal
 import time
 
 import pytest
 
+from etcd import own_host
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
-from test_commands import models
+from test_commands import OLD_BUNDLE, models
+from test_upgrade import previous  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
 
 
@@ -69,6 +73,30 @@ def test_no_withdrawal_is_confirmed_while_nodes_that_nobody_reaches_could_answer
     server.kill()
     server.wait()
     nodes.run(*order)
+
+
+def test_a_server_of_the_previous_release_is_not_trusted_to_let_go(nodes, previous, images):  # noqa: F811
+    """It keeps a version for as long as a frontend asks for it."""
+    nodes.run("deploy", OLD_BUNDLE)
+    nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+    fleet = distant_frontend(nodes)
+    with cut_off(nodes):
+        undeploy = nodes.start("undeploy", "fashion", "--force").process
+        while undeploy.poll() is None:
+            answer(fleet, images[:1])
+        assert undeploy.returncode or answer(fleet, images[:1]) != "1"
+
+
+def test_a_node_whose_address_another_has_taken_is_not_missed(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    address = f"{own_host()}:8000"
+    [dead] = nodes.frontend(address, flags=["--name=dead"]).pids("frontends")
+    os.kill(dead, signal.SIGKILL)
+    wait_for_leases_to_end(nodes, servers=1)
+    nodes.frontend(address, flags=["--name=heir"])
+    assert "warning" not in nodes.run("undeploy", "fashion/2").stderr
 
 
 def test_a_move_does_not_strand_a_quiet_frontend_that_is_cut_off(nodes, images):

@@ -54,17 +54,24 @@ impl RollCall {
 
         let traces = entries.values().filter_map(|json| serde_json::from_str::<Trace>(json).ok());
         let seen = traces.map(|it| it.last_seen).chain(before.iter().map(|it| it.member.clone()));
-        let absent = seen.filter(|node| known.insert(node.key()) && !node.leaving).collect();
+        let taken = BTreeSet::from_iter(present.iter().map(|it| &it.member.address));
+        let has_heir = |node: &Member| has_own_address(node) && taken.contains(&node.address);
+        let absent = seen.filter(|it| known.insert(it.key()) && !it.leaving && !has_heir(it));
+        let absent = absent.collect();
         Self { present, absent }
     }
 }
 
 /// False only if the node's machine says that nothing listens at its address any more.
 pub async fn may_be_running(node: &Member) -> bool {
-    // Such an address would lead to our own machine.
-    if node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified()) {
+    if !has_own_address(node) {
         return true;
     }
     let knock = timeout(KNOCK_TIMEOUT, TcpStream::connect(&node.address)).await;
     !matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// A frontend may be known only as `0.0.0.0`, which is every machine's name for itself.
+fn has_own_address(node: &Member) -> bool {
+    !node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified())
 }

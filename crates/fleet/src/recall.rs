@@ -105,21 +105,36 @@ pub async fn recall(
     };
     // A later order may have brought a version back.
     let now = Ended::read(store, model).await?;
-    let behind = present.into_iter().filter(|it| !first.is_known_to(it) && !now.is_known_to(it));
-    let digests = Vec::from_iter(now.digests.iter().filter_map(|hex| parse_digest(hex)));
+    let has_heard = |node: &Report| first.is_known_to(node) || now.is_known_to(node);
+    let (heard, behind): (Vec<_>, Vec<_>) = present.into_iter().partition(has_heard);
+    let unheard = behind.into_iter().map(|node| node.member).chain(absent);
+    let (mut servers, frontends): (Vec<_>, _) = unheard.partition(|it| it.kind == Kind::Server);
 
-    let look_for = async |node: Member| {
-        let is_told = async || {
-            matches!(timeout(PATIENCE, tell(dialer, &node.address, &digests)).await, Ok(Ok(())))
-        };
-        let holds_out =
-            may_be_running(&node).await && (node.kind != Kind::Server || !is_told().await);
-        holds_out.then_some(node)
-    };
-    let unheard = behind.map(|node| node.member).chain(absent);
-    let holdouts = join_all(Vec::from_iter(unheard.map(look_for))).await.into_iter().flatten();
-    let (servers, frontends) = holdouts.partition(|node| node.kind == Kind::Server);
-    Ok(Holdouts { frontends, servers })
+    let are_running = join_all(frontends.iter().map(may_be_running)).await;
+    let frontends = those(frontends, are_running);
+    if !frontends.is_empty() {
+        // A server of an older release keeps a version for as long as such a frontend uses it.
+        let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
+        servers.extend(older.map(|node| node.member));
+    }
+    let digests = Vec::from_iter(now.digests.iter().filter_map(|hex| parse_digest(hex)));
+    let hold_out = servers.iter().map(|server| holds_out(dialer, server, &digests));
+    let hold_out = join_all(Vec::from_iter(hold_out)).await;
+    Ok(Holdouts { frontends, servers: those(servers, hold_out) })
+}
+
+fn those(nodes: Vec<Member>, chosen: Vec<bool>) -> Vec<Member> {
+    nodes
+        .into_iter()
+        .zip(chosen)
+        .filter_map(|(node, is_chosen)| is_chosen.then_some(node))
+        .collect()
+}
+
+/// There are no `digests` to recall if the store had lost the model.
+async fn holds_out(dialer: &Dialer, server: &Member, digests: &[Digest]) -> bool {
+    let told = async { timeout(PATIENCE, tell(dialer, &server.address, digests)).await };
+    may_be_running(server).await && (digests.is_empty() || !matches!(told.await, Ok(Ok(()))))
 }
 
 /// Ends once the server has been told, and offers none of these bundles.

@@ -100,8 +100,8 @@ async fn drive_rollouts(
         while *on_duty.borrow_and_update() {
             let rolling_out = states.borrow_and_update().rolling_out.clone();
             // No command may be there to see the end through.
-            for model in driven.difference(&rolling_out).cloned() {
-                let (store, dialer) = (store.clone(), dialer.clone());
+            for model in driven.difference(&rolling_out) {
+                let (store, dialer, model) = (store.clone(), dialer.clone(), model.clone());
                 tokio::spawn(async move { recall(&*store, &dialer, &model, &[]).await.is_ok() });
             }
             driven = rolling_out;
