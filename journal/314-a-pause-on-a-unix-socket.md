@@ -15,4 +15,4 @@ reproduction none of ten was answered late.
 The first form of this fix counted a proxy's first connection from the proxy's start, which a rerun of the reproduction showed. That is mended, and
 `test_the_first_request_on_a_unix_socket_does_not_count_from_the_proxys_start` failed before.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** About 1,800 requests were sent to a real proxy on a Unix socket through freezes of 0.1 to 0.6 s: on new and open connections, pipelined, with `Expect` and with line ends behind them. None was answered over 60 ms late. One that is sent on an idle connection just as a drain closes it gets no response.

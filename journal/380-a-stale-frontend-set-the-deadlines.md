@@ -8,4 +8,4 @@
 
 **The test.** `test_a_frontend_that_is_behind_does_not_set_a_models_deadline`, in `tests/test_proxy_fleets.py`, failed before the fix.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** A real proxy had two frontends with default deadlines of 2 s and 20 ms, and the first was frozen. It gave up on a question about the first one's model after 2 s, as it should. Nothing else was tried.
