@@ -10,7 +10,7 @@ from urllib.request import urlopen
 import pytest
 from tritonclient.utils import InferenceServerException
 
-from clients import TRANSPORTS, Triton
+from clients import TRANSPORTS, Triton, request
 from fleets import DEMO_BUNDLE, TAILCUT, copy_of, frozen, wait_until
 from proxies import counter, running_proxy
 from secured import Secured
@@ -30,6 +30,19 @@ def test_one_frontend_that_has_not_heard_of_a_model_is_not_believed(
         with pytest.raises(HTTPError) as raised:
             urlopen(f"http://{proxy.http}/v2/models/absent")
         assert json.load(raised.value)["reason"] == "unknown_model"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent frontend is not asked")
+def test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen(
+    start_fleet, tmp_path
+):
+    current = start_fleet(policy="plain", deadline_ms=500)
+    behind = start_fleet(bundle=copy_of(DEMO_BUNDLE, tmp_path / "old", model="old"))
+    with running_proxy([current.http, behind.http]) as proxy:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        with frozen(*current.pids("frontends")):
+            for _ in range(20):
+                assert request(proxy, "/v2/models/fashion", method="GET")[0] != 404
 
 
 def test_a_frontend_that_is_behind_does_not_set_a_models_deadline(start_fleet, images):

@@ -116,12 +116,13 @@ impl Room {
         let (total, working) = (sum(|_| true), sum(|it| it.standing == Standing::Working));
         let kept = sum(|it| it.standing == Standing::Working || it.bytes <= LIGHT_BYTES);
         let most_kept = limit / 8 * 7;
-        self.is_full.store(kept > most_kept && working > limit / 8, Relaxed);
+        let is_full = kept > most_kept && working > limit / 8;
+        self.is_full.store(is_full, Relaxed);
 
         // Bodies and photos may take their part at any time, and nothing tells us of that.
         let assured = self.limit / 5;
-        let (is_crowded, left) = (total > assured, assured.saturating_sub(total));
-        state.recount_at = is_crowded.then(|| now + RECOUNT);
+        let left = assured.saturating_sub(total);
+        state.recount_at = (is_full || left == 0).then(|| now + RECOUNT);
         for (credit, left) in self.credit.iter().zip([left, left.min(left_to_strangers)]) {
             credit.store(left.max(STEP_BYTES).cast_signed(), Relaxed);
         }
