@@ -6,7 +6,7 @@
 
 **The fix.** A request that never became a query counts for neither, if both take the same requests or its time had run out. Any other miss of the canary is asked of the old version, with as much time, and counts only if that answers six times running. If it answers only at times, the margin for chance widens instead. A ballot is now cast after the last look.
 
-Our first try fell to two floods on real processes. One had its input quarantined, so a suspect input is now retried as a blank one. The other left the old version no room either. A slow canary can do that too, so such a miss counts if it had twice the old version's best time, and otherwise not.
+Our first try fell to two floods on real processes. One had its input quarantined, so a suspect input is now retried as a blank one. The other left the old version no room either. A slow canary can do that too, so such a miss counts if it had twice the old version's best time, and otherwise not. And the audit found retried rows in clients' groups, so they are now exact only.
 
 The costs: up to six inferences for a miss, shared among misses that are alike, and 32 once to time the old version. An input that hangs both versions can reach the servers of each. A canary that fills the servers is excused where the old version needs over half of the time allowed. Versions with different inputs cannot be retried, and their misses count as before. An input that is slow on the canary alone still counts, as it should.
 

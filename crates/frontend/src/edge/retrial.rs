@@ -33,9 +33,8 @@ pub struct Case {
     pub rows: Vec<Bytes>,
     pub tenant: Tenant,
     pub allowed: Duration,
-    pub exact_only: bool,
-    pub min_confidence: f32,
-    pub most_rebuilt: f32,
+    /// Most such requests may be answered by a smaller job, if the model itself is too slow.
+    pub may_be_rebuilt: bool,
 }
 
 impl Case {
@@ -47,7 +46,6 @@ impl Case {
             rand::fill(&mut blank[..row.len().min(3)]);
             *row = blank.into();
         }
-        self.exact_only = true;
     }
 }
 
@@ -57,7 +55,7 @@ struct Likeness {
     old: Digest,
     tenant: Tenant,
     refusal: &'static str,
-    exact_only: bool,
+    may_be_rebuilt: bool,
     doublings_of_rows: u32,
     steps_of_time: i32,
 }
@@ -92,7 +90,7 @@ impl Retrials {
             old: case.old.digest(),
             tenant: case.tenant,
             refusal: refusal.reason(),
-            exact_only: case.exact_only,
+            may_be_rebuilt: case.may_be_rebuilt,
             doublings_of_rows: case.rows.len().max(1).ilog2(),
             steps_of_time: (STEPS * case.allowed.as_secs_f64().log2()) as i32,
         };
@@ -153,7 +151,8 @@ impl Retrials {
             blanks.disarm();
             self.ask(&blanks).await;
         }
-        least().await.is_none_or(|it| case.allowed >= it.exact * 2 * case.rows.len() as u32)
+        let each = least().await.map(|it| if case.may_be_rebuilt { it.any } else { it.exact });
+        each.is_none_or(|each| case.allowed >= each * 2 * case.rows.len() as u32)
     }
 
     /// Why the old version missed it, if it did.
@@ -167,9 +166,10 @@ impl Retrials {
                 tenant: case.tenant,
                 deadline,
                 delay: None,
-                exact_only: case.exact_only,
-                min_confidence: case.min_confidence,
-                most_rebuilt: case.most_rebuilt,
+                // So it joins no group, where it could spoil a client's reconstruction.
+                exact_only: true,
+                min_confidence: 0.0,
+                most_rebuilt: 0.0,
                 trace_parent: None,
                 tracking: None,
             })

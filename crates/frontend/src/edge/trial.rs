@@ -135,9 +135,7 @@ impl Edge {
                 rows: batch.rows.clone(),
                 tenant,
                 allowed: due - sent_at,
-                exact_only: batch.options.exact_only,
-                min_confidence: batch.options.min_confidence.unwrap_or(defaults.min_confidence),
-                most_rebuilt: defaults.most_rebuilt(),
+                may_be_rebuilt: !batch.options.exact_only && defaults.most_rebuilt() > 0.5,
             };
             ballot.retry = Some(Retry { retrials: self.retrials.clone(), case, sent_at });
         }
