@@ -6,7 +6,7 @@
 
 **The fix.** The rows of one request, their re-sends and their parity are kept from one server in eight. Each request leaves out others, so none stands idle.
 The largest of several tenants is also kept from one in sixteen, while the servers are under half busy. The cost is that one large batch has an eighth less room.
-The simulated `slice`, `busy` and `batches` miss exactly as before, since they have one tenant and one row to a request.
+The simulated `slice`, `busy`, `batches` and `kestrel-busy` miss exactly as before, since they have one tenant and one row to a request.
 What is left is several requests at once from the only tenant, or from the largest on busy servers. Before any server is lost they look just like its ordinary traffic, which needs every server.
 
 **The test.** In `crates/core/tests/frontend/tenants.rs`, `one_batch_of_the_largest_tenant_cannot_reach_every_server` and the two after it failed before. The next shows what is left, and is expected to fail.

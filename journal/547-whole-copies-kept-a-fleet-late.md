@@ -9,6 +9,10 @@ That doubled the load on servers that slow down as they fill, which left no time
 Of 60 runs of that fleet, 25 had a spell and now none does, and their misses fell from 10% to 5%.
 
 Seed 820700 is no outage. Its model takes 48 ms of 60 behind a slow network, and over 200 s it missed 32% with its faults and 35% without. The check compares only 420 queries.
-That fleet now reaches this level sooner: from 10 s to 40 s it missed 25 to 30%, and now 35%. `plain` misses 25% there, and [part of the rest was wasted jobs](553-smaller-jobs-that-could-not-be-used.md).
+With this fix and [the next](553-smaller-jobs-that-could-not-be-used.md), it misses 25 to 30% from 10 s to 40 s, as before, and passes the check. `plain` misses 25% there.
+
+After both, 2,000 fresh seeds were played with each client. No promise was broken, and three runs failed the check of recovery, all with a 40 ms model on crowded or batching servers.
+6100304 and 6101076 go on to miss as much with no faults: 20% and 8%. So does the fleet of 6100571, over 60 runs through proxies: 20% either way.
+But that seed's own run misses a third for 15 s after its load rises, and then half as much. This fix does not change that, and its cause was not looked for.
 
 **The test.** `lab/sim/tests/recovery.rs` failed before, on five of its seeds at least.
