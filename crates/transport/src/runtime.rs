@@ -14,8 +14,10 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinError, JoinHandle};
 
+/// A task that another thread wakes has a queue of its own, where its timer cannot reach it. While this
+/// thread is busy, tokio would by default take only one task in 31 from there.
 pub fn build() -> io::Result<Runtime> {
-    Builder::new_current_thread().enable_all().build()
+    Builder::new_current_thread().global_queue_interval(2).enable_all().build()
 }
 
 /// Where connections are opened. A TLS handshake costs as much as ten queries, and they come in
@@ -74,4 +76,38 @@ pub fn shutdown_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use futures::future::join_all;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn work_that_another_thread_has_finished_does_not_starve_while_this_one_is_busy() {
+        build().unwrap().block_on(async {
+            let (jobs, results): (Vec<_>, Vec<_>) = (0..100).map(|_| oneshot::channel()).unzip();
+            let waiting = join_all(results.into_iter().map(tokio::spawn));
+            tokio::task::yield_now().await;
+            let polls = Arc::new(AtomicUsize::new(0));
+            let counter = polls.clone();
+            tokio::spawn(std::future::poll_fn(move |cx| {
+                counter.fetch_add(1, Relaxed);
+                cx.waker().wake_by_ref();
+                Poll::<()>::Pending
+            }));
+            let finish = || jobs.into_iter().for_each(|job| job.send(()).unwrap());
+            tokio::task::yield_now().await;
+            std::thread::spawn(finish).join().unwrap();
+            let before = polls.load(Relaxed);
+            waiting.await;
+            assert!(polls.load(Relaxed) - before < 500);
+        });
+    }
 }
