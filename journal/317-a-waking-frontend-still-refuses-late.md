@@ -5,8 +5,7 @@ check, on a busy machine, they were about 35 ms late at the median.
 
 **The cause.** One thread must accept, read and parse each request to find its `timeout`. See [197](197-what-a-waking-frontend-does.md).
 
-**The fix.** **None yet.** Cheaper refusals and several threads to make them have still not been tried. Refusing the whole backlog unread
-would break `tests/test_drain.py`, where patient requests must be answered after a freeze.
+**The fix.** None at the time. See [560](560-the-hasty-go-first-after-a-freeze.md), which tried cheaper refusals and several threads, and lets the hasty go first.
 
 **The test.** `test_a_frontend_that_wakes_refuses_its_backlog_at_once` in `tests/test_late_refusals.py` is expected to fail.
 

@@ -8,8 +8,8 @@ overload, requests come faster than one thread can refuse them.
 
 **The fix.** **In part.** The first 2 KiB of a compressed body are read for a `timeout`. With none there, the body waits behind others for
 three quarters of the default deadline at most, so a patient request that names its `timeout` last may now be refused by a busy frontend. A
-frontend reserves its ports first, and listens once it is about to read. A proxy does neither. Overload and floods of photos are unchanged:
-nothing was tried, and the rate at which refusals begin to be late has not been measured.
+frontend reserves its ports first, and listens once it is about to read. [So does a proxy now](563-a-proxy-listened-too-soon.md). For overload see [561](561-refusals-at-sight.md), and for
+floods of photos [562](562-finished-work-starved.md).
 
 **The test.** The first two tests in `tests/test_late_refusals.py` failed without the fix. In the review's check of compressed bodies, on a
 busy machine, late refusals fell from 4,642 to 59. `test_an_overloaded_frontend_refuses_in_time` is expected to fail.

@@ -1,0 +1,29 @@
+# 561. Refusals were late as soon as a frontend was overloaded
+
+**How it showed.** Just past what a frontend can answer, its refusals came up to 0.8 s late, and 2 s in a flood ([318](318-late-refusals-under-load.md)).
+
+**The cause.** An HTTP refusal cost most of what an answer does. Refusals got a third of the gate's rounds at most, and overload was noticed only after two deadlines, when the first were late already.
+
+**The fix.** In a crowd, an HTTP/1 request that is shed or out of time is refused at sight (`sketch.rs`). Its token is checked, its body is thrown away, and hyper and the parser never see it.
+Of 3,000 after a freeze each took 34 µs, where it was 75, and over half of that is the kernel's. The gate calls it overload once the wait has grown by half a deadline. Refusals then get up to three quarters of the rounds.
+If they have been late for four deadlines even so, they go back to an eighth, so that [161](161-overload.md)'s collapse stays away. Without that, a flood got a third fewer answers and three times as many late refusals.
+
+These are the offered rates a second between which late refusals began, with [562](562-finished-work-starved.md)'s fix for the last two rows. Each is one run of 3 s by the outside checker's clients and judge, on a busy virtual machine, in a
+build without link-time optimisation. The frontend had one core, or two for photos.
+
+| | Before | After |
+|---|--:|--:|
+| HTTP, one row | 10,000 to 14,000 | 18,000 to 22,000 |
+| gRPC calls, one row | 12,000 to 20,000 | 30,000 to 45,000 |
+| gRPC calls, 32 rows | 1,500 to 2,500 | None at 4,900, the most that the clients sent |
+| JPEGs | 4,000 to 6,200 | None at 8,100, the most that the clients sent |
+
+Messages on streams were refused up to 175 ms late at 50,000 to 90,000 a second, before and after. `8b21706` did better there, with 34 ms.
+
+**It costs answers** between the two rates, since the CPU goes to refusals that used to wait. At 14,000 HTTP requests a second, 71% were answered where it was 76%. At 18,000 it was 38%, where it was 71%.
+A request that is refused at sight counts as one query of no model, and is not told if it was also malformed.
+
+**Still open:** beyond those rates refusals are late as before, by up to 2 s. `test_an_overloaded_frontend_refuses_in_time` is expected to fail.
+
+**The test.** `test_a_crowd_whose_time_is_up_is_refused_unparsed` in `tests/test_late_refusals.py` failed without the fix. So did the gate's `refusals_are_in_time_for_as_long_as_the_core_can_make_them`, with the old share of rounds.
+The gate's older test now takes a refusal to cost 16 µs and not 25, and asks for most of the best rate at 75,000 a second in place of 50,000, which can now be refused in time.
