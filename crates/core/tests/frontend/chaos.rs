@@ -59,10 +59,13 @@ impl Chaos {
         }
     }
 
-    fn end_a_job(&mut self) -> Option<()> {
+    fn take_a_due_job(&mut self) -> Option<Sent> {
         let is_due =
             |(sent, at): &(Sent, u64)| *at <= self.h.now_ms() && !self.frozen.contains(&sent.link);
-        let (sent, _) = self.running.remove(self.running.iter().position(is_due)?);
+        Some(self.running.remove(self.running.iter().position(is_due)?).0)
+    }
+
+    fn end(&mut self, sent: &Sent) {
         let why = match self.rng.random_range(0..100) {
             _ if sent.job.input == FAILS && sent.job.role == Role::Model => {
                 self.failed_at.get_or_insert(self.h.now_ms());
@@ -71,12 +74,12 @@ impl Chaos {
             0..4 => DropReason::Busy,
             4 => DropReason::Faulty,
             5 => {
-                self.lose(&sent);
+                self.lose(sent);
                 DropReason::Lost
             }
-            _ => return Some(self.h.complete(&sent)),
+            _ => return self.h.complete(sent),
         };
-        Some(self.h.tell(sent.link, Update::Dropped { job: sent.job.id, why }))
+        self.h.tell(sent.link, Update::Dropped { job: sent.job.id, why });
     }
 
     fn upset_a_server(&mut self) {
@@ -116,7 +119,8 @@ fn play(seed: u64) {
             });
         }
         it.start_jobs();
-        while it.end_a_job().is_some() {
+        while let Some(sent) = it.take_a_due_job() {
+            it.end(&sent);
             it.start_jobs();
         }
         if it.rng.random_bool(0.05) {
