@@ -4,29 +4,35 @@
 //! long. This one has none. But it would give freed pages back on whichever thread allocates next,
 //! which takes milliseconds, so that has a thread of its own.
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::OnceLock;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{fs, io};
 
+use mimalloc::MiMalloc;
 use tailcut_bundle::Metered;
 use tailcut_transport::Charging;
 
 /// Its counts are what hold a photo's decoder, and connections, to the memory that they were given.
 #[global_allocator]
-static ALLOCATOR: Metered<Charging<mimalloc::MiMalloc>> = Metered(Charging(mimalloc::MiMalloc));
+static ALLOCATOR: Metered<Charging<Watched>> = Metered(Charging(Watched));
+static GIVER: OnceLock<Thread> = OnceLock::new();
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(4);
 /// A flood of large photos frees hundreds of megabytes within that time, in pieces that do not fit
 /// the next. So a process that is this large gives back whenever it has grown by this much.
 const LARGE_KIB: usize = 256 << 10;
 const GROWTH_KIB: usize = 8 << 10;
-/// While it is small, and while it is large.
-const LOOK_EVERY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(25));
+/// It looks when a block of this size is freed, so an idle process need not keep waking.
+const LARGE_BLOCK: usize = 1 << 20;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 /// Other threads give back only what has been free for this long.
 const AN_HOUR_MS: std::ffi::c_long = 3_600_000;
 
 pub fn start() -> io::Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, AN_HOUR_MS);
-    thread::Builder::new().name("allocator".into()).spawn(|| {
+    let giver = thread::Builder::new().name("allocator".into()).spawn(|| {
         let (mut given_at, mut kept) = (Instant::now(), 0);
         loop {
             let size = resident_kib().unwrap_or_default();
@@ -34,13 +40,41 @@ pub fn start() -> io::Result<()> {
                 mimalloc::collect(true);
                 (given_at, kept) = (Instant::now(), resident_kib().unwrap_or_default());
             }
-            thread::sleep(if size > LARGE_KIB { LOOK_EVERY.1 } else { LOOK_EVERY.0 });
+            thread::sleep(BETWEEN_LOOKS);
+            thread::park_timeout(GIVE_BACK_EVERY.saturating_sub(given_at.elapsed()));
         }
     })?;
+    GIVER.get_or_init(|| giver.thread().clone());
     Ok(())
 }
 
 fn resident_kib() -> Option<usize> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
+}
+
+/// Wakes the thread that gives memory back.
+struct Watched;
+
+// SAFETY: every call goes to mimalloc unchanged, and waking a thread cannot allocate or panic.
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+unsafe impl GlobalAlloc for Watched {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(block, layout) };
+        if layout.size() >= LARGE_BLOCK {
+            GIVER.get().inspect(|giver| giver.unpark());
+        }
+    }
 }
