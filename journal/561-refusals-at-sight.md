@@ -18,7 +18,7 @@ build without link-time optimisation. The frontend had one core, or two for phot
 | gRPC calls, 32 rows | 1,500 to 2,500 | None at 4,900, the most that the clients sent |
 | JPEGs | 4,000 to 6,200 | None at 8,100, the most that the clients sent |
 
-Messages on streams were refused up to 175 ms late at 50,000 to 90,000 a second, before and after. `8b21706` did better there, with 34 ms.
+Streams had [a cause of their own](565-a-stream-waited-for-its-connection.md).
 
 **It costs answers** between the two rates, since the CPU goes to refusals that used to wait. At 14,000 HTTP requests a second, 71% were answered where it was 76%. At 18,000 it was 38%, where it was 71%.
 A request that is refused at sight counts as one query of no model, and is not told if it was also malformed.

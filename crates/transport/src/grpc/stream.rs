@@ -22,6 +22,9 @@ use crate::{Due, charged};
 pub const METHOD: &str = "ModelStreamInfer";
 /// Beyond this many requests without a response, the next is left unread.
 const AT_ONCE: usize = 1024;
+/// The stream stands still once so many responses wait for its connection's task. On a busy thread
+/// that task's turn is milliseconds away, and refusals would fall behind the messages.
+const FINISHED_AT_ONCE: usize = 256;
 
 /// As in Triton, a request's failure is a message, and the stream goes on.
 pub fn response(id: String, outcome: Result<ModelInferResponse, impl ToString>) -> Bytes {
@@ -69,7 +72,7 @@ pub fn serve<F: Future<Output = Frame<Bytes>> + Send>(
     forbidden: impl Future<Output = Error> + Send + 'static,
     failed: impl FnOnce(&Error) + Send + 'static,
 ) -> Response {
-    let (sender, mut responses) = mpsc::channel(16);
+    let (sender, mut responses) = mpsc::channel(FINISHED_AT_ONCE);
     // On a task of its own, since hyper stops polling the body of a client that does not read.
     let serving = async { run(reader, answer, forbidden, sender).await.inspect_err(failed) };
     let last = tokio::spawn(charged(serving)).map(|outcome| {
@@ -134,4 +137,34 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
         }
     }
     ending.unwrap_or(Ok(()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use clap::{Args, Command, FromArgMatches};
+    use futures::future::{pending, ready};
+    use http_body_util::{BodyExt, Full};
+    use hyper::HeaderMap;
+
+    use super::*;
+    use crate::memory::Memory;
+    use crate::{Limits, Origin};
+
+    #[tokio::test]
+    async fn a_crowd_of_refusals_needs_only_one_turn_of_their_connection() {
+        const MESSAGES: usize = 100;
+        let flags = Limits::augment_args(Command::new("test")).get_matches_from(["test"]);
+        let (limits, memory) = (Limits::from_arg_matches(&flags).unwrap(), Memory::new(1 << 20));
+        let body = Full::new(Bytes::from(vec![0; MESSAGES * PREFIX_BYTES]));
+        let origin = Origin::relayed(Instant::now());
+        let reader = Reader::new(&HeaderMap::new(), body, origin, limits, memory);
+        let refuse = |it: Received| ready(Frame::data(response(it.id, Err("no"))));
+        let mut body = serve(reader, refuse, pending(), |_| {}).into_body();
+        for _ in 0..10 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        assert!((0..MESSAGES).all(|_| body.frame().now_or_never().is_some()));
+    }
 }
