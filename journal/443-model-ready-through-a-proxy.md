@@ -8,4 +8,4 @@
 
 **The test.** `test_one_frontend_that_has_not_heard_of_a_model_is_not_believed` now asks this too, and failed on it without the fix.
 
-**The attack.** A real proxy had two frontends, of which one did not know the model. Readiness, metadata, config and statistics over HTTP, compressed gRPC and a stream were all right. But with the other frontend frozen, the proxy soon passed on `unknown_model`, where `unavailable` would be truer. That is open, and `test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen` is expected to fail.
+**The attack.** A real proxy had two frontends, of which one did not know the model. Readiness, metadata, config and statistics over HTTP, compressed gRPC and a stream were all right. But with the other frontend frozen, the proxy soon passed on `unknown_model`, where `unavailable` would be truer. That is mended in [662](662-unknown-while-its-frontend-was-frozen.md).

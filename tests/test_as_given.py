@@ -87,6 +87,8 @@ def test_a_parameter_in_the_wrong_place_is_refused(fleet):
         (INFER, usual | {"params": flag}, None),
         (INFER, usual | {"inputs": [usual["inputs"][0] | {"parameters": flag}]}, None),
         (INFER, usual | {"outputs": [{"name": "scores", "parameters": flag}]}, None),
+        (INFER, usual | {"inputs": [usual["inputs"][0] | flag]}, None),
+        (INFER, usual | {"outputs": [{"name": "scores"} | flag]}, None),
         (INFER, usual, {"Exact-Only": "true"}),
         ("/classify", PHOTO, {"exact_only": "true"}),
     ]:
@@ -119,6 +121,17 @@ def test_a_proxy_finds_a_timeout_however_it_is_spelt(start_fleet):
         for decoys, key in [('"timeout",' * 9, '"timeout"'), ('"\\u006f",' * 70, keys[0])]:
             body = f'{{"x": [{decoys}0], ' + usual[1:].replace('"timeout"', key)
             assert request(proxy, INFER, body)[0] == 200, decoys
+
+
+@pytest.mark.parametrize("padding", [0, 300_000])
+@pytest.mark.parametrize("decoy", [["timeout"] * 9, {"timeout": 30}], ids=["words", "a gateway's"])
+def test_a_proxy_is_not_misled_by_the_word_timeout_elsewhere(start_fleet, decoy, padding):
+    is_named = isinstance(decoy, list)
+    fleet = start_fleet(policy="plain", deadline_ms=10 if is_named else 20_000, median_ms=100)
+    usual = json_request(BLANK, {"timeout": 20_000_000} if is_named else {})
+    with running_proxy([fleet.http]) as proxy:
+        wait_until(lambda: metric(proxy.http, "tailcut_proxy_frontends_ready"), "the frontend")
+        assert request(proxy, INFER, {"x": decoy, "y": " " * padding} | usual)[0] == 200
 
 
 def test_a_model_cannot_take_the_name_of_the_statistics(nodes, tmp_path):

@@ -138,6 +138,20 @@ def test_a_crowd_and_three_tenants_bombs_take_under_half_a_gibibyte(start_fleet,
     assert memory_kb(*fleet.pids("frontends")) < 512 << 10
 
 
+def test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory(start_fleet):
+    bomb = gzip.compress(bytes(17 << 20))
+    sent = post_head(len(bomb), "Content-Encoding: gzip") + bomb
+    with running_proxy([start_fleet(policy="plain", deadline_ms=200).http]) as proxy:
+        for _ in range(3):
+            with ExitStack() as stack:
+                callers = [stack.enter_context(connect(proxy.http)) for _ in range(1500)]
+                for caller in callers:
+                    caller.sendall(sent)
+                assert {read_response(caller)[0] for caller in callers} <= {413, 429, 504}
+        assert len(list(Path(f"/proc/{proxy.process.pid}/task").iterdir())) < 32
+        assert memory_kb(proxy.process.pid) < 400 << 10
+
+
 def test_an_honest_crowd_that_is_too_large_for_the_memory_gets_a_response_each(start_fleet, images):
     fleet = start_fleet(policy="plain", deadline_ms=60_000)
     query = json.dumps(json_request(images[:1])).encode()

@@ -7,16 +7,18 @@ import re
 import select
 import signal
 import socket
+import ssl
 import threading
 import time
 
 import pytest
 
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
-from clients import connect, is_out_of_time, json_request, read_response
+from clients import connect, is_out_of_time, json_request, post_head, read_response
 from fleets import PATIENCE_S, frozen, wait_until
 from monitoring import metric
 from proxies import running_proxy
+from secured import Secured
 from test_gone_clients import door_to, post, start  # noqa: F401
 from test_triton_api import stream
 
@@ -88,6 +90,30 @@ def test_a_request_does_not_take_the_stamp_of_a_line_end_behind_it(fleet, images
             connection.sendall(post(json_request(0 * images[:rows], {"timeout": 500_000})))
             time.sleep(0.7)
             connection.sendall(b"\r\n")
+        assert read_response(connection)[0] in (429, 504)
+
+
+def test_a_request_does_not_take_the_stamp_of_bytes_that_tls_hides(tmp_path, images):
+    with contextlib.ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
+        plain = connect(secured.frontend["http"])
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        connection = stack.enter_context(context.wrap_socket(plain, server_hostname="localhost"))
+        body = json.dumps(json_request(images[:1], {"timeout": 500_000})).encode()
+        sent = post_head(len(body), f"Authorization: Bearer {secured.tokens['photos']}") + body
+
+        def is_answered() -> bool:
+            connection.sendall(sent)
+            return read_response(connection)[0] == 200
+
+        wait_until(is_answered, "an answer")
+        with frozen(secured.frontend["process"].pid):
+            time.sleep(0.1)
+            connection.sendall(sent)
+            time.sleep(0.7)
+            # The start of a record, since Python cannot update its keys.
+            os.write(connection.fileno(), b"\x17\3")
         assert read_response(connection)[0] in (429, 504)
 
 

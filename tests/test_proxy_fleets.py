@@ -1,6 +1,8 @@
 """A proxy before frontends that disagree with each other, or that ask for no token."""
 
 import json
+import os
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
@@ -32,9 +34,8 @@ def test_one_frontend_that_has_not_heard_of_a_model_is_not_believed(
         assert json.load(raised.value)["reason"] == "unknown_model"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent frontend is not asked")
 def test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen(
-    start_fleet, tmp_path
+    start_fleet, tmp_path, images
 ):
     current = start_fleet(policy="plain", deadline_ms=500)
     behind = start_fleet(bundle=copy_of(DEMO_BUNDLE, tmp_path / "old", model="old"))
@@ -42,7 +43,13 @@ def test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen(
         wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
         with frozen(*current.pids("frontends")):
             for _ in range(20):
-                assert request(proxy, "/v2/models/fashion", method="GET")[0] != 404
+                assert request(proxy, "/v2/models/fashion", method="GET")[0] in (503, 504)
+        os.kill(*current.pids("frontends"), signal.SIGKILL)
+        wait_until(lambda: request(proxy, "/v2/models/absent", method="GET")[0] == 404, "a 404")
+        with Triton(proxy, "grpc") as client:
+            for ask in (client.client.get_model_metadata, lambda _: client.infer(images[:1])):
+                with pytest.raises(InferenceServerException, match="unavailable|deadline"):
+                    ask("fashion")
 
 
 def test_a_frontend_that_is_behind_does_not_set_a_models_deadline(start_fleet, images):

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import socket
 import struct
 import threading
@@ -232,3 +233,50 @@ def test_a_proxy_serves_probes_and_tenants_and_no_strangers_call(start_fleet, to
         assert request(proxy, "/v2/health/ready", method="GET")[0] == 200
         call = client.call(f"{INFERENCE}/ModelInfer", infer_message(images[:1]), token=ANN)
         assert client.ending(call)["grpc-status"] == "0"
+
+
+def test_strangers_give_their_places_at_a_proxy_to_a_tenant(start_fleet, tokens, images):
+    fleet, flags = start_fleet(tokens=tokens), ["--max-connections=8", "--read-timeout-ms=600000"]
+    query, shown = json_request(images[:1]), {"authorization": f"Bearer {ANN}"}
+    with running_proxy([fleet.http], *flags) as proxy, contextlib.ExitStack() as stack:
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+        for _ in range(12):
+            stack.enter_context(connect(proxy.http))
+
+        def is_served() -> bool:
+            with contextlib.suppress(ConnectionError):
+                return request(proxy, INFER, query, shown)[0] == 200
+
+        wait_until(is_served, "a place")
+
+
+def test_a_proxy_takes_a_burst_of_calls_with_a_token_that_it_has_not_seen(
+    start_fleet, tokens, images
+):
+    fleet, message = start_fleet(tokens=tokens, deadline_ms=60_000), infer_message(images[:1])
+    with running_proxy([fleet.http]) as proxy:
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+        with BareGrpc(proxy.grpc) as client:
+            with frozen(*fleet.pids("frontends")):
+                burst = [
+                    client.call(f"{INFERENCE}/ModelInfer", message, token=ANN) for _ in range(60)
+                ]
+                client.ending(client.call(WATCH))
+            assert {client.ending(it)["grpc-status"] for it in burst} == {"0"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a stranger")
+def test_a_probe_does_not_wait_for_a_flood_that_came_after_it(start_fleet, tokens):
+    fleet, sent = start_fleet(tokens=tokens), calls(head(), 1000)
+    with contextlib.ExitStack() as stack:
+        with frozen(*fleet.pids("frontends")):
+            flood = [stack.enter_context(connect(fleet.grpc)) for _ in range(900)]
+            probes, later = flood[200:400:10], flood[400:]
+            for it in flood:
+                it.sendall(calls(head(f"{INFERENCE}/ServerLive"), 1) if it in probes else sent)
+        for probe in probes:
+            probe.recv(1)
+        served = select.poll()
+        for stranger in later:
+            served.register(stranger, select.POLLIN)
+        assert len(served.poll(0)) < len(later) / 2

@@ -125,6 +125,11 @@ impl Driver {
         self.state.lock().unwrap().deadlines.of(model)
     }
 
+    /// A frontend that last told us that it has this model.
+    pub fn holder_of(&self, model: &str) -> Option<Arc<str>> {
+        self.state.lock().unwrap().deadlines.holder_of(model)
+    }
+
     /// Whether the frontends ask for tokens.
     pub fn needs_tokens(&self) -> bool {
         self.dialing.needs_tokens || self.dialing.heard_of_tokens.load(Relaxed)
@@ -134,6 +139,7 @@ impl Driver {
         let addresses = found.keys().cloned().collect();
         let mut state = self.state.lock().unwrap();
         state.troubles.retain(|address, _| found.contains_key(address));
+        state.deadlines.keep_only(&found);
         state.frontends = found;
         drop(state);
         self.tell(Event::Frontends(addresses));
@@ -200,7 +206,7 @@ impl Driver {
             let mut state = self.state.lock().unwrap();
             // One that is not ready may have yet to hear of any model.
             if ready && let Ok(deadlines) = postcard::from_bytes(&body) {
-                state.deadlines.hear(link, deadlines);
+                state.deadlines.hear(link, address, deadlines);
             }
             if state.troubles.remove(address).is_some() {
                 tracing::info!("frontend {address} is in reach");

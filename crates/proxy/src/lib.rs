@@ -12,6 +12,7 @@ mod deadlines;
 mod driver;
 mod link;
 mod names;
+mod peek;
 mod requests;
 mod tokens;
 

@@ -8,13 +8,13 @@ use bytes::Bytes;
 use futures::stream;
 use http_body_util::Limited;
 use hyper::body::{Body, Frame, Incoming};
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HeaderName, HeaderValue};
+use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{Method, Request};
+use hyper::{HeaderMap, Method, Request};
 use tailcut_core::client::{Reply, Stats};
 use tailcut_core::frontend::{Cause, Refusal};
 use tailcut_observe::{metrics, web};
-use tailcut_transport::body::{self, Encoding};
+use tailcut_transport::body;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::grpc::Peeked;
@@ -106,6 +106,14 @@ impl Service for Proxy {
         outcome.unwrap_or_else(|error| grpc::describe(&error))
     }
 
+    fn is_welcome(&self, headers: &HeaderMap) -> bool {
+        !self.client.needs_tokens() || self.tokens.was_taken(headers)
+    }
+
+    fn may_be_welcome(&self, headers: &HeaderMap) -> bool {
+        headers.contains_key(AUTHORIZATION)
+    }
+
     fn bytes_held(&self) -> usize {
         self.memory.held()
     }
@@ -132,6 +140,7 @@ impl Proxy {
             return body::read(Limited::new(body, PROBE_BYTES), limits, lease, origin).await;
         }
         let refused = self.tokens.check(&head.headers).await?;
+        self.introduce(head, origin);
         tokio::select! {
             biased;
             body = body::read(body, limits, lease, origin) => body,
@@ -166,6 +175,7 @@ impl Proxy {
         origin: Origin,
     ) -> Result<grpc::Response, Error> {
         let revoked = self.tokens.check(&head.headers).await?;
+        self.introduce(&head, &origin);
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");
         let (reader, head) = (
@@ -206,7 +216,9 @@ impl Proxy {
         body: Bytes,
         origin: &Origin,
     ) -> Result<Response, Error> {
-        let timeout = self.timeout(protocol, head, &body).await;
+        self.introduce(head, origin);
+        let Peeked { model, timeout, .. } =
+            self.peek(protocol, head, &body).await.unwrap_or_default();
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
@@ -214,6 +226,7 @@ impl Proxy {
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
         let reply = self.client.call(request, arrived, timeout).await;
+        self.introduce(head, origin);
         let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;
         // The frontend was told only the earliest time at which the request can have come.
         let reason = response.headers.get("reason");
@@ -222,6 +235,13 @@ impl Proxy {
         }
         if reason.is_some_and(|it| it == Reason::Unauthenticated.word()) {
             self.tokens.forget(head.headers.get(AUTHORIZATION));
+        }
+        if reason.is_some_and(|it| it == Reason::UnknownModel.word())
+            && !model.is_empty()
+            && let Some(holder) = self.client.holder_of(&model)
+        {
+            let advice = format!("frontend {holder} has `{model}`, but has not answered; retry");
+            return Err(Error::new(Reason::Refused(Refusal::Unavailable), advice));
         }
         response.body = self.memory.hold_response(response.body)?;
         if reason.is_none() {
@@ -233,31 +253,9 @@ impl Proxy {
         Ok(response)
     }
 
-    /// The timeout that a request names, or else its model's. A mistake in either is for the
-    /// frontend to explain.
-    async fn timeout(&self, protocol: Protocol, head: &Parts, body: &Bytes) -> Option<Duration> {
-        let path = head.uri.path();
-        if protocol == Protocol::Http {
-            let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
-            let named = http::peek_timeout(head, &self.plain(body.clone(), encoding).await?);
-            let model = path.strip_prefix("/v2/models/").and_then(|it| it.split('/').next());
-            return named.or_else(|| self.client.deadline_of(model.unwrap_or_default()));
-        }
-        let (message, encoding) = grpc::unframe(&head.headers, body.clone()).ok()?;
-        let message = self.plain(message, encoding).await?;
-        let Peeked { model, timeout, .. } =
-            if path.ends_with("Infer") { grpc::peek(&message) } else { Peeked::default() };
-        let named = timeout.into_iter().chain(grpc::call_timeout(&head.headers).ok()?).min();
-        named.or_else(|| self.client.deadline_of(&model))
-    }
-
-    async fn plain(&self, body: Bytes, encoding: Encoding) -> Option<Bytes> {
-        if encoding == Encoding::Identity {
-            return Some(body);
-        }
-        let (limit, lease) = (self.limits.max_body_bytes(), self.memory.lease());
-        let decoding = tokio::task::spawn_blocking(move || encoding.decode(&body, limit, lease));
-        decoding.await.ok()?.ok()?
+    /// A frontend may have taken its token since the door looked.
+    fn introduce(&self, head: &Parts, origin: &Origin) {
+        origin.line.as_ref().inspect(|line| line.introduce(&head.headers, self));
     }
 
     fn metrics(&self) -> String {

@@ -68,6 +68,10 @@ impl Tokens {
         })
     }
 
+    pub fn was_taken(&self, headers: &HeaderMap) -> bool {
+        self.taken_at(headers.get(AUTHORIZATION)).is_some()
+    }
+
     /// A frontend has refused this token.
     pub fn forget(&self, token: Option<&HeaderValue>) {
         self.known.lock().unwrap().remove(&self.hasher.hash_one(token));

@@ -86,6 +86,11 @@ pub trait Service: Send + Sync + 'static {
         true
     }
 
+    /// Whether it has a token on which another process has yet to give its verdict.
+    fn may_be_welcome(&self, _headers: &HeaderMap) -> bool {
+        false
+    }
+
     /// The memory that requests hold under other limits, which leaves connections that much less.
     fn bytes_held(&self) -> usize {
         0
@@ -246,6 +251,9 @@ impl<S: Service> Door<S> {
         protocol: Protocol,
         tls: EdgeTls,
     ) {
+        if protocol == Protocol::Http {
+            line.intake.follow_records();
+        }
         let handshake = async move {
             if socket.first_byte().await.ok()? != TLS_HANDSHAKE && protocol == Protocol::Http {
                 let error = Error::bad_input("this port speaks TLS; use https://");

@@ -8,10 +8,11 @@ use hyper::StatusCode;
 use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::error::{Error, Reason};
 use crate::limits::timeout_of;
+use crate::memory::SMALL_BYTES;
 
 pub type Response = hyper::Response<Full<Bytes>>;
 
@@ -51,37 +52,60 @@ pub fn closing(mut response: Response) -> Response {
     response
 }
 
-/// The `timeout` of a request, without parsing all of it. A proxy holds the request to it.
+/// The `timeout` of a request, in little enough time for the thread that serves queries.
 /// A body that misleads us harms nobody else.
 pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
     if !is_infer(head.uri.path()) {
         return timeout_in_query(head.uri.query()?);
     }
+    let json = json_in(head, body);
+    let parsed = (json.len() <= SMALL_BYTES && is_in_doubt(json)).then(|| parse_timeout(json));
+    parsed.flatten().unwrap_or_else(|| timeout_in_json(json))
+}
+
+/// The JSON of a request, if it may mislead [`peek_timeout`] and is too large for that to parse.
+pub fn json_in_doubt(head: &Parts, body: &Bytes) -> Option<Bytes> {
+    let json = json_in(head, body);
+    (json.len() > SMALL_BYTES && is_infer(head.uri.path()) && is_in_doubt(json))
+        .then(|| body.slice_ref(json))
+}
+
+fn json_in<'a>(head: &Parts, body: &'a [u8]) -> &'a [u8] {
     let length = head.headers.get(&JSON_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-    let json = length.and_then(|length| body.get(..length)).unwrap_or(body);
-    parse_if_in_doubt(json).unwrap_or_else(|| timeout_in_json(json))
+    length.and_then(|length| body.get(..length)).unwrap_or(body)
 }
 
 /// A search can be misled by the same word elsewhere, or by many escapes. Both are rare.
-fn parse_if_in_doubt(json: &[u8]) -> Option<Option<Duration>> {
-    /// It is parsed on the thread that serves queries.
-    const MOST_BYTES: usize = 256 << 10;
+pub(crate) fn is_in_doubt(json: &[u8]) -> bool {
+    let mut keys = timeout_keys(json);
+    memchr::memmem::find(json, br"\u00").is_some()
+        || keys.next().is_some_and(|key| !is_in_parameters(json, key) || keys.next().is_some())
+}
+
+/// Whether `key` is plainly a member of an object called `parameters`.
+fn is_in_parameters(json: &[u8], key: usize) -> bool {
+    let near = &json[key.saturating_sub(4 << 10)..key];
+    let before = &near[..memchr::memrchr2(b'{', b'}', near).unwrap_or(0)];
+    let name = before.trim_ascii_end().strip_suffix(b":").unwrap_or_default();
+    name.trim_ascii_end().ends_with(br#""parameters""#)
+}
+
+/// Its `timeout`, or that it has none, unless it does not parse.
+pub fn parse_timeout(json: &[u8]) -> Option<Option<Duration>> {
     #[derive(Deserialize)]
-    struct Body {
-        parameters: Option<Parameters>,
+    struct Body<'a> {
+        #[serde(borrow)]
+        parameters: Option<Parameters<'a>>,
     }
     #[derive(Deserialize)]
-    struct Parameters {
-        timeout: Option<Value>,
+    struct Parameters<'a> {
+        #[serde(borrow)]
+        timeout: Option<&'a RawValue>,
     }
 
-    let has_escapes = || memchr::memmem::find(json, br"\u00").is_some();
-    if json.len() > MOST_BYTES || !(has_escapes() || timeout_keys(json).nth(1).is_some()) {
-        return None;
-    }
     let Body { parameters } = serde_json::from_slice(json).ok()?;
     let named = parameters.and_then(|it| it.timeout);
-    Some(named.and_then(|it| timeout_of(it.to_string().trim_matches('"'))))
+    Some(named.and_then(|it| timeout_of(it.get().trim_matches('"'))))
 }
 
 pub(crate) fn is_infer(path: &str) -> bool {
@@ -100,7 +124,7 @@ pub(crate) fn timeout_in_json(json: &[u8]) -> Option<Duration> {
         timeout_of(rest.split([',', '}']).next()?.trim().trim_matches('"'))
     };
     // A tensor may have a parameter of that name too, and the longest cuts no request short.
-    timeout_keys(json).filter_map(value).max()
+    timeout_keys(json).filter(|&key| is_in_parameters(json, key)).filter_map(value).max()
 }
 
 /// Where the first few strings end that read `timeout`. Any of its letters may be an escape.

@@ -33,6 +33,7 @@ mod limits;
 mod line;
 pub mod memory;
 mod origin;
+mod records;
 pub mod relay;
 mod room;
 pub mod runtime;

@@ -177,7 +177,11 @@ impl Line {
 
     /// A connection's first call is always taken, so that probes get through whoever has the rest.
     pub fn open_call(self: &Arc<Self>) -> Result<OpenCall, Error> {
-        let spare = match (self.open_calls.load(Relaxed), self.is_known()) {
+        self.open_call_as(self.is_known())
+    }
+
+    fn open_call_as(self: &Arc<Self>, is_known: bool) -> Result<OpenCall, Error> {
+        let spare = match (self.open_calls.load(Relaxed), is_known) {
             (0, _) | (..STRANGERS_CALLS, false) => None,
             (_, false) => {
                 let advice = "too many calls are open that have no token; send the header \
@@ -193,8 +197,13 @@ impl Line {
     }
 
     /// As [`open_call`](Self::open_call), for one that keeps this `head` while it is open.
-    pub(crate) fn open_call_with(self: &Arc<Self>, head: &Parts) -> Result<OpenCall, Error> {
-        let mut call = self.open_call()?;
+    pub(crate) fn open_call_with(
+        self: &Arc<Self>,
+        head: &Parts,
+        service: &impl Service,
+    ) -> Result<OpenCall, Error> {
+        let mut call =
+            self.open_call_as(self.is_known() || service.may_be_welcome(&head.headers))?;
         let lines = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
         let target = head.uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = lines.map(|bytes| bytes + HEADER_BYTES).sum::<usize>() + target;

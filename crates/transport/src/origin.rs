@@ -24,7 +24,7 @@ pub struct Origin {
     pub turn: Turn,
     pub due: Due,
     /// `None` if it came by a relay.
-    pub(crate) line: Option<Arc<Line>>,
+    pub line: Option<Arc<Line>>,
     _busy: Option<Busy>,
     work: Option<Work>,
 }

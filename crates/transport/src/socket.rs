@@ -22,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpSocket;
 
 use crate::arrival::{Arrival, Ledger, Pulse};
+use crate::records::Records;
 use crate::runtime::register;
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
@@ -124,7 +125,10 @@ impl Listener {
             Some(pulse) => *self.unseen_since.lock().unwrap().get_or_insert_with(|| pulse.last()),
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
-        let intake = Arc::new(Intake(Mutex::new(Reads { last: Arrival::at(now), turn: None })));
+        let intake = Arc::new(Intake {
+            reads: Mutex::new(Reads { last: Arrival::at(now), turn: None }),
+            records: Mutex::default(),
+        });
         Ok(Socket { fd, intake, ledger: Ledger::new(opened), writing: Writing::Free })
     }
 }
@@ -136,7 +140,11 @@ impl AsFd for Listener {
 }
 
 /// What a socket shares with those who read it through TLS and hyper.
-pub(crate) struct Intake(Mutex<Reads>);
+pub(crate) struct Intake {
+    reads: Mutex<Reads>,
+    /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
+    records: Mutex<Option<Records>>,
+}
 
 #[derive(Clone, Copy)]
 struct Reads {
@@ -148,35 +156,44 @@ struct Reads {
 impl Intake {
     /// When the bytes of the last read came, or those of the last turn.
     pub fn last(&self) -> Arrival {
-        self.0.lock().unwrap().last
+        self.reads.lock().unwrap().last
     }
 
     /// Hyper would read all that there is before it tells of any call, and [`last`](Self::last)
     /// would then be about other bytes. So a gRPC connection reads in turns, each of which ends once
     /// it has this many `bytes`.
     pub fn begin_turn(&self, bytes: usize) {
-        self.0.lock().unwrap().turn = Some((bytes, false));
+        self.reads.lock().unwrap().turn = Some((bytes, false));
     }
 
     /// Without this, a read after the last turn would wait for the next for ever, and spin.
     pub fn end_turns(&self) {
-        self.0.lock().unwrap().turn = None;
+        self.reads.lock().unwrap().turn = None;
     }
 
     /// When the bytes came that `read` takes. They do not count as read until they are [noted](Self::note).
     pub fn aside(&self, read: impl FnOnce()) -> Arrival {
-        let before = *self.0.lock().unwrap();
+        let before = *self.reads.lock().unwrap();
         self.begin_turn(usize::MAX);
         read();
-        std::mem::replace(&mut *self.0.lock().unwrap(), before).last
+        std::mem::replace(&mut *self.reads.lock().unwrap(), before).last
+    }
+
+    pub fn follow_records(&self) {
+        *self.records.lock().unwrap() = Some(Records::default());
+    }
+
+    /// The earliest time at which the last bytes came, if TLS may have kept them from us.
+    pub fn hidden(&self) -> Option<Instant> {
+        self.records.lock().unwrap().as_ref()?.hidden
     }
 
     fn left_in_turn(&self) -> Option<usize> {
-        self.0.lock().unwrap().turn.map(|(left, _)| left)
+        self.reads.lock().unwrap().turn.map(|(left, _)| left)
     }
 
     pub fn note(&self, mut arrival: Arrival, bytes: usize) {
-        let Reads { last, turn } = &mut *self.0.lock().unwrap();
+        let Reads { last, turn } = &mut *self.reads.lock().unwrap();
         if let Some((left, has_read)) = turn {
             *left = left.saturating_sub(bytes);
             if std::mem::replace(has_read, true) {
@@ -262,7 +279,11 @@ impl AsyncRead for Socket {
             let (bytes, stamp) = received?;
             // Newer bytes must not share a turn with these.
             let spent = if room < buf.remaining() && bytes == room { usize::MAX } else { bytes };
-            this.intake.note(this.ledger.take(bytes, stamp), spent);
+            let arrival = this.ledger.take(bytes, stamp);
+            this.intake.note(arrival, spent);
+            if let Some(records) = &mut *this.intake.records.lock().unwrap() {
+                records.follow(buf.initialize_unfilled_to(bytes), arrival.earliest);
+            }
             // A short read has emptied the socket. Telling tokio so saves the read that would find
             // nothing.
             if 0 < bytes && bytes < room {

@@ -70,7 +70,8 @@ impl Strangers {
             let grace = if needs_place { GRACE.1 } else { GRACE.0 };
             let mut old = all.iter().take_while(|(_, it)| it.came.elapsed() > grace);
             // An HTTP request that waits at the gate may yet show a token.
-            let found = old.find(|(_, it)| it.protocol == Protocol::Grpc || !it.line.is_busy());
+            let can_go = |it: &Stranger| it.protocol == Protocol::Grpc || !it.line.is_busy();
+            let found = old.find(|(_, it)| can_go(it) && !it.line.is_known());
             if let Some((&number, _)) = found {
                 all.remove(&number);
             }

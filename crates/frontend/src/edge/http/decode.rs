@@ -46,6 +46,10 @@ struct Tensor<'a> {
     parameters: Option<TensorParameters>,
     /// Left as text until the shape has been checked, which bounds what it can grow to.
     data: Option<&'a RawValue>,
+    timeout: Option<IgnoredAny>,
+    exact_only: Option<IgnoredAny>,
+    min_confidence: Option<IgnoredAny>,
+    allow_partial: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -54,6 +58,10 @@ struct Output<'a> {
     #[serde(borrow)]
     name: Cow<'a, str>,
     parameters: Option<TensorParameters>,
+    timeout: Option<IgnoredAny>,
+    exact_only: Option<IgnoredAny>,
+    min_confidence: Option<IgnoredAny>,
+    allow_partial: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -109,6 +117,11 @@ pub fn request(
 
     let tensor = only_input(&manifest.input, &request.inputs)?;
     let outputs = request.outputs.unwrap_or_default();
+    let Tensor { timeout, exact_only, min_confidence, allow_partial, .. } = *tensor;
+    check_absent([timeout, exact_only, min_confidence, allow_partial], "on a tensor")?;
+    for &Output { timeout, exact_only, min_confidence, allow_partial, .. } in &outputs {
+        check_absent([timeout, exact_only, min_confidence, allow_partial], "on a tensor")?;
+    }
     let mut parameters = outputs.iter().map(|output| output.parameters).chain([tensor.parameters]);
     for it in parameters.clone().flatten() {
         it.check_absent("on a tensor")?;

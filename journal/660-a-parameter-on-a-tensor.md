@@ -1,0 +1,9 @@
+# 660. A parameter on a tensor itself was skipped
+
+**How it showed.** `"exact_only": true` beside a tensor's `name` was ignored, so its sender could get a reconstruction (588).
+
+**The cause.** Only a tensor's `parameters` were searched for ours.
+
+**The fix.** Our four parameters are refused as members of an input or an output too, with advice on where they belong. Other members are still skipped, since gateways add their own.
+
+**The test.** Two new cases in `test_a_parameter_in_the_wrong_place_is_refused`, which failed without the fix.

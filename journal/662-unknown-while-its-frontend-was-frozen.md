@@ -1,0 +1,11 @@
+# 662. A proxy called a model unknown while its frontend was frozen
+
+**How it showed.** One frontend had not heard of a model, and the other was frozen. The proxy passed on `unknown_model`, which no client retries (443).
+
+**The cause.** It asked only frontends that were well, and believed the last of them.
+
+**The fix.** Frontends already tell a proxy their models. It now remembers each one's for as long as that address is listed, and says `unavailable` while any of them has the model. A model that a frontend is seen to drop was undeployed, and is forgotten for all. A name that no frontend ever had is still `unknown_model` at once.
+
+It does not cover `unknown_version`, a frontend of an earlier release, or one that has been out of reach since before it had the model or the proxy started. A proxy is told nothing of those.
+
+**The test.** `test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen` was an expected failure, and now also kills the frontend and asks over gRPC. `deadlines.rs` tests the forgetting.

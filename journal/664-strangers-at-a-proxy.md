@@ -1,0 +1,9 @@
+# 664. Strangers had all of a proxy's places and time
+
+**How it showed.** Silent connections with no token took every place at a proxy, and a tenant was turned away for as long as they stayed (583).
+
+**The cause.** A proxy has no tokens, so its door took everybody for known.
+
+**The fix.** A connection is a stranger's there too, until it shows a token that a frontend has taken. While the verdict is awaited, calls that have some token are not held to a stranger's 32, or a tenant's first burst would be refused. The cost is a frontend's: [a flood delays new connections](665-a-flood-still-delays-newcomers.md). And while no frontend answers, callers with a token that the proxy has never seen stay strangers.
+
+**The test.** `test_strangers_give_their_places_at_a_proxy_to_a_tenant`, seen to fail. `test_a_proxy_takes_a_burst_of_calls_with_a_token_that_it_has_not_seen` guards against the fix itself.
