@@ -15,11 +15,12 @@ from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, 
 from clients import INFER, connect, json_request, post_head, read_response, request
 from crowds import PREFACE, calls, head
 from fleets import frozen, wait_until
-from proxies import Relay, counted, running_proxy, varint
+from proxies import Relay, counted, counter, running_proxy, varint
 from test_gone_clients import door_to  # noqa: F401
 from test_overload import memory_kb
 
 ANN, BO = "a" * 16, "b" * 16
+REQUESTS = "tailcut_proxy_requests_total"
 
 
 @pytest.fixture
@@ -280,3 +281,20 @@ def test_a_probe_does_not_wait_for_a_flood_that_came_after_it(start_fleet, token
         for stranger in later:
             served.register(stranger, select.POLLIN)
         assert len(served.poll(0)) < len(later) / 2
+
+
+def test_a_proxy_drops_no_call_whose_token_awaits_a_verdict(start_fleet, tokens, images):
+    fleet = start_fleet(tokens=tokens, deadline_ms=60_000)
+    with running_proxy([fleet.http], "--max-connections=4") as proxy:
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+        before = counter(proxy.http, REQUESTS)
+        with BareGrpc(proxy.grpc) as client, contextlib.ExitStack() as strangers:
+            with frozen(*fleet.pids("frontends")):
+                call = client.call(f"{INFERENCE}/ModelInfer", infer_message(images[:1]), token=ANN)
+                wait_until(
+                    lambda: counter(proxy.http, REQUESTS) >= before + 2, "the token and call"
+                )
+                for _ in range(8):
+                    strangers.enter_context(connect(proxy.http))
+                    time.sleep(0.1)
+            assert client.ending(call)["grpc-status"] == "0"

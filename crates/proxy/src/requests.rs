@@ -10,7 +10,7 @@ use http_body_util::Limited;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, Request};
+use hyper::{HeaderMap, Method, Request, Version};
 use tailcut_core::client::{Reply, Stats};
 use tailcut_core::frontend::{Cause, Refusal};
 use tailcut_observe::{metrics, web};
@@ -136,7 +136,8 @@ impl Proxy {
     ) -> Result<Bytes, Error> {
         let (limits, lease) = (&self.limits, self.memory.lease());
         let method = head.uri.path().rsplit('/').next().unwrap_or_default();
-        if body.is_end_stream() || (self.client.needs_tokens() && PROBES.contains(&method)) {
+        let is_probe = head.version == Version::HTTP_2 && PROBES.contains(&method);
+        if body.is_end_stream() || (self.client.needs_tokens() && is_probe) {
             return body::read(Limited::new(body, PROBE_BYTES), limits, lease, origin).await;
         }
         let refused = self.tokens.check(&head.headers).await?;

@@ -102,7 +102,7 @@ fn call<S: Service>(
         Some(since) if line.intake.last().earliest > since + LAST_CALLS => {
             Err(unavailable("this connection is closing; open another"))
         }
-        _ => line.open_call_with(&head, &*service),
+        _ => line.open_call_with(&head),
     };
     turned_away.fetch_add(open.is_err().into(), Relaxed);
     if let (true, Err(error)) = (line.is_known(), &open) {

@@ -41,6 +41,8 @@ pub struct Line {
     pub(crate) plain_headers: AtomicUsize,
     /// It has shown a token, or needs none.
     is_known: AtomicBool,
+    /// It has shown one that [may be good](Service::may_be_welcome).
+    may_be_known: AtomicBool,
     pass: Mutex<Pass>,
     /// With the time of its last change.
     activity: Mutex<(Activity, Instant)>,
@@ -135,6 +137,7 @@ impl Line {
             body_was_read: AtomicBool::new(false),
             plain_headers: AtomicUsize::new(0),
             is_known: AtomicBool::new(false),
+            may_be_known: AtomicBool::new(false),
             pass: Mutex::default(),
             activity: Mutex::new((Activity::Idle, Instant::now())),
             unsent: Mutex::new((0, Instant::now())),
@@ -152,9 +155,15 @@ impl Line {
         self.is_known.load(Relaxed)
     }
 
+    /// Whether a whole request of its is under way with a token that may be good.
+    pub(crate) fn awaits_verdict(&self) -> bool {
+        self.may_be_known.load(Relaxed) && self.work.lock().unwrap().0 > 0
+    }
+
     /// One request with a token makes it [a stranger](crate::strangers) no longer.
     pub fn introduce(&self, headers: &HeaderMap, service: &impl Service) {
         let (shown, pass) = (headers.get(AUTHORIZATION), &mut *self.pass.lock().unwrap());
+        self.may_be_known.fetch_or(service.may_be_welcome(headers), Relaxed);
         let is_news = shown.is_some() && shown != pass.token.as_ref();
         if (is_news || !self.is_known()) && service.is_welcome(headers) {
             self.is_known.store(true, Relaxed);
@@ -177,10 +186,7 @@ impl Line {
 
     /// A connection's first call is always taken, so that probes get through whoever has the rest.
     pub fn open_call(self: &Arc<Self>) -> Result<OpenCall, Error> {
-        self.open_call_as(self.is_known())
-    }
-
-    fn open_call_as(self: &Arc<Self>, is_known: bool) -> Result<OpenCall, Error> {
+        let is_known = self.is_known() || self.may_be_known.load(Relaxed);
         let spare = match (self.open_calls.load(Relaxed), is_known) {
             (0, _) | (..STRANGERS_CALLS, false) => None,
             (_, false) => {
@@ -197,13 +203,8 @@ impl Line {
     }
 
     /// As [`open_call`](Self::open_call), for one that keeps this `head` while it is open.
-    pub(crate) fn open_call_with(
-        self: &Arc<Self>,
-        head: &Parts,
-        service: &impl Service,
-    ) -> Result<OpenCall, Error> {
-        let mut call =
-            self.open_call_as(self.is_known() || service.may_be_welcome(&head.headers))?;
+    pub(crate) fn open_call_with(self: &Arc<Self>, head: &Parts) -> Result<OpenCall, Error> {
+        let mut call = self.open_call()?;
         let lines = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
         let target = head.uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = lines.map(|bytes| bytes + HEADER_BYTES).sum::<usize>() + target;

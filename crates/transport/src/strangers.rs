@@ -71,7 +71,8 @@ impl Strangers {
             let mut old = all.iter().take_while(|(_, it)| it.came.elapsed() > grace);
             // An HTTP request that waits at the gate may yet show a token.
             let can_go = |it: &Stranger| it.protocol == Protocol::Grpc || !it.line.is_busy();
-            let found = old.find(|(_, it)| can_go(it) && !it.line.is_known());
+            let is_spared = |line: &Line| line.is_known() || line.awaits_verdict();
+            let found = old.find(|(_, it)| can_go(it) && !is_spared(&it.line));
             if let Some((&number, _)) = found {
                 all.remove(&number);
             }
