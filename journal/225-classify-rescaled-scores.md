@@ -9,4 +9,4 @@
 **The test.** `test_classify_gives_the_models_own_probabilities`. It failed without the fix, and the review's reproduction no longer shows
 the bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** Real fleets served probabilities with zeros, with 1e-30, and that add up to 0.98 or 1.02. Photos got them bit for bit by `/classify`, HTTP and gRPC, at a frontend and through a proxy.

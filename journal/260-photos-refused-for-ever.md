@@ -11,4 +11,4 @@ bring the timing down. It costs at most four wasted decodings a second for each 
 **The test.** `test_photos_are_answered_once_a_slow_model_is_quick_again`. It failed without the fix, and the review's reproduction no
 longer shows the bug.
 
-**The attack.** An independent attempt only read this fix and its test, and found no fault.
+**The attack.** A real frontend was timed on a slow server, which was then replaced. Batches of two large photos over gRPC, with `exact_only`, were refused three times and answered after 1.4 s.

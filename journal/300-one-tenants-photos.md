@@ -12,4 +12,4 @@ for one photo of each.
 **The test.** `test_a_batchs_headers_are_not_read_where_queries_are_served` and `test_one_tenants_photos_leave_another_room_to_decode`. Both
 failed without the fix, and the review's two reproductions no longer show the bug.
 
-**The attack.** Three tenants sent photo bombs to a real frontend beside a crowd of connections. Only memory was measured, and that passed 512 MiB ([580](580-connections-held-what-nobody-counted.md)).
+**The attack.** Three tenants sent photo bombs to a real frontend beside a crowd of connections. Only memory was measured, and that passed 512 MiB ([580](580-connections-held-what-nobody-counted.md)). In a later attempt, one tenant flooded PNGs of 1.3 million empty chunks. All 150 of another's photos were answered, within 28 ms.

@@ -7,3 +7,5 @@
 **The fix.** Each has its own 32 MiB, within [the limit for all](580-connections-held-what-nobody-counted.md). A connection with a request under way is no longer hung up on because others have filled that.
 
 **The test.** `test_old_bursts_of_refused_calls_leave_the_room_for_long_heads` in `tests/test_crowds.py`, seen to fail.
+
+**The attack.** An independent attempt read this fix and ran its test on busy cores. It tried no other way.

@@ -7,3 +7,5 @@
 **The fix.** `tailcut_proxy_refusals_total{reason}` counts what a proxy fails itself, its last look included. The guides say what each count means.
 
 **The test.** `test_a_proxy_counts_the_answers_that_it_refuses_as_late` in `tests/test_late_answers.py`, seen to fail.
+
+**The attack.** An independent attempt read this fix and ran its test. It tried no other way.

@@ -7,3 +7,5 @@
 **The fix.** They count as something. Such a request's time runs from the start of the pause, as a pipelined one's does.
 
 **The test.** `test_a_request_does_not_take_the_stamp_of_a_line_end_behind_it` in `tests/test_late_answers.py`. Both cases were seen to fail.
+
+**The attack.** Over TLS, a key update behind a request did what the line end had done ([666](666-tls-hid-what-lent-its-stamp.md)).

@@ -7,3 +7,5 @@
 **The fix.** It remembers the last good token that it showed. If that has been revoked for five seconds, the connection is closed as in a drain, if it has calls open, is a relay, or places are few. That costs a comparison for each request.
 
 **The test.** `test_a_revoked_token_loses_its_connections_unless_they_show_another` in `tests/test_strangers.py`, seen to fail.
+
+**The attack.** An independent attempt read this fix and ran its test on busy cores. It tried no other way.
