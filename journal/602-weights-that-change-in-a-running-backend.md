@@ -22,3 +22,6 @@ To compare every answer, or to follow each with a probe, is a second inference: 
 
 **The test.** `test_weights_that_change_inside_a_running_backend_give_no_wrong_answer` was expected to fail, and now passes. `test_weights_that_are_replaced_in_a_running_triton_give_no_wrong_answer` in `tests/test_backends.py` got a wrong answer without the fix.
 `test_a_slow_model_that_changes_inside_a_running_backend_gives_no_wrong_answer` in `tests/test_uncompared.py` shows what is left, and is expected to fail.
+
+**The attack.** An independent attempt on real Tritons broke it with [a balancer](642-tritons-behind-a-balancer.md) and with [a gateway](643-a-gateway-hid-the-statistics.md), and on a stand-in with [a large batch](644-a-batch-queued-to-be-compared.md). Three servers that shared one Triton answered every query.
+With a server and its Triton on one full core, a model of under 1 ms fell from 443 queries a second to 261, and to 314 in another run. That is more than a fleet's spare quarter, so such a server needs a core of its own. A model of several milliseconds did not fall (125 and 133).

@@ -12,3 +12,5 @@ A model that could draw, and repeats itself on its probes, now has its real answ
 **What is left.** An error of under about three times the noise passes, and so did another version of a model that gives only a sampled label. No check can hold a random model to 1e-4: for noise of 0.1 that takes millions of draws.
 
 **The test.** `test_a_random_model_hides_no_other_weights` and `test_a_model_that_seldom_draws_is_compared_on_queries` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` is expected to fail.
+
+**The attack.** An independent attempt served seven honest random models from a real Triton and a real MLServer. [One was refused](645-an-honest-dropout-was-taken-for-wrong.md).

@@ -7,3 +7,5 @@
 **The fix.** Each upload has a parameter of its own, `tailcut_upload`. A dispute now really makes Triton load the model again.
 
 **The test.** `test_an_upload_mends_a_triton_whose_weights_are_damaged` in `tests/test_backends.py` failed without the fix.
+
+**The attack.** Three servers uploaded to one real Triton as they started, and answered every query. Nothing else was tried.

@@ -8,3 +8,5 @@
 A backend that has no such count still cannot be told from a gateway, and should answer 429.
 
 **The test.** `test_a_full_triton_puts_no_input_in_quarantine` in `tests/test_backends.py` failed without the fix.
+
+**The attack.** An independent attempt found no way to tell a full backend with no statistics from a gateway whose worker an input has killed. `test_a_full_backend_that_says_503_and_has_no_statistics_blames_no_input` in `tests/test_wrong_backends.py` shows that case, and is expected to fail.

@@ -21,3 +21,5 @@ As it stands, none of 5,368 sound files is refused. They were sample photos and 
 
 **The test.** `test_a_jpeg_that_was_cut_off_and_made_up_with_zeros_is_refused` and `test_zeros_do_not_stand_in_for_the_end_of_a_photo` in `tests/test_hostile_photos.py` failed without the fix.
 `test_a_photo_may_have_zeros_for_a_flat_area_or_as_padding` guards the other side, and the last test there shows what is left, and is expected to fail.
+
+**The attack.** An independent attempt sent a real frontend 4,123 sound files: stripes, grids, dots, ramps and screens of text, with and without noise, as JPEGs and WebPs of many settings. None was refused.

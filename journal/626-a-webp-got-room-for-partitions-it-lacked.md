@@ -9,3 +9,5 @@ The five other fuzzers ran for ten minutes each, about a million inputs apiece, 
 refused a phone's 12 megapixels by default. All of 391 sound files from libwebp and libvpx, with one to eight partitions, are answered. The photo fuzzer then ran 9 million inputs and found nothing.
 
 **The test.** `test_a_webp_gets_no_room_for_partitions_that_it_lacks` in `tests/test_hostile_photos.py` failed without the fix.
+
+**The attack.** None of the sound WebPs in [that attempt](620-zeros-stood-in-for-a-photos-end.md) was refused.

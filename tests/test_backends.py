@@ -14,6 +14,7 @@ import pytest
 import clients
 import variants
 from backends import MlServer, Triton
+from backends.gateway import Gateway
 from bit_flips import flip_a_bias
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, wait_until
@@ -181,6 +182,33 @@ def test_a_full_triton_puts_no_input_in_quarantine(nodes, triton, images):
 
     wait_until(has_been_full, "a 503")
     assert metric(metrics, "tailcut_server_dropped_jobs_total", reason="lost") == 0
+
+
+@pytest.mark.parametrize("deals", ["connections", "requests"])
+def test_two_tritons_behind_a_balancer_serve(nodes, triton, images, deals):
+    tritons = [triton, nodes.enter_context(Triton(nodes.folder / "second"))]
+    for each in tritons:
+        each.start()
+    nodes.run("deploy", DEMO_BUNDLE)
+    balancer = nodes.enter_context(Gateway(tritons, deals))
+    (server := nodes.server(f"--backend={balancer.url}", "--backend-upload", lanes=4)).ready()
+    fleet = nodes.frontend()
+    # So that their counts are far apart.
+    [name, _] = sorted(it["name"] for it in triton.call("/v2/models/stats")["model_stats"])
+    for _ in range(1000):
+        triton.call(f"/v2/models/{name}/infer", json_request(images[:1]))
+    assert [answered_by(fleet, images[:16]) for _ in range(10)] == ["1"] * 10
+    assert "the backend failed" not in server.log.read_text()
+
+
+@pytest.mark.parametrize("refusal", [400, 503])
+def test_a_gateway_need_not_let_tritons_statistics_through(nodes, triton, images, refusal):
+    triton.start()
+    nodes.run("deploy", DEMO_BUNDLE)
+    gateway = nodes.enter_context(Gateway([triton], refusal=refusal))
+    (server := nodes.server(f"--backend={gateway.url}", "--backend-upload")).ready()
+    assert answered_by(nodes.frontend(), images[:8]) == "1"
+    assert "cannot read the statistics" in server.log.read_text()
 
 
 def test_float_inputs_reach_triton_intact(nodes, triton):

@@ -1,5 +1,6 @@
 """What a server seals: all that a flipped bit could spoil, and nothing that changes by itself."""
 
+import subprocess
 import time
 
 import numpy as np
@@ -8,7 +9,8 @@ import pytest
 
 from bit_flips import flip
 from clients import INFER, json_request, request
-from fleets import wait_until
+from fleets import DEMO_BUNDLE, wait_until
+from nodes import ANY_PORT
 from test_self_checks import A_FEW_CHECKS_S, deploy
 from variants import UNIT_VECTOR, constant, ending_in, node, run
 
@@ -98,6 +100,47 @@ def test_a_branch_that_is_first_taken_by_a_query_is_no_damage(nodes, steps):
     (server := nodes.server()).ready()
     assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
     assert "out of service" not in server.log.read_text()
+
+
+def test_a_dropout_that_first_draws_for_a_query_is_no_damage(nodes):
+    test = [constant("half", np.float32(0.5)), node("Less", ["light", "half"], ["is_black"])]
+    dropout = node("Dropout", ["raw", "half", "is_black"], ["scores"], seed=1)
+    deploy_at_opset_20(nodes, [*LIGHT, *test, dropout])
+    (server := nodes.server()).ready()
+    assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
+    assert "out of service" not in server.log.read_text()
+
+
+ALLOCATORS = {
+    "its own sized delete, as jemalloc has": """
+        void free(void *);
+        void _ZdlPvm(void *data, unsigned long size) { free(data); }
+        void _ZdaPvm(void *data, unsigned long size) { free(data); }
+    """,
+    "a new as it starts, as tcmalloc has": """
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        void *_Znwm(unsigned long), *state;
+        unsigned long (*usual)(void *);
+        __attribute__((constructor)) static void start(void) {
+            state = _Znwm(8);
+            usual = dlsym(RTLD_NEXT, "malloc_usable_size");
+        }
+        unsigned long malloc_usable_size(void *data) { return usual(data); }
+    """,
+}
+
+
+@pytest.mark.parametrize("source", ALLOCATORS.values(), ids=ALLOCATORS)
+def test_a_server_runs_with_a_preloaded_allocator(nodes, images, oracle, source):
+    library = nodes.folder / "allocator.so"
+    compiler = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"]
+    subprocess.run(compiler, input=source, text=True, check=True)
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.start("server", f"--listen={ANY_PORT}", LD_PRELOAD=str(library))).ready()
+    _, body = request(nodes.frontend(), INFER, json_request(images[:1]))
+    oracle.check_exact(images[:1], body["outputs"][0]["data"])
+    assert not any(it in server.log.read_text() for it in ["out of service", "only probes"])
 
 
 def serve_unsealed(nodes):

@@ -10,7 +10,7 @@ from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
 from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy, start_behind, status
 from test_wrong_backends import OffOnQueries, count_wrong, other_version, scores_for
-from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node
+from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node, widened
 
 NOISY = [node("RandomNormalLike", ["raw"], ["noise"], scale=0.1)]
 NOISY += [node("Add", ["raw", "noise"], ["scores"])]
@@ -18,6 +18,11 @@ DROPPING = [node("RandomUniformLike", ["raw"], ["luck"]), constant("ratio", np.f
 DROPPING += [node("Less", ["luck", "ratio"], ["is_dropped"])]
 DROPPING += [node("Where", ["is_dropped", "ratio", "raw"], ["scores"])]
 SAMPLING = [node("Multinomial", ["raw"], ["scores"], dtype=7)]
+TRAINING = [*widened("raw", "wide", 5000), constant("ratio", np.float32(0.5)), constant("on", True)]
+WIDE_DROPOUT = [*TRAINING, node("Dropout", ["wide", "ratio", "on"], ["scores"])]
+HIDDEN_DROPOUT = [*TRAINING, node("Dropout", ["wide", "ratio", "on"], ["kept"])]
+HIDDEN_DROPOUT += [node("ReduceMean", ["kept"], ["noise"]), node("Add", ["raw", "noise"], ["sum"])]
+HIDDEN_DROPOUT += [node("Softmax", ["sum"], ["scores"])]
 
 
 def is_taken(server) -> bool:
@@ -35,7 +40,14 @@ def test_a_random_model_is_served_by_a_sound_backend(nodes, images, ending):
     assert request(nodes.frontend(), INFER, json_request(images[:8]))[0] == 200
 
 
-@pytest.mark.parametrize("ending", [NOISY, DROPPING], ids=["noise", "dropout"])
+@pytest.mark.parametrize("ending", [WIDE_DROPOUT, HIDDEN_DROPOUT], ids=["last", "hidden"])
+def test_a_dropout_layer_that_is_left_on_is_served_by_a_sound_backend(nodes, ending):
+    assert is_taken(nodes.server(*nodes.enter_context(StandIn(deploy(nodes, ending))).flags))
+
+
+@pytest.mark.parametrize(
+    "ending", [NOISY, DROPPING, HIDDEN_DROPOUT], ids=["noise", "dropout", "a dropout layer"]
+)
 def test_a_random_model_hides_no_other_weights(nodes, ending):
     deploy(nodes, ending)
     assert not is_taken(nodes.server(*nodes.enter_context(other_version(nodes, ending)).flags))

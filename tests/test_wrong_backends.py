@@ -294,6 +294,27 @@ def test_a_backend_that_says_503_while_it_is_ready_stays_in_service(nodes, image
     assert "out of service" not in server.log.read_text()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead worker's gateway says so too")
+def test_a_full_backend_that_says_503_and_has_no_statistics_blames_no_input(nodes, images):
+    class Crowded(StandIn):
+        is_full = True
+
+        def scores(self, name, inputs):
+            if self.is_full and is_in(inputs, images[0]):
+                raise Status(503)
+            return super().scores(name, inputs)
+
+    bundle = deploy(nodes, UNIT_VECTOR)
+    start_behind(nodes, backends := [Crowded(bundle) for _ in range(3)])
+    fleet = nodes.frontend()
+    wait_until(lambda: scores_for(fleet, images[1]) is not None, "an answer")
+    for _ in range(10):
+        scores_for(fleet, images[0])
+    for backend in backends:
+        backend.is_full = False
+    assert request(fleet, INFER, json_request(images[:1]))[1].get("reason") != "quarantined"
+
+
 def test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights(nodes, images):
     class Gateway(OffOnQueries):
         def scores(self, name, inputs):

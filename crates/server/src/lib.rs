@@ -26,6 +26,7 @@ mod probes;
 mod reference;
 mod send_queue;
 mod settings;
+mod spare_time;
 mod tolerance;
 mod watchdog;
 mod workers;

@@ -133,7 +133,9 @@ impl Probe {
         };
         if let Some(middle) = &self.middle {
             let is_allowed = |bias| tolerance.allows_for_a_probe(self.role, bias);
-            let Some(bias) = middle.bias(bundle, is_allowed, run)? else { return Ok(()) };
+            let Some(bias) = middle.bias(bundle, self.role, is_allowed, run)? else {
+                return Ok(());
+            };
             let how = format!("its random outputs for a known input are all {}", Off(bias));
             bail!(Wrong { how, is_steady: true });
         }

@@ -20,6 +20,7 @@ use crate::engine::Mishap;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
 use crate::settings::Settings;
+use crate::spare_time::SpareTime;
 use crate::tolerance::{Off, Tolerance};
 use crate::watchdog::Watchdog;
 
@@ -37,11 +38,9 @@ const KEPT: usize = 16;
 /// The examiner's comparisons are this many times as far apart as they take.
 const REST_IN_AUDITS: u32 = 20;
 const LONGEST_AUDIT: Duration = Duration::from_millis(5);
-/// To run a model this quick once more adds about as much to an answer's time as the call to a backend.
-const CHEAP: Duration = Duration::from_millis(1);
-/// Outside probation, comparisons have a quarter of a core, and can save that up for this long.
-const REST_IN_COMPARISONS: u32 = 4;
-const LONGEST_SAVING: Duration = Duration::from_secs(4);
+
+/// All models and versions share it.
+static SPARE_TIME: Mutex<SpareTime> = Mutex::new(SpareTime::UNUSED);
 
 pub struct Reference {
     bundle: Arc<Bundle>,
@@ -49,7 +48,7 @@ pub struct Reference {
     limit: Duration,
     /// If so, it can only say whether the model fails on an input.
     was_seen_to_draw: bool,
-    is_cheap: bool,
+    cost: Duration,
     runtime: Mutex<Runtime>,
     watchdog: Watchdog,
     record: Mutex<Record>,
@@ -65,8 +64,6 @@ struct Record {
     /// Inputs that it was wrong on. They are always compared, and count against it once.
     odd: VecDeque<Bytes>,
     next_audit: Option<Instant>,
-    /// When the comparisons that were not needed for a probation will have been paid for.
-    paid_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -97,7 +94,7 @@ impl Reference {
             tolerance: settings.tolerance(),
             limit,
             was_seen_to_draw: probes::was_seen_to_draw(&probes),
-            is_cheap: cost < CHEAP,
+            cost,
             runtime: Mutex::new(runtime),
             watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
             record: Mutex::default(),
@@ -130,13 +127,13 @@ impl Reference {
         if let Some(mut runtime) = turn.filter(|_| must_compare()) {
             return self.compare(&mut runtime, input, output);
         }
-        if let Some(mut runtime) = self.spare_turn() {
-            let began = Instant::now();
-            let compared = self.compare(&mut runtime, input, output);
-            let paid_at = &mut self.record.lock().unwrap().paid_at;
-            *paid_at =
-                (*paid_at).max(Some(began)).map(|it| it + REST_IN_COMPARISONS * began.elapsed());
-            return compared;
+        if SPARE_TIME.lock().unwrap().begin(self.cost, Instant::now()) {
+            let (turn, began) = (self.spare_turn(), Instant::now());
+            let compared = turn.map(|mut it| self.compare(&mut it, input, output.clone()));
+            SPARE_TIME.lock().unwrap().end(self.cost, began, began.elapsed());
+            if let Some(compared) = compared {
+                return compared;
+            }
         }
         let latest = &mut self.record.lock().unwrap().latest;
         latest.truncate(KEPT - 1);
@@ -144,12 +141,9 @@ impl Reference {
         Ok(output)
     }
 
-    /// The right to compare an answer that need not be, if that costs little.
+    /// The right to compare an answer that need not be.
     fn spare_turn(&self) -> Option<MutexGuard<'_, Runtime>> {
-        let paid_at = self.record.lock().unwrap().paid_at;
-        if !self.is_cheap || paid_at > Some(Instant::now() + LONGEST_SAVING) {
-            None
-        } else if self.bundle.graph(Role::Model).may_hang {
+        if self.bundle.graph(Role::Model).may_hang {
             // One client's slow input must not hold up the other lanes.
             self.runtime.try_lock().ok()
         } else {

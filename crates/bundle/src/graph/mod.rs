@@ -30,6 +30,8 @@ pub struct Graph {
     pub mixes_rows: Option<String>,
     /// It draws random numbers, so two right outputs for one input can differ.
     pub is_random: bool,
+    /// A dropout draws some of them.
+    pub drops_out: bool,
     /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
     pub may_hang: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
@@ -60,9 +62,12 @@ impl Graph {
         let proof = rows::follow(model);
         let has_open_size = |node: &&Node| proof.is_err() && SIZING.contains(&&*node.operator);
         let is_random = nodes.iter().any(draws);
+        // A draw changes its generator, and a branch, an empty tensor or a dropout may put that off.
+        let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));
         Self {
             is_random,
-            has_state: is_random && nodes.iter().any(is_opaque)
+            drops_out,
+            has_state: is_random && (drops_out || proof.is_err() || nodes.iter().any(is_opaque))
                 || nodes.iter().any(|node| LEARNING.contains(&&*node.operator)),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             rounds_coarsely: nodes.iter().any(is_quantised)

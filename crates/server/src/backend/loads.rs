@@ -2,8 +2,16 @@
 //!
 //! Triton counts each model's inferences, and starts again from nothing with each load. So we read
 //! that count after every answer, and before the answer is used.
+//!
+//! Behind a balancer the count falls too, whenever another Triton answers. But it then stays higher
+//! than our own requests could have made a new count, and does so again and again.
 
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// Other clients of one Triton can make such a fall, but only once for each load. Two in this time
+/// are taken for a balancer's.
+const BALANCED_WITHIN: Duration = Duration::from_secs(3);
 
 /// The answer is thrown away, and the model must pass its probes again.
 #[derive(Debug, thiserror::Error)]
@@ -16,37 +24,86 @@ pub struct Reloaded;
 pub struct Uncounted;
 
 #[derive(Default)]
-pub struct Loads(Mutex<Seen>);
+pub struct Loads(Mutex<Record>);
+
+#[derive(Default)]
+struct Record {
+    seen: Seen,
+    sent: u64,
+    /// The last two falls that our own requests do not account for, newest first.
+    odd_falls: [Option<Instant>; 2],
+    has_warned: bool,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Seen {
-    pub loads: u64,
-    /// The highest count since the last of them.
+    loads: u64,
+    /// The highest count since it last fell.
     inferences: u64,
+    answered: u64,
+    /// So many of our requests had been answered before that count was asked for.
+    answered_earlier: u64,
 }
 
 impl Loads {
-    pub fn seen(&self) -> Seen {
-        *self.0.lock().unwrap()
+    pub fn count(&self) -> u64 {
+        self.0.lock().unwrap().seen.loads
     }
 
-    /// Takes a count that was asked for after `before` was seen. `upset` is called once for each
-    /// load, before any other thread can see it.
-    pub fn note(
-        &self,
-        before: Seen,
-        inferences: u64,
-        upset: impl FnOnce(),
-    ) -> Result<(), Reloaded> {
-        let seen = &mut *self.0.lock().unwrap();
-        if seen.loads == before.loads && inferences < before.inferences {
-            upset();
-            *seen = Seen { loads: seen.loads + 1, inferences };
-        }
+    /// What is known as an inference is sent.
+    pub fn begin(&self) -> Seen {
+        let record = &mut *self.0.lock().unwrap();
+        record.sent += 1;
+        record.seen
+    }
+
+    /// Takes the count that was read after that inference, and says whether counts can be relied on.
+    /// `upset` is called once for each load, before any other thread can see it.
+    pub fn note(&self, before: Seen, count: u64, upset: impl FnOnce()) -> Result<bool, Reloaded> {
+        let Record { seen, sent, odd_falls, has_warned } = &mut *self.0.lock().unwrap();
+        seen.answered += 1;
         if seen.loads != before.loads {
             return Err(Reloaded);
         }
-        seen.inferences = seen.inferences.max(inferences);
-        Ok(())
+        let is_balanced = odd_falls[1].is_some_and(|at| at.elapsed() < BALANCED_WITHIN);
+        let has_fallen = count < before.inferences;
+        let is_odd = has_fallen && count > *sent - before.answered_earlier;
+        if has_fallen || count >= seen.inferences {
+            (seen.inferences, seen.answered_earlier) = (count, before.answered);
+        }
+        if is_odd {
+            *odd_falls = [Some(Instant::now()), odd_falls[0]];
+        }
+        if has_fallen && !(is_odd && is_balanced) {
+            upset();
+            seen.loads += 1;
+            return Err(Reloaded);
+        }
+        if has_fallen && !std::mem::replace(has_warned, true) {
+            tracing::warn!(
+                "several Tritons seem to answer at `--backend`, so a model that is replaced in one \
+                 may go unseen until the next check; give each a server of its own"
+            );
+        }
+        Ok(!is_balanced)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_taken(loads: &Loads, count: u64) -> bool {
+        loads.note(loads.begin(), count, || {}).is_ok()
+    }
+
+    #[test]
+    fn every_load_is_seen_however_soon_it_follows_the_last() {
+        let loads = Loads::default();
+        assert!(is_taken(&loads, 1));
+        for _ in 0..10 {
+            assert!((2..20).all(|count| is_taken(&loads, count)));
+            assert!(!is_taken(&loads, 1));
+        }
     }
 }

@@ -120,7 +120,7 @@ impl Remote {
         let (arrived, turn) = (Instant::now(), &mut self.turn(role, false));
         ensure!(turn.losses.as_ref().is_none_or(|it| it.last <= Some(arrived)), NotSent);
         for _ in 0..TRIES {
-            let loads = turn.model.loads.seen().loads;
+            let loads = turn.model.loads.count();
             if !turn.lane.is_proven(self.bundle.digest()) || !self.has_passed_all(turn.model) {
                 self.prove(turn, role).context(Unproven)?;
             }
@@ -128,7 +128,7 @@ impl Remote {
             match self.send(turn, !is_kept, role, input) {
                 Err(error) if error.is::<Closed>() || error.is::<Reloaded>() => {}
                 // Another lane saw a load just after this one was found to be proven.
-                Ok(_) if turn.model.loads.seen().loads != loads => {}
+                Ok(_) if turn.model.loads.count() != loads => {}
                 // Where no connection carries two requests, a probe on either side must do.
                 Ok(output) if !is_kept => {
                     return self.prove(turn, role).context(Unproven).map(|()| output);
@@ -194,7 +194,7 @@ impl Remote {
     fn send(&self, turn: &mut Turn, may_open: bool, role: Role, input: &[u8]) -> Result<Output> {
         let is_binary = self.extensions.lock().unwrap().binary;
         let job = Job { bundle: &self.bundle, role, input, is_binary };
-        let before = turn.model.loads.seen();
+        let before = turn.model.loads.begin();
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
         if output.as_ref().is_err_and(|error| error.is::<Crowded>()) {
             match self.is_same_load(turn, before) {
@@ -227,11 +227,23 @@ impl Remote {
         }
         let count = client.inferences(lane, &model.name).inspect_err(|_| lane.count_doubt());
         let Some(count) = count.context(Uncounted)? else { return Ok(false) };
-        model.loads.note(before, count, || client.connections.count_break())?;
-        Ok(true)
+        Ok(model.loads.note(before, count, || client.connections.count_break())?)
     }
 
-    /// To be told that the backend is full uses up no try.
+    /// A gateway in front of Triton may let nothing but inferences through, and refuse in any way.
+    fn hides_statistics(&self) -> bool {
+        let (client, name) = (&self.backend.client, &self.model(Role::Model).name);
+        let is_hidden = client.is_ready(name) && (0..TRIES).all(|_| client.hides_statistics(name));
+        if is_hidden {
+            tracing::warn!(
+                "cannot read the statistics of `{name}`, so if it is replaced in the backend, that \
+                 may go unseen until the next check"
+            );
+        }
+        is_hidden
+    }
+
+    /// To be told that the backend is full, or has loaded the model again, uses up no try.
     fn with_tries<T>(&self, mut ask: impl FnMut() -> Result<T>) -> Result<T> {
         let (began, mut tries) = (Instant::now(), TRIES);
         loop {
@@ -240,7 +252,7 @@ impl Remote {
                 Err(error) => error,
             };
             let is_full = is_full(&error);
-            if is_full || error.is::<Crowded>() {
+            if is_full || error.is::<Crowded>() || error.is::<Reloaded>() {
                 if began.elapsed() > self.backend.settings.timeout() {
                     return Err(if is_full { error.context(NoRoom) } else { error });
                 }
@@ -288,9 +300,10 @@ impl Engine for Remote {
         let client = &self.backend.client;
         if !self.is_known.swap(false, SeqCst) {
             let extensions = self.with_tries(|| client.extensions());
-            *self.extensions.lock().unwrap() =
-                extensions.context("cannot read the backend's metadata")?;
+            let mut extensions = extensions.context("cannot read the backend's metadata")?;
             self.upload(|name| !client.is_ready(name))?;
+            extensions.statistics = extensions.statistics && !self.hides_statistics();
+            *self.extensions.lock().unwrap() = extensions;
         }
         let check = |probe: &Probe| {
             let (breaks, turn) = (self.breaks(), &mut self.turn(probe.role, true));

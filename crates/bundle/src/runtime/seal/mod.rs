@@ -62,6 +62,7 @@ pub struct Seal(Vec<(Arc<Block>, u32)>);
 impl Seal {
     /// Seals whatever `load` leaves in our allocators. Operators count only if we [`hear`] of them.
     pub fn over<T>(load: impl FnOnce() -> T) -> (T, Self) {
+        objects::begin_labels();
         PHASE.set(Phase::Loading);
         let loaded = load();
         let has_ended = PHASE.replace(Phase::Idle) == Phase::Loading;

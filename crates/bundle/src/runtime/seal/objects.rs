@@ -1,13 +1,25 @@
 //! C++'s `operator new` and `operator delete`, which any program may replace.
 //!
 //! An operator keeps its attributes, and the tables and trees that it builds, in memory from these.
-//! They take it from `malloc` as the usual ones do, so the two kinds can free each other's.
+//! They take it from `malloc`, so they can free what the usual ones made. The reverse is not so, and
+//! every form of `delete` that may be given our memory is here: those of a preloaded allocator, such
+//! as jemalloc, would not pass it on to us.
 
 use std::ffi::c_void;
 use std::ptr::NonNull;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::{Block, Origin, Phase, keep, phase, throw_out_of_memory};
+
+/// Until the first seal we only pass calls on. tcmalloc uses `new` as it starts, and cannot tell the
+/// size of an allocation until it has.
+static HAS_LABELS: AtomicBool = AtomicBool::new(false);
+
+pub fn begin_labels() {
+    HAS_LABELS.store(true, Relaxed);
+}
 
 /// It ends each allocation, where `malloc` says that its end is.
 #[repr(C)]
@@ -23,6 +35,9 @@ fn mark(data: NonNull<u8>) -> usize {
 
 /// `data` must be live, and from `malloc`.
 unsafe fn label_of(data: NonNull<u8>) -> Option<NonNull<Label>> {
+    if !HAS_LABELS.load(Relaxed) {
+        return None;
+    }
     // SAFETY: all of the usable size is the caller's to use.
     unsafe {
         let size = libc::malloc_usable_size(data.as_ptr().cast());
@@ -41,7 +56,8 @@ fn try_new(len: usize) -> Option<NonNull<u8>> {
     unsafe {
         let data = if is_sealed { libc::calloc(1, size) } else { libc::malloc(size) };
         let data = NonNull::new(data)?.cast();
-        label_of(data)?.write_unaligned(match is_sealed {
+        let Some(label) = label_of(data) else { return Some(data) };
+        label.write_unaligned(match is_sealed {
             true => {
                 Label { mark: mark(data), block: keep(Block { data, len, origin: Origin::Malloc }) }
             }
@@ -65,4 +81,27 @@ unsafe extern "C" fn delete(data: *mut c_void) {
             None => libc::free(data.as_ptr().cast()),
         }
     }
+}
+
+#[unsafe(export_name = "_Znam")]
+extern "C-unwind" fn new_array(bytes: usize) -> *mut c_void {
+    new(bytes)
+}
+
+#[unsafe(export_name = "_ZdlPvm")]
+unsafe extern "C" fn delete_sized(data: *mut c_void, _: usize) {
+    // SAFETY: our caller promises the same.
+    unsafe { delete(data) }
+}
+
+#[unsafe(export_name = "_ZdaPv")]
+unsafe extern "C" fn delete_array(data: *mut c_void) {
+    // SAFETY: our caller promises the same.
+    unsafe { delete(data) }
+}
+
+#[unsafe(export_name = "_ZdaPvm")]
+unsafe extern "C" fn delete_sized_array(data: *mut c_void, _: usize) {
+    // SAFETY: our caller promises the same.
+    unsafe { delete(data) }
 }
