@@ -83,7 +83,7 @@ impl<C: Code, T> Frontend<C, T> {
             }
             Event::Suspects(suspects) => {
                 tasks.probation.hear(suspects.iter().filter_map(Suspect::culprit).collect());
-                tasks.apply_probation();
+                tasks.apply_probation(now);
                 tasks.strikes.hear(suspects, now);
                 tasks.wake_all_copies(now);
             }

@@ -20,3 +20,4 @@ mod spot_checks;
 mod strikes;
 mod subsets;
 mod tenants;
+mod verdicts;

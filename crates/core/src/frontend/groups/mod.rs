@@ -31,6 +31,8 @@ pub struct Group<C: Code> {
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
     parity_task: Option<JobId>,
+    /// Whether one of its outputs may be from a server that has since been outvoted.
+    is_spoiled: bool,
 }
 
 enum Parity<O> {
@@ -70,7 +72,8 @@ impl<C: Code> Group<C> {
 
     /// Whether it has its parity output, and no more is missing than the code covers.
     pub fn can_rebuild(&self) -> bool {
-        matches!(self.parity, Parity::Arrived(..)) && self.lost() <= self.code.losses_covered()
+        let has_parity = matches!(self.parity, Parity::Arrived(..));
+        has_parity && !self.is_spoiled && self.lost() <= self.code.losses_covered()
     }
 
     pub fn lost(&self) -> usize {
@@ -236,6 +239,7 @@ impl<C: Code> Groups<C> {
             trial,
             live_tasks: 0,
             parity_task: None,
+            is_spoiled: false,
         })
     }
 
@@ -257,6 +261,19 @@ impl<C: Code> Groups<C> {
         if self.get(id).is_some_and(|group| group.live_tasks == 0) {
             self.seal(id, |_| false);
         }
+    }
+
+    /// Rebuilds nothing from the outputs that have come for this bundle so far, and returns the
+    /// members that lose their cover. Verdicts are too rare to note each output's server for them.
+    pub fn spoil(&mut self, bundle: Digest) -> Vec<JobId> {
+        let mut members = Vec::new();
+        for group in self.table.values_mut().filter(|it| it.code.digest() == bundle) {
+            if group.outputs().next().is_some() || matches!(group.parity, Parity::Arrived(..)) {
+                group.is_spoiled = true;
+                members.extend(&group.members);
+            }
+        }
+        members
     }
 
     /// Forgets a sealed group that will have no parity output.

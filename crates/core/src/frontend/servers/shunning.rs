@@ -7,13 +7,16 @@ use crate::protocol::LinkId;
 use crate::{Digest, Time};
 
 impl Servers {
-    /// Replaces those that get no queries. We keep a link to each of the `accused`.
-    pub fn shun(&mut self, shunned: Vec<Culprit>, accused: Vec<Culprit>) {
+    /// Replaces those that get no queries, and returns the new ones. We keep a link to each of the
+    /// `accused`.
+    pub fn shun(&mut self, shunned: Vec<Culprit>, accused: Vec<Culprit>) -> Vec<Culprit> {
+        let new = shunned.iter().filter(|it| !self.shunned.contains(it)).copied().collect();
         self.accused = accused;
         if shunned != self.shunned {
             self.shunned = shunned;
             self.prefer_homes();
         }
+        new
     }
 
     /// They may be none of our subset, and the other frontends wait for us to try them again.

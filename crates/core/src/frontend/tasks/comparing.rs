@@ -1,11 +1,12 @@
 //! The jobs of spot checks and of trials, and what servers are told of them.
 
+use rand::seq::IteratorRandom;
 use smallvec::smallvec;
 
 use super::Tasks;
 use super::sending::CHECK_TIME;
 use super::task::Task;
-use crate::frontend::api::{Action, Query};
+use crate::frontend::api::{Action, Query, Refusal};
 use crate::frontend::servers::Flight;
 use crate::frontend::trust::{Case, Culprit, Finding, Suspect, Witness};
 use crate::protocol::{Dispute, Job, JobId, LinkId, ToServer};
@@ -18,19 +19,19 @@ impl<C: Code, T> Tasks<C, T> {
         let Some(Task { code, role, input, .. }) = self.table.get(&id) else { return };
         let Some(witness) = self.servers.witness(link) else { return };
         let (code, role, bundle) = (code.clone(), *role, code.digest());
+        // Trials can go on for as long as another server is wrong, so they put off no spot check.
+        let is_due = self.spot_checks.is_due();
         let trial = (self.probation.on_trial())
-            .filter(|it| it.bundle == bundle && role == Role::Model)
+            .filter(|it| it.bundle == bundle && role == Role::Model && !is_due)
             .find_map(|it| Some((it, self.servers.ready_for_trial(it)?)));
         let slow =
             self.servers.due_a_probe(bundle, now).filter(|&it| it != link && role == Role::Model);
         let other = match (trial, slow) {
+            _ if is_due => self.servers.any_healthy(bundle, &[witness.server], &mut self.rng),
             (Some((_, on_trial)), _) => Some(on_trial),
             (_, Some(slow)) if self.versions.get_or_add(&code).budget.spend_probe() => {
                 self.servers.probed(slow, now);
                 Some(slow)
-            }
-            _ if self.spot_checks.is_due() => {
-                self.servers.any_healthy(bundle, &[witness.server], &mut self.rng)
             }
             _ => None,
         };
@@ -82,7 +83,17 @@ impl<C: Code, T> Tasks<C, T> {
             }
             (Finding::Outvoted(odd, by), None) => self.outvote(case, odd, by, now),
             (Finding::Outvoted(odd, by), Some(culprit)) if odd.server == culprit.server => {
-                self.outvote(case, odd, by, now)
+                // One that was asked for want of any other can only bear it out.
+                if !self.servers.is_shunned(link, culprit.bundle) {
+                    self.outvote(case, odd, by, now)
+                }
+            }
+            // With only two in service, no spot check could find a third to outvote either.
+            (Finding::Outvoted(odd, by), Some(culprit))
+                if self.servers.holding(culprit.bundle) == 2
+                    && self.probation.on_trial().any(|it| it == culprit) =>
+            {
+                self.outvote(Case { on_trial: None, ..case }, odd, by, now)
             }
             (_, Some(culprit)) => self.probation.was_right(culprit, &case.input),
         }
@@ -90,6 +101,10 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn ask_a_third(&mut self, case: Case<C>, now: Time) {
         let third = self.servers.any_healthy(case.code.digest(), &case.servers(), &mut self.rng);
+        let third = third.or_else(|| {
+            let others = self.probation.last_resorts(case.on_trial?, &self.servers);
+            others.filter_map(|it| self.servers.ready_for_trial(it)).choose(&mut self.rng)
+        });
         // A reconstruction is approximate anyway, so no server leaves over its parity model.
         if let (Some(third), Role::Model) = (third, case.role) {
             self.ask_about(case, third, now);
@@ -109,9 +124,10 @@ impl<C: Code, T> Tasks<C, T> {
             let (server, code) = (self.servers.find(odd.server).cloned(), case.code.clone());
             self.actions.extend(server.map(|server| Action::Shunned { server, code }));
         }
+        let (culprit, witnesses) = (Culprit { server: odd.server, bundle }, case.servers());
         let (input, answer) = (case.code.detach(&case.input), case.answers.remove(1));
-        self.probation.accuse(Culprit { server: odd.server, bundle }, input, answer, now);
-        self.apply_probation();
+        self.probation.accuse(culprit, input, answer, witnesses, now);
+        self.apply_probation(now);
     }
 
     fn dispute(&mut self, link: LinkId, bundle: Digest, by: f32, is_outvoted: bool) {
@@ -136,12 +152,19 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         self.probation.review(&self.servers, |bundle| self.versions.get(bundle).is_some());
-        self.apply_probation();
+        self.apply_probation(now);
     }
 
     /// Keeps queries from those that are on probation, and tells the other frontends what is new.
-    pub fn apply_probation(&mut self) {
-        self.servers.shun(self.probation.shunned().collect(), self.probation.accused().collect());
+    pub fn apply_probation(&mut self, now: Time) {
+        let (shunned, accused) = (self.probation.shunned(), self.probation.accused());
+        for Culprit { bundle, .. } in self.servers.shun(shunned.collect(), accused.collect()) {
+            for member in self.groups.spoil(bundle) {
+                if self.table.get(&member).is_some_and(Task::had_trouble) {
+                    self.try_again(member, Refusal::Unavailable, now);
+                }
+            }
+        }
         let accused = self.probation.accused().map(Suspect::server);
         let suspects = Vec::from_iter(self.strikes.to_share().iter().cloned().chain(accused));
         if suspects != self.shared {

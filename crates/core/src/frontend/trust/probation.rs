@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::spot_checks::Witness;
 use crate::frontend::servers::Servers;
@@ -28,6 +29,7 @@ pub struct Culprit {
 
 /// A server, and the output that it gave.
 type Testimony<C> = (Witness, <C as Code>::Output);
+type Witnesses = SmallVec<[ServerId; 2]>;
 
 struct Record<C: Code> {
     culprit: Culprit,
@@ -41,6 +43,8 @@ struct Record<C: Code> {
 struct Evidence<C: Code> {
     input: C::Input,
     answer: Testimony<C>,
+    /// The two that outvoted it.
+    witnesses: Witnesses,
     retry_at: Time,
 }
 
@@ -74,10 +78,17 @@ impl<C: Code> Probation<C> {
         self.0.iter_mut().find(|it| it.culprit == culprit)
     }
 
-    pub fn accuse(&mut self, culprit: Culprit, input: C::Input, answer: Testimony<C>, now: Time) {
+    pub fn accuse(
+        &mut self,
+        culprit: Culprit,
+        input: C::Input,
+        answer: Testimony<C>,
+        witnesses: Witnesses,
+        now: Time,
+    ) {
         let is_listed = self.find(culprit).is_some_and(|it| it.is_listed);
         self.0.retain(|it| it.culprit != culprit);
-        let evidence = Some(Evidence { input, answer, retry_at: now + RETRY_EVERY });
+        let evidence = Some(Evidence { input, answer, witnesses, retry_at: now + RETRY_EVERY });
         self.0.push(Record { culprit, evidence, is_listed, trials_left: TRIALS });
         let accused = self.0.iter_mut().rev().filter(|it| it.evidence.is_some());
         accused.skip(MOST_ACCUSED).for_each(|it| it.evidence = None);
@@ -104,6 +115,24 @@ impl<C: Code> Probation<C> {
         let evidence = self.find(culprit)?.evidence.as_mut().filter(|it| now >= it.retry_at)?;
         evidence.retry_at = now + RETRY_EVERY;
         Some((evidence.input.clone(), evidence.answer.clone()))
+    }
+
+    /// The others on probation, if nobody else is left to bear it out, and those that outvoted it
+    /// have gone or been outvoted in turn. Else sound processors of two kinds could all stay out.
+    pub fn last_resorts(
+        &self,
+        culprit: Culprit,
+        servers: &Servers,
+    ) -> impl Iterator<Item = Culprit> {
+        let bundle = culprit.bundle;
+        let stands = |&server: &ServerId| {
+            servers.find(server).is_some() && !self.has(Culprit { server, bundle })
+        };
+        let evidence =
+            self.0.iter().find(|it| it.culprit == culprit).and_then(|it| it.evidence.as_ref());
+        let is_stranded = servers.holding(bundle) == 0
+            && evidence.is_some_and(|it| !it.witnesses.iter().any(stands));
+        self.shunned().filter(move |it| is_stranded && it.bundle == bundle && *it != culprit)
     }
 
     pub fn was_right(&mut self, culprit: Culprit, input: &C::Input) {

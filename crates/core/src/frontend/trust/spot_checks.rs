@@ -88,9 +88,9 @@ impl<C: Code> SpotChecks<C> {
         }
     }
 
-    /// Whether this is the job of a server that is on trial.
+    /// Whether this job belongs to a server's trial, and so is for no client.
     pub fn is_trial(&self, job: JobId) -> bool {
-        self.pending.get(&job).is_some_and(|it| it.on_trial.is_some() && it.answers.len() == 1)
+        self.pending.get(&job).is_some_and(|it| it.on_trial.is_some())
     }
 
     /// Takes the end of any job that gave no output.

@@ -1,0 +1,166 @@
+//! Where [probation](crate::probation) meets other faults, and fleets of two kinds of processor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
+
+use crate::harness::{Harness, Outcome};
+
+fn fleet(servers: usize) -> Harness {
+    let mut h = Harness::new(Policy::Plain, servers, servers);
+    h.shows_checks = true;
+    h
+}
+
+/// What clients got for so many queries, one each 10 ms: the answers that were doubled, and the
+/// refusals. A server `doubles` some inputs.
+fn serve(h: &mut Harness, queries: usize, doubles: impl Fn(usize, i64) -> bool) -> (usize, usize) {
+    let (mut doubled, mut refused) = (0, 0);
+    for _ in 0..queries {
+        let input = 1000 + h.outcomes.len() as i64;
+        h.pause(9);
+        h.run_until(h.now_ms() + 1, &[]);
+        h.query(input);
+        while let Some(sent) = h.sent.pop() {
+            let factor = if doubles(sent.server, sent.job.input) { 2 } else { 1 };
+            h.reply(&sent, sent.job.bundle, factor * sent.job.input);
+        }
+        doubled += usize::from(h.outcome(input) == Some(&Outcome::Exact(2 * input)));
+        refused += usize::from(!matches!(h.outcome(input), Some(Outcome::Exact(_))));
+    }
+    (doubled, refused)
+}
+
+/// A frontend that has outvoted the one server that is wrong.
+fn accuser(servers: usize, wrong: usize) -> Harness {
+    let mut h = fleet(servers);
+    while h.shared.is_empty() {
+        serve(&mut h, 1, |server, _| server == wrong);
+    }
+    h
+}
+
+fn list(h: &mut Harness, addresses: &[usize]) {
+    let info = |it: &usize| {
+        let name: Arc<str> = it.to_string().into();
+        ServerInfo { address: name.clone(), rack: name.clone(), name }
+    };
+    let ring = Ring::new(addresses.iter().map(info).collect(), vec!["f".into()]);
+    h.handle(Event::Fleet(Arc::new(ring)));
+}
+
+/// A frontend whose store was down, and that has come to use only the `kind` that it began with.
+fn partisan(kind: impl Fn(usize) -> bool) -> Harness {
+    let mut h = fleet(4);
+    let mut servers = Vec::from_iter((0..4).filter(|&it| kind(it)));
+    for (accused, other) in (0..4).filter(|&it| !kind(it)).enumerate() {
+        servers.push(other);
+        list(&mut h, &servers);
+        while h.shared.len() == accused {
+            serve(&mut h, 1, |server, _| server >= 2);
+        }
+    }
+    h
+}
+
+#[test]
+fn frontends_that_have_outvoted_each_others_witnesses_do_not_refuse_for_ever() {
+    let (a, b) = (&mut partisan(|server| server < 2), &mut partisan(|server| server >= 2));
+    let is_newer = |server, _| server >= 2;
+    let mut refused = 0;
+    for _ in 0..20 {
+        a.handle(Event::Suspects(b.shared.clone()));
+        b.handle(Event::Suspects(a.shared.clone()));
+        refused = serve(a, 50, is_newer).1 + serve(b, 50, is_newer).1;
+    }
+    assert_eq!(refused, 0);
+}
+
+#[test]
+fn new_processors_that_the_old_ones_outvoted_serve_once_those_have_gone() {
+    let (h, is_newer) = (&mut fleet(5), |server, _| server >= 5);
+    for last in 5..7 {
+        list(h, &Vec::from_iter(0..=last));
+        while h.shared.len() < last - 4 {
+            serve(h, 1, is_newer);
+        }
+    }
+    list(h, &[5, 6]);
+    serve(h, 500, is_newer);
+    assert_eq!(serve(h, 100, is_newer), (100, 0));
+}
+
+#[test]
+fn a_wrong_server_is_not_let_back_for_being_the_last() {
+    let h = &mut accuser(3, 2);
+    list(h, &[2]);
+    serve(h, 10, |_, _| true);
+    assert_eq!(serve(h, 500, |_, _| true), (0, 500));
+}
+
+#[test]
+fn two_that_are_wrong_alike_do_not_bear_each_other_out_while_the_rest_restart() {
+    let (h, is_wrong) = (&mut accuser(5, 4), |server, _| server >= 3);
+    while h.shared.len() < 2 {
+        serve(h, 1, |server, input| server == 4 || server == 3 && input > 2000);
+    }
+    h.dead = vec![0, 1, 2];
+    let links = h.servers.clone().into_iter().filter(|(_, server)| *server < 3);
+    links.for_each(|(link, _)| h.handle(Event::LinkDown(link)));
+    assert_eq!(serve(h, 1000, is_wrong), (0, 1000));
+}
+
+#[test]
+fn a_wrong_server_is_found_while_a_mended_one_is_on_trial() {
+    for servers in [3, 5] {
+        let (h, is_wrong) = (&mut accuser(servers, 2), |server, _| server == 0);
+        serve(h, 20_000, is_wrong);
+        assert_eq!(serve(h, 100, is_wrong), (0, 0));
+        assert!(serve(h, 100, |server, _| server == 2).0 > 0, "the mended one is still out");
+    }
+}
+
+#[test]
+fn no_answer_is_rebuilt_from_an_output_that_came_before_the_verdict() {
+    let h = &mut Harness::new(Policy::Coded, 5, 5);
+    let inputs = [1, 10, 100, 1000];
+    for input in inputs {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(2));
+    }
+    let (wrong, lost) = (h.jobs(1).remove(0), h.jobs(1000).remove(0));
+    h.reply(&wrong, wrong.job.bundle, 2);
+    [10, 100, 1111].into_iter().for_each(|input| h.answer(input));
+    h.handle(Event::Suspects(accuser(5, wrong.server).shared));
+    h.handle(Event::LinkDown(lost.link));
+    h.jobs(1000).iter().skip(1).for_each(|sent| h.complete(sent));
+    h.run_until(2100, &[]);
+    assert!(!matches!(h.outcome(1000), Some(Outcome::Rebuilt(_))), "{:?}", h.outcome(1000));
+}
+
+#[test]
+#[should_panic(expected = "it answered")]
+fn known_issue_a_verdict_follows_a_server_to_another_address() {
+    let h = &mut accuser(5, 4);
+    list(h, &[0, 1, 2, 3, 5]);
+    assert_eq!(serve(h, 200, |server, _| server == 5).0, 0, "it answered");
+}
+
+/// A frontend that starts afresh after all have stopped has heard just as little.
+#[test]
+#[should_panic(expected = "it answered")]
+fn known_issue_a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
+    let (first, h) = (accuser(5, 4), &mut fleet(5));
+    // The server is all that they have in common, and it keeps no verdict for frontends.
+    assert_eq!(first.outvoted, [4]);
+    assert_eq!(serve(h, 200, |server, _| server == 4).0, 0, "it answered");
+}
+
+#[test]
+#[should_panic(expected = "it is still out")]
+fn known_issue_a_sound_server_that_differs_on_a_few_inputs_serves_again_once_those_stop() {
+    let h = &mut accuser(5, 4);
+    let last_near_tie = *h.outcomes.last_key_value().unwrap().0;
+    serve(h, 60_000, |server, input| server == 4 && input <= last_near_tie);
+    assert!(h.shared.is_empty(), "it is still out");
+}
