@@ -14,3 +14,6 @@ Each return costs each frontend 100 jobs. What is left is in [the guide](../docs
 **The test.** `crates/core/tests/frontend/probation.rs`, which replaces the test that let one wrong answer through.
 On real processes, `test_no_frontend_uses_an_outvoted_server_of_the_previous_release` in `tests/test_upgrade.py` failed before.
 Five of the first file's tests fail with the shunning taken out. A server of this release was also restarted still wrong, and gave no wrong answer; once mended it was let back, and with a `--tolerance` it was never shunned.
+
+**The attack.** An independent attempt broke it in three ways, which are mended: [700](700-trials-hid-a-wrong-server.md), [701](701-verdicts-left-no-server.md) and [702](702-rebuilt-from-a-culprits-output.md). [703](703-what-verdicts-still-get-wrong.md) has what is left.
+The store gets only an address's hash and a digest, and an input goes only to servers.

@@ -8,3 +8,5 @@
 So a false match costs a reload, a second and 100 trials, and no pause.
 
 **The test.** `collected_outputs_are_spot_checked` in `crates/core/tests/frontend/collection.rs` was expected to fail, and now passes. The last two tests of `probation.rs` show a wrong server and a false match.
+
+**The attack.** Read only. A tag is 128 bits of a keyed hash over the tenant, the version and the input, so a false match takes about 2^64 hashes.

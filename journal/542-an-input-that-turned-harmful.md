@@ -11,3 +11,5 @@ A burst of copies that leaves before the third loss is still not bounded. That w
 
 **The test.** `an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most` in `crates/core/tests/frontend/copies.rs` was expected to fail, and now passes.
 The next test shows the burst, and is expected to fail. The one after holds that outages cost a popular input nothing.
+
+**The attack.** The review's scripts for harmful inputs and for good ones in quarantine were run again on real processes, and show no bug. Nothing new was tried.

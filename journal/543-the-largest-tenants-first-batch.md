@@ -10,3 +10,5 @@ The simulated `slice`, `busy`, `batches` and `kestrel-busy` miss exactly as befo
 What is left is several requests at once from the only tenant, or from the largest on busy servers. Before any server is lost they look just like its ordinary traffic, which needs every server.
 
 **The test.** In `crates/core/tests/frontend/tenants.rs`, `one_batch_of_the_largest_tenant_cannot_reach_every_server` and the two after it failed before. The next shows what is left, and is expected to fail.
+
+**The attack.** The review's script that changes one pixel each time ended 6 of 16 real servers, and another tenant was answered. Nothing new was tried.

@@ -7,3 +7,5 @@
 **The fix.** Its first stretch takes the next server of each rack that it lacks, up to eight racks. Small racks then have more frontends, and more jobs while they have room. Even racks are dealt as before.
 
 **The test.** `a_frontend_of_a_large_fleet_finds_the_small_racks_beside_a_large_one` in `crates/core/tests/frontend/racks.rs` failed before. That file also tries one to six racks, and servers that change racks, which showed no bug.
+
+**The attack.** Simulated, with 40 frontends and four racks of two beside one of 142 servers, the small racks cost a little. Over two seeds, 0.004% was missed at half load and 0.095% at three quarters, against 0.002% and 0.070% without the fix.

@@ -8,3 +8,5 @@
 The cost is that such a query, if its server stalls, gets its smaller job only once the stall is noticed.
 
 **The test.** `a_smaller_job_that_could_not_be_used_takes_no_lane` in `crates/core/tests/frontend/evidence.rs` fails without the fix.
+
+**The attack.** In the core's harness, with `--most-rebuilt 0` and 24 to 36 ms for a 32 ms model, a query on a frozen or dead server was rebuilt every time. Its smaller job left at most 3 ms later.

@@ -4,6 +4,6 @@
 
 **The cause.** A delay is [taken for a change of clocks](270-a-quiet-frontend-after-a-suspension.md) only if it stays the same, and that meant within 5 ms.
 
-**The fix.** It may also vary by a 32nd of itself. A real backlog shrinks much faster than that, even when it is slow to read.
+**The fix.** It may also vary by a 32nd of itself. A real backlog shrinks much faster than that, unless it is seconds long and is read little faster than it was sent.
 
 **The test.** `so_is_one_whose_messages_take_uneven_times` in `crates/core/src/clock.rs` failed before. The test before it holds that a backlog is still seen to be late.

@@ -151,7 +151,6 @@ fn known_issue_a_verdict_follows_a_server_to_another_address() {
 #[should_panic(expected = "it answered")]
 fn known_issue_a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
-    // The server is all that they have in common, and it keeps no verdict for frontends.
     assert_eq!(first.outvoted, [4]);
     assert_eq!(serve(h, 200, |server, _| server == 4).0, 0, "it answered");
 }
