@@ -11,4 +11,5 @@ What is left is several requests at once from the only tenant, or from the large
 
 **The test.** In `crates/core/tests/frontend/tenants.rs`, `one_batch_of_the_largest_tenant_cannot_reach_every_server` and the two after it failed before. The next shows what is left, and is expected to fail.
 
-**The attack.** The review's script that changes one pixel each time ended 6 of 16 real servers, and another tenant was answered. Nothing new was tried.
+**The attack.** The review's script that changes one pixel each time ended 6 of 16 real servers, and another tenant was answered.
+The cost shows on a small fleet: under `plain`, with time for one inference, a batch that needed all 64 lanes was refused three times in seven, and never before. [704](704-a-batchs-parity-takes-its-rows-lanes.md) is older.

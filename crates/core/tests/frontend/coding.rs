@@ -230,3 +230,19 @@ fn a_group_that_lost_a_member_and_its_parity_is_not_replaced() {
     h.run_until(start + DEADLINE_MS, &[]);
     assert!(matches!(h.outcome(100), Some(Outcome::Refused(_))));
 }
+
+#[test]
+#[should_panic(expected = "its own parity took the lanes")]
+fn known_issue_a_batch_that_fits_an_idle_fleet_has_a_lane_for_every_row() {
+    let rows_with_a_lane = |policy| {
+        let h = &mut Harness::new(policy, 7, 7);
+        h.warm_up(32);
+        let rows = 0..7 * i64::from(LANES);
+        rows.for_each(|row| h.query_with(row, |query| query.batch = Some(1)));
+        let started =
+            |server| h.sent.iter().filter(move |it| it.server == server).take(LANES.into());
+        (0..7).flat_map(started).filter(|sent| !sent.job.role.is_parity()).count()
+    };
+    assert_eq!(rows_with_a_lane(Policy::Resend), 70);
+    assert_eq!(rows_with_a_lane(Policy::Auto), 70, "its own parity took the lanes");
+}
