@@ -11,4 +11,4 @@ It costs each node one more watch.
 
 **The test.** `test_the_previous_release_cannot_drop_most_rebuilt` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.
 
-**The attack.** On real processes, `8b21706`, 0.2 and this release gave orders in turn, which found [journal 527](527-settings-outlived-a-second-undeploy.md). And if `8b21706` changes `--most-rebuilt` and 0.2 drops it before any command of ours has run, our last value comes back: the newer one is then nowhere in the store.
+**The attack.** On real processes, `8b21706`, 0.2 and this release gave orders in turn, which found [journal 527](527-settings-outlived-a-second-undeploy.md). And if `8b21706` changes `--most-rebuilt` and 0.2 drops it before any command of ours has run, our last value came back ([journal 682](682-one-older-release-dropped-what-another-set.md)).

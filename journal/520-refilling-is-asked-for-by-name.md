@@ -7,3 +7,5 @@
 **The fix.** A folder or a bucket must hold every bundle that the store says is there. The one in hand may be missing if another is there. Anything else takes `--refill`, which the error names. Paths are compared with their links followed. Nothing new is stored, so older stores work as they are. The cost is one look for each version, and a flag for whoever removes stored bundles without `undeploy`. A place that no deployed version names cannot be checked, and neither can a whole copy.
 
 **The test.** `test_no_deploy_is_confirmed_into_an_empty_mount_point` and `..._an_old_copy_of_the_bundle_store` in `tests/test_commands.py`, and `..._another_bucket_of_the_same_name` in `tests/test_stores.py`. All failed before. The older test's refill now passes the flag.
+
+**The attack.** It was only read, and a review's reproduction was run again. Nothing was found.

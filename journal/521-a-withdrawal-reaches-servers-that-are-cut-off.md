@@ -10,4 +10,6 @@ The costs: a key for each node, a message in the wire's version 4, and up to 12 
 
 **What is left cannot be mended.** Take a frontend and a server that reach only each other and their clients. In one run the store and all else are down. In another they are up behind a cut, and the version is withdrawn. The two nodes get the same messages at the same times in both runs, so they act alike. They must answer in the first, for as long as it lasts. So they answer in the second, and all that the rest can do is not to confirm. The rest cannot tell them from dead machines either, so that doubt must end some time, or last for ever after any crash. We chose a day.
 
-**The test.** The first five in `tests/test_cut_off.py`, which all failed without their part of it.
+**The test.** Five in `tests/test_cut_off.py`, which all failed without their part of it.
+
+**The attack.** On real processes, a recall from another store took a current version out ([journal 680](680-a-recall-took-out-a-current-version.md)), and dead nodes left an operator no way out ([journal 681](681-doubt-about-the-dead.md)). With 3,000 traces, `status` took 0.1 s and a rollout 2.5 s. A flood of recalls was not tried. Two tests in the same file show what is left, and are expected to fail.

@@ -1,11 +1,13 @@
 """A canary is rolled back for its own misses, and never for its clients'."""
 
 import select
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import numpy as np
+import onnx
 import pytest
 
 from clients import INFER, connect, json_request, request
@@ -101,14 +103,28 @@ def slow_model(path):
     return ending_in(path, steps, ["scores"])
 
 
+def deploy_a_quick_and_a_slow_version(nodes, folder, is_alike):
+    """A miss has a retrial only if their inputs are alike, as a bundle's and a bare model's are not."""
+    model = folder / "fashion.onnx"
+    if is_alike:
+        nodes.run(
+            "deploy",
+            ending_in(model, [node("Identity", ["raw"], ["scores"])], ["scores"]),
+            "--version=1",
+            "--form=logits",
+        )
+    else:
+        nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", slow_model(model), "--version=2", "--form=logits")
+
+
+@pytest.mark.parametrize("is_alike", [False, True])
 @pytest.mark.parametrize("hangs_up", [False, True])
 @pytest.mark.parametrize("share", [0.5, 1])
 def test_a_canary_that_is_too_slow_for_its_clients_rolls_back(
-    nodes, images, tmp_path, share, hangs_up
+    nodes, images, tmp_path, share, hangs_up, is_alike
 ):
-    nodes.run("deploy", DEMO_BUNDLE)
-    slow = slow_model(tmp_path / "fashion.onnx")
-    nodes.run("deploy", slow, "--version=2", "--form=logits")
+    deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike)
     nodes.server().ready()
     fleet = nodes.frontend()
     nodes.run("rollout", "start", "2", f"--canary={share}", "--manual", "--new-tensors")
@@ -124,6 +140,46 @@ def test_a_canary_that_is_too_slow_for_its_clients_rolls_back(
         return not models(nodes)[0]["rollout"]
 
     wait_until(is_rolled_back, "the rollback")
+    assert "rolled back 2 -> 1" in nodes.run("status").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old version cannot be asked")
+def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, images, tmp_path):
+    model = onnx.load(DEMO_BUNDLE / "model.onnx")
+    old_name, model.graph.input[0].name = model.graph.input[0].name, "renamed"
+    model.graph.node.insert(0, node("Identity", ["renamed"], [old_name]))
+    onnx.save(model, tmp_path / "fashion.onnx")
+    nodes.run("deploy", tmp_path / "fashion.onnx", "--version=0", "--form=logits")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server("--inject-median-ms=30", lanes=64).ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "1", "--canary=1", "--manual", "--new-tensors")
+    for _ in range(150):
+        too_short(fleet, images)
+    assert nodes.run("rollout", "promote", check=False).returncode == 0
+
+
+def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare(
+    nodes, images, tmp_path
+):
+    deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike=True)
+    nodes.server("--inject-median-ms=100", lanes=1).ready()
+    fleet, has_ended = nodes.frontend(), threading.Event()
+    for row in range(70):
+        answer(fleet, images[row : row + 1])
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual", "--new-tensors")
+
+    def fill(image):
+        while not has_ended.is_set():
+            request(fleet, "/v2/models/fashion/versions/2/infer", json_request(image[None]))
+
+    with ThreadPoolExecutor() as pool:
+        pool.map(fill, images[:3])
+        time.sleep(1)
+        for image in images[:40]:
+            request(fleet, INFER, json_request(image[None], {"timeout": 190_000}))
+        has_ended.set()
+    nodes.run("rollout", "promote", check=False)
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 

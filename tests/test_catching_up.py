@@ -80,8 +80,13 @@ def test_a_report_that_came_back_from_a_backup_is_written_again(nodes, etcd):
         return times_left[-1] > min(times_left)
 
     wait_until(was_renewed, "a renewal")
-    etcd.control("put", key, json.dumps(json.loads(true) | {"loaded": []}), "--ignore-lease")
+    # Under its own address a renewal would mend it. This passes for a namesake's, and is left.
+    old = json.dumps(json.loads(true) | {"loaded": [], "address": "127.0.0.1:1"})
+    etcd.control("put", key, old, "--ignore-lease")
+    times_left.clear()
+    wait_until(was_renewed, "another renewal")
     etcd.back_up()
+    assert report().strip() == old
     with frozen(server.process.pid):
         etcd.lose_data()
     wait_until(lambda: report() == true, "the true report")

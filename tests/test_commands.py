@@ -127,6 +127,34 @@ def test_the_previous_release_cannot_drop_most_rebuilt(nodes, previous, tmp_path
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 
 
+def set_most_rebuilt_to_0_with_no_copy(nodes):
+    """As `8b21706` does, which knows the setting but not the section `lasting`."""
+    nodes.run("configure", "fashion", "--most-rebuilt=0.9")
+    key = nodes.folder / "store/settings/fashion"
+    settings = json.loads(key.read_text())
+    settings["epoch"] += 1
+    settings["defaults"]["most_rebuilt"] = 0
+    (nodes.folder / "new").write_text("\n" + json.dumps(settings))
+    (nodes.folder / "new").replace(key)
+
+
+NOBODY_SAW_IT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy is left")
+
+
+@pytest.mark.parametrize("has_frontend", [True, pytest.param(False, marks=NOBODY_SAW_IT)])
+def test_one_older_release_cannot_drop_what_another_has_set(nodes, previous, has_frontend):  # noqa: F811
+    nodes.run("deploy", OLD_BUNDLE)
+    if has_frontend:
+        nodes.server().ready()
+        nodes.frontend()
+    set_most_rebuilt_to_0_with_no_copy(nodes)
+    if has_frontend:
+        copy = nodes.folder / "store/lasting/models"
+        wait_until(lambda: '"most_rebuilt":0.0' in copy.read_text(), "the frontend to copy it")
+    nodes.run("configure", "fashion", "--default-min-confidence=0.5", program=previous)
+    assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
+
+
 def test_the_previous_release_can_undeploy_a_model_that_had_come_back(nodes, previous):  # noqa: F811
     nodes.run("deploy", OLD_BUNDLE)
     nodes.run("undeploy", "fashion", "--force")

@@ -1,13 +1,16 @@
 """Nodes that are cut off from the store together, or for long."""
 
+import json
 import os
+import re
+import shutil
 import signal
 import time
 
 import pytest
 
 from etcd import own_host
-from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from fleets import DEMO_BUNDLE, SECOND, TAILCUT, frozen, wait_until
 from test_commands import OLD_BUNDLE, models
 from test_upgrade import previous  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
@@ -73,6 +76,68 @@ def test_no_withdrawal_is_confirmed_while_nodes_that_nobody_reaches_could_answer
     server.kill()
     server.wait()
     nodes.run(*order)
+
+
+def test_a_recall_does_not_take_out_a_version_that_the_servers_own_store_calls_for(nodes, images):
+    """A copy of the store stands for another fleet, whose server once had this address."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server()).ready()
+    fleet = nodes.frontend()
+    other = nodes.folder / "other"
+    shutil.copytree(nodes.folder / "store", other, ignore=shutil.ignore_patterns(".*"))
+    undeploy = nodes.start("undeploy", "fashion", "--force", f"--store={other}").process
+    while undeploy.poll() is None:
+        assert answer(fleet, images[:1]) == "1"
+    assert "letting go" not in server.log.read_text()
+
+
+def test_the_doubt_about_machines_that_have_died_names_a_way_out(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server, fleet = island(nodes)
+    with frozen(server.pid, *fleet.pids("frontends")):
+        wait_for_leases_to_end(nodes)
+        doubt = nodes.run("undeploy", "fashion", "--force", check=False)
+        [key] = re.findall("`(reports/.*)`", doubt.stderr)
+        (nodes.folder / "store" / key).unlink()
+        nodes.run("undeploy", "fashion", "--force")
+
+
+def test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    island(nodes)
+    wait_until(lambda: len(list(nodes.folder.glob("store/reports/[fs]*seen*"))) == 2, "the traces")
+    for key in list(nodes.folder.glob("store/reports/[fs]*seen*")):
+        lease, trace = key.read_text().split("\n", 1)
+        for number in range(1500):
+            dead = json.loads(trace)["last_seen"] | {"name": f"n{number}", "address": "127.0.0.1:1"}
+            copy = key.with_name(f"{key.name.split('-')[0]}-n{number}[seen]")
+            copy.write_text(f"{lease}\n{json.dumps({'last_seen': dead})}")
+    limited = ["-c", 'ulimit -n 1024 && exec "$0" undeploy fashion/2', TAILCUT]
+    nodes.run(*limited, program="sh")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to them the store is only down")
+def test_nodes_that_nobody_reaches_do_not_serve_what_was_undeployed(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server, fleet = island(nodes)
+    with cut_off(nodes):
+        with frozen(server.pid, *fleet.pids("frontends")):
+            nodes.run("undeploy", "fashion", "--force", check=False)
+        for _ in range(50):
+            assert answer(fleet, images[:1]) != "1"
+            time.sleep(0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like dead machines")
+def test_nodes_that_are_cut_off_for_over_a_day_are_not_forgotten(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server, fleet = island(nodes)
+    with frozen(server.pid, *fleet.pids("frontends")):
+        then = time.time() - 25 * 3600
+        for key in [*nodes.folder.glob("store/reports/*"), *nodes.folder.glob("store/members/*")]:
+            os.utime(key, (then, then))
+        assert nodes.run("undeploy", "fashion", "--force", check=False).returncode
 
 
 def test_a_server_of_the_previous_release_is_not_trusted_to_let_go(nodes, previous, images):  # noqa: F811

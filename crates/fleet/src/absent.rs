@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -17,6 +18,8 @@ use crate::store::{Entries, Section, Store};
 use crate::{Member, Report};
 
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each takes a descriptor, and a call that finds none would leave a dead node in doubt.
+const CALLS_AT_ONCE: usize = 512;
 
 /// It lies among the reports, where nodes may write, and older releases pass it over.
 #[derive(Serialize, Deserialize)]
@@ -62,9 +65,19 @@ impl RollCall {
     }
 }
 
+/// The nodes that pass a `test` which calls on them.
+pub async fn those_that<F: Future<Output = bool>>(
+    nodes: Vec<Member>,
+    test: impl Fn(Member) -> F,
+) -> Vec<Member> {
+    let tests = Vec::from_iter(nodes.iter().cloned().map(test));
+    let passed: Vec<_> = stream::iter(tests).buffered(CALLS_AT_ONCE).collect().await;
+    nodes.into_iter().zip(passed).filter_map(|(node, passed)| passed.then_some(node)).collect()
+}
+
 /// False only if the node's machine says that nothing listens at its address any more.
-pub async fn may_be_running(node: &Member) -> bool {
-    if !has_own_address(node) {
+pub async fn may_be_running(node: Member) -> bool {
+    if !has_own_address(&node) {
         return true;
     }
     let knock = timeout(KNOCK_TIMEOUT, TcpStream::connect(&node.address)).await;

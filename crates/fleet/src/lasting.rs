@@ -74,6 +74,10 @@ impl Lasting {
         }
     }
 
+    pub fn most_rebuilt(&self, model: &str) -> Option<f32> {
+        self.0.get(model)?.most_rebuilt
+    }
+
     /// For a model that has been undeployed. What was set for its next deployment stays.
     pub fn forget_deployment(&mut self, model: &str) {
         self.0.retain(|name, kept| name != model || kept.rank.is_none());

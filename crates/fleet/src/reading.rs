@@ -109,6 +109,15 @@ impl<'a> Reading<'a> {
         self.write(&Vec::from_iter(writes)).await
     }
 
+    /// Copies a setting that an older release has made to where a still older one cannot drop it.
+    /// False if anyone else wrote first.
+    pub async fn make_lasting(self) -> Result<bool> {
+        let stored = self.stored_lasting.iter().map(|json| (Lasting::KEY.into(), json.clone()));
+        let kept = Lasting::parse(&stored.collect()).most_rebuilt(self.name);
+        let set = self.settings.as_ref().and_then(|it| it.defaults.most_rebuilt);
+        Ok(!self.exists() || set.is_none() || set == kept || self.write(&[]).await?)
+    }
+
     fn revise(&mut self, settings: &mut Settings) -> Result<String> {
         settings.epoch += u64::from(self.settings()? != *settings);
         self.lasting.keep_settings(self.name, settings);

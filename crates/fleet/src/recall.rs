@@ -7,14 +7,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::future::join_all;
 use tailcut_core::protocol::{ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Output};
 use tailcut_secure::Dialer;
 use tailcut_wire::Link;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::absent::{RollCall, may_be_running};
+use crate::absent::{RollCall, Trace, may_be_running, those_that};
 use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::Store;
@@ -40,11 +39,14 @@ impl Holdouts {
         if let (Some(frontends), Some(servers)) =
             (warnings::names_of(self.frontends.iter()), warnings::names_of(self.servers.iter()))
         {
+            let trace = Trace { last_seen: self.frontends[0].clone() }.key();
             bail!(
                 "the order is stored and the rest of the fleet follows it, but {frontends} may go \
                  on answering from what was withdrawn, with {servers}: they have not confirmed it, \
                  and may be cut off or frozen\n\
-                 hint: stop them, or let them reach the store; if they are down, nothing is left to do"
+                 hint: stop them, or let them reach the store. If they are down for good, the work is \
+                 done, and they are forgotten in a day, or once you delete the store's key for each, \
+                 such as `reports/{trace}`"
             );
         }
         eprintln!(
@@ -110,31 +112,22 @@ pub async fn recall(
     let unheard = behind.into_iter().map(|node| node.member).chain(absent);
     let (mut servers, frontends): (Vec<_>, _) = unheard.partition(|it| it.kind == Kind::Server);
 
-    let are_running = join_all(frontends.iter().map(may_be_running)).await;
-    let frontends = those(frontends, are_running);
+    let frontends = those_that(frontends, may_be_running).await;
     if !frontends.is_empty() {
         // A server of an older release keeps a version for as long as such a frontend uses it.
         let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
         servers.extend(older.map(|node| node.member));
     }
     let digests = Vec::from_iter(now.digests.iter().filter_map(|hex| parse_digest(hex)));
-    let hold_out = servers.iter().map(|server| holds_out(dialer, server, &digests));
-    let hold_out = join_all(Vec::from_iter(hold_out)).await;
-    Ok(Holdouts { frontends, servers: those(servers, hold_out) })
-}
-
-fn those(nodes: Vec<Member>, chosen: Vec<bool>) -> Vec<Member> {
-    nodes
-        .into_iter()
-        .zip(chosen)
-        .filter_map(|(node, is_chosen)| is_chosen.then_some(node))
-        .collect()
+    let servers = those_that(servers, |server| holds_out(dialer, server, &digests)).await;
+    Ok(Holdouts { frontends, servers })
 }
 
 /// There are no `digests` to recall if the store had lost the model.
-async fn holds_out(dialer: &Dialer, server: &Member, digests: &[Digest]) -> bool {
+async fn holds_out(dialer: &Dialer, server: Member, digests: &[Digest]) -> bool {
     let told = async { timeout(PATIENCE, tell(dialer, &server.address, digests)).await };
-    may_be_running(server).await && (digests.is_empty() || !matches!(told.await, Ok(Ok(()))))
+    may_be_running(server.clone()).await
+        && (digests.is_empty() || !matches!(told.await, Ok(Ok(()))))
 }
 
 /// Ends once the server has been told, and offers none of these bundles.

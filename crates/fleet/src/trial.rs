@@ -31,7 +31,7 @@ pub struct Counts {
     pub new: Tally,
     /// Requests that were given the new version and have not ended yet.
     pub open: u64,
-    /// Requests that the new version missed, and that the old one answers only at times.
+    /// Requests that the new version missed, and that the old one answers only at times, or just might.
     pub doubtful: u64,
     /// Rows that the old version answered exactly, and that were then sent to the new one.
     pub mirrored: Tally,
@@ -93,6 +93,12 @@ impl Counts {
     pub fn is_worse_alone(&self, k: usize) -> bool {
         let bunch = BUNCH.max(k as f64);
         self.misses_more(bunch) || self.answers_fewer(bunch) || self.harms_servers()
+    }
+
+    /// By chance there are fewer doubtful requests than answered ones, so more of them is a sign too.
+    pub(crate) fn with_doubtful_as_missed(self) -> Self {
+        let doubtful = Tally { all: self.doubtful, missed: self.doubtful, harmful: 0 };
+        Self { new: self.new.plus(doubtful), doubtful: 0, ..self }
     }
 
     /// Whether it has missed most of its requests, and the old version has done better if it could.

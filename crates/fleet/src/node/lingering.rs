@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
 use super::follower::State;
-use crate::absent::{RollCall, may_be_running};
+use crate::absent::{RollCall, may_be_running, those_that};
 use crate::backoff::jittered;
 use crate::store::Store;
 use crate::{Member, Report};
@@ -35,6 +34,5 @@ async fn all_have_heard(store: &dyn Store, ours: &Report) -> Result<bool> {
     let has_heard = |frontend: &Report| {
         ours.elsewhere.iter().all(|it| frontend.settings_epoch(it) >= ours.settings_epoch(it))
     };
-    Ok(present.iter().all(has_heard)
-        && !join_all(absent.iter().map(may_be_running)).await.contains(&true))
+    Ok(present.iter().all(has_heard) && those_that(absent, may_be_running).await.is_empty())
 }

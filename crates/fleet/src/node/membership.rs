@@ -1,6 +1,6 @@
-//! The two jobs that only frontends have: following the members, and driving rollouts.
+//! The jobs that only frontends have: following the members, driving rollouts, and keeping settings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ use tokio::time::{sleep, sleep_until};
 use super::Host;
 use super::follower::{Placements, State};
 use super::roster::Roster;
+use crate::reading::Reading;
 use crate::recall::recall;
 use crate::rollout::Driver;
 use crate::store::{Section, Store};
@@ -35,6 +36,7 @@ pub async fn follow(
     mut states: watch::Receiver<State>,
 ) {
     let (is_driver, on_duty) = watch::channel(false);
+    tokio::spawn(vital(keep_settings(store.clone(), on_duty.clone(), states.clone())));
     tokio::spawn(vital(drive_rollouts(store.clone(), dialer, on_duty, states.clone())));
 
     let mut changes = store.watch(Section::Members);
@@ -87,6 +89,33 @@ fn ring(servers: &[Member], frontends: &BTreeSet<Arc<str>>, placements: &Placeme
 
 fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
     ServerInfo { name: (**name).into(), address: (**address).into(), rack: (**rack).into() }
+}
+
+/// No command of ours may run between one older release's `configure` and another's rewriting it.
+async fn keep_settings(
+    store: Arc<dyn Store>,
+    mut on_duty: watch::Receiver<bool>,
+    mut states: watch::Receiver<State>,
+) {
+    let mut kept = BTreeMap::new();
+    loop {
+        let epochs = states.borrow_and_update().report.settings.clone();
+        if *on_duty.borrow_and_update() {
+            for (model, epoch) in epochs {
+                if kept.insert(model.clone(), epoch) != Some(epoch) {
+                    // It fails on a frontend that may not write, and then a command must do it.
+                    while let Ok(reading) = Reading::of(&*store, &model).await
+                        && let Ok(false) = reading.make_lasting().await
+                    {}
+                }
+            }
+        }
+        tokio::select! {
+            Ok(()) = on_duty.changed() => {}
+            Ok(()) = states.changed() => {}
+            else => return,
+        }
+    }
 }
 
 async fn drive_rollouts(

@@ -5,16 +5,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::Recalled;
 use crate::lasting::Lasting;
 use crate::reading::parse_all;
 use crate::store::{Entries, Section, Store, View};
-use crate::{Model, Settings};
+use crate::{Model, Settings, Version};
+
+/// How long the store has to contradict a recall. Both are well within the patience of its sender.
+const TIME_TO_CONTRADICT: Duration = Duration::from_secs(2);
+const BETWEEN_RECALLS: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]
 pub struct Records {
@@ -35,21 +40,38 @@ pub async fn follow(
     recalled: Recalled,
     sender: watch::Sender<Records>,
 ) -> Option<()> {
-    let mut recalls = recalled.subscribe();
     loop {
-        // Only news starts the reading again, or a stream of recalls would keep it from ending.
-        let news = async {
-            let is_new = |all: &BTreeSet<String>| !all.is_subset(&sender.borrow().recalled);
-            recalls.wait_for(is_new).await.ok().map(drop)
-        };
         tokio::select! {
             ended = follow_store(&*store, &recalled, &sender) => return ended,
-            Some(()) = news => {
-                let digests = recalled.borrow().clone();
+            Some(digests) = next_recall(&*store, &recalled, &sender) => {
                 tracing::warn!("letting go of {digests:?} until the store says otherwise");
                 sender.send_modify(|records| records.recalled = digests);
             }
         }
+    }
+}
+
+/// Waits for one that the store does not contradict. It may be late, or meant for another fleet's
+/// server that had our address, and to load a version again takes time.
+async fn next_recall(
+    store: &dyn Store,
+    recalled: &Recalled,
+    sender: &watch::Sender<Records>,
+) -> Option<BTreeSet<String>> {
+    // Only news starts the reading again, or a stream of recalls would keep it from ending.
+    let is_new = |all: &BTreeSet<String>| !all.is_subset(&sender.borrow().recalled);
+    loop {
+        let mut digests = recalled.subscribe().wait_for(is_new).await.ok()?.clone();
+        if let Ok(Ok(models)) = timeout(TIME_TO_CONTRADICT, Model::list(store)).await {
+            for Version { digest, .. } in models.iter().flat_map(Model::live) {
+                digests.remove(digest);
+                recalled.send_if_modified(|all| all.remove(digest));
+            }
+        }
+        if is_new(&digests) {
+            return Some(digests);
+        }
+        sleep(BETWEEN_RECALLS).await;
     }
 }
 

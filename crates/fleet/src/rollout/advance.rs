@@ -83,8 +83,10 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let all_have_expired = waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
     let counts = Counts::of(model, fleet);
     let is_settled = rollout.plan.keep_if_worse || counts.are_settled() || all_have_expired;
-    let is_unproven =
-        !rollout.plan.keep_if_worse && counts.new.all >= ENOUGH_TRIES && counts.is_mostly_missed();
+    let at_worst = counts.with_doubtful_as_missed();
+    let is_unproven = !rollout.plan.keep_if_worse
+        && at_worst.new.all >= ENOUGH_TRIES
+        && at_worst.is_mostly_missed();
     let is_old_in_use =
         fleet.iter().any(|node| node.finishing.contains(&model.name)) && !all_have_expired;
     let switched = frontends.all() || impatient;
@@ -110,7 +112,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
                 store(Rollout { witnesses: present(model, fleet).collect(), ..rollout.clone() })
             } else if is_unproven && held_for.is_zero() {
                 // If the whole fleet was in trouble, the canary may yet show that it can answer.
-                enter(Phase::RollingBack { reason: counts.summary().filter(|_| impatient)? })
+                enter(Phase::RollingBack { reason: at_worst.summary().filter(|_| impatient)? })
             } else if is_tried && is_settled && held_for.is_zero() {
                 enter(Phase::Promoting)
             } else if is_tried && waited >= held_for && !held_for.is_zero() {

@@ -19,6 +19,8 @@ use crate::dispatch::{self, Dispatcher};
 /// The old version must answer this many times running, or a `timeout` that either version meets
 /// only now and then would condemn the canary.
 const TRIES: usize = 6;
+/// With time for this many runs, a want of room is no excuse.
+const AMPLE: f64 = 2.0;
 /// For an old version that has had no query here yet, to show how long it takes.
 const TO_BE_TIMED: Duration = Duration::from_secs(5);
 const ROWS_TO_TIME: usize = 32;
@@ -74,7 +76,7 @@ enum Verdict {
     Counts,
     /// The old version missed it too.
     Excused,
-    /// The old version answered, and then missed.
+    /// The old version answered and then missed, or it had no room and little time to spare.
     Doubtful,
 }
 
@@ -133,16 +135,17 @@ impl Retrials {
                 Some(Cause::SlowModel) => answered == 0 && self.ask(case).await.is_some(),
                 Some(_) => false,
             };
-            if !(is_hindered && self.has_ample_time(case).await) {
-                return if answered == 0 { Verdict::Excused } else { Verdict::Doubtful };
+            let runs = if is_hindered { self.runs_allowed(case).await } else { 0.0 };
+            if runs >= AMPLE {
+                break;
             }
-            break;
+            return if answered == 0 && runs < 1.0 { Verdict::Excused } else { Verdict::Doubtful };
         }
         Verdict::Counts
     }
 
-    /// Whether the old version could have run its rows twice over, at the best pace that it has had.
-    async fn has_ample_time(&self, case: &Case) -> bool {
+    /// How many times over the old version could have run its rows, at the best pace that it has had.
+    async fn runs_allowed(&self, case: &Case) -> f64 {
         let least = async || self.dispatcher.least_times(case.old.digest()).await;
         let _turn = self.timing.lock().await;
         if least().await.is_none() {
@@ -152,7 +155,7 @@ impl Retrials {
             self.ask(&blanks).await;
         }
         let each = least().await.map(|it| if case.may_be_rebuilt { it.any } else { it.exact });
-        each.is_none_or(|each| case.allowed >= each * 2 * case.rows.len() as u32)
+        each.map_or(AMPLE, |each| case.allowed.div_duration_f64(each) / case.rows.len() as f64)
     }
 
     /// Why the old version missed it, if it did.
