@@ -12,4 +12,4 @@ The costs: a key for each node, a message in the wire's version 4, and up to 12 
 
 **The test.** Five in `tests/test_cut_off.py`, which all failed without their part of it.
 
-**The attack.** On real processes, a recall from another store took a current version out ([journal 680](680-a-recall-took-out-a-current-version.md)), and dead nodes left an operator no way out ([journal 681](681-doubt-about-the-dead.md)). With 3,000 traces, `status` took 0.1 s and a rollout 2.5 s. A flood of recalls was not tried. Two tests in the same file show what is left, and are expected to fail.
+**The attack.** On real processes, a recall from another store took a current version out ([journal 680](680-a-recall-took-out-a-current-version.md)), and dead nodes left an operator no way out ([journal 681](681-doubt-about-the-dead.md)). With 3,000 traces, `status` took 0.1 s and a rollout 2.5 s. After the fix, 40 commands that recalled the current version at once cost none of 12,037 queries. Two tests in the same file show what is left, and are expected to fail.
