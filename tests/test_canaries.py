@@ -104,7 +104,7 @@ def slow_model(path):
 
 
 def deploy_a_quick_and_a_slow_version(nodes, folder, is_alike):
-    """A miss has a retrial only if their inputs are alike, as a bundle's and a bare model's are not."""
+    """A miss has a retrial only if the inputs are alike. A bundle's and a bare model's differ."""
     model = folder / "fashion.onnx"
     if is_alike:
         nodes.run(
