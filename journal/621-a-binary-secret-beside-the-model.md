@@ -9,3 +9,5 @@ its own folder must be saved as one file first. A binary secret with a plain nam
 every model with weights in another file would end that, and PyTorch exports them so by default.
 
 **The test.** `test_a_binary_secret_beside_the_model_does_not_pass_for_weights` in `tests/test_whole_models.py` failed without the fix. The test after it shows what is left, and is expected to fail.
+
+**The attack.** An independent attempt deployed honest models with their weights in one file, in a file for each tensor, in a subfolder, and with the model itself in a hidden folder. All were taken. It did not try to pass a secret.

@@ -8,3 +8,5 @@
 and so it is for a model that is mostly wrong on one class, until its labels are given.
 
 **The test.** `test_accuracy_is_not_measured_against_folders_that_are_out_of_order` in `tests/test_train_folders.py`, and `test_folders_in_alphabetical_order_are_classes_only_if_the_model_bears_out_each` in `tests/test_eval.py`. Both failed without the fix.
+
+**The attack.** An independent attempt ran `eval` on folders in the right order, and got the accuracy that it had got before. It did not run `train`.

@@ -7,3 +7,5 @@
 **The fix.** Both are refused when the client is made.
 
 **The test.** The tests of schemes and of revocations in `tests/test_client_lifetime.py` failed without the fix.
+
+**The attack.** An independent attempt found that `HOST:PORT`, `HTTP://` and a closing slash are still taken. It did not try TLS.

@@ -80,6 +80,18 @@ def test_a_random_model_hides_no_error_that_is_smaller_than_its_noise(nodes):
     assert not is_taken(nodes.server(*nodes.enter_context(Nudged(deploy(nodes, NOISY))).flags))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few units never change their lot")
+def test_a_dropout_layer_hides_no_error_in_a_few_values(nodes):
+    class OffInOne(StandIn):
+        def scores(self, name, inputs):
+            scores = super().scores(name, inputs)
+            scores[:, 0] = 1e6
+            return scores
+
+    backend = nodes.enter_context(OffInOne(deploy(nodes, WIDE_DROPOUT)))
+    assert not is_taken(nodes.server(*backend.flags))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes running each query twice")
 def test_a_slow_model_that_changes_inside_a_running_backend_gives_no_wrong_answer(nodes, images):
     bundle = deploy(nodes, SLOW)
