@@ -8,4 +8,4 @@
 
 **The test.** `test_strangers_get_little_of_the_thread_by_connecting_again_and_again` and `test_what_a_grpc_client_sends_once_it_is_hung_up_on_is_discarded`, both seen to fail. No test shows the age of bytes that waited.
 
-**The attack.** A probe in the middle of a flood waited for most of it. That is open ([665](665-a-flood-still-delays-newcomers.md)).
+**The attack.** Probes within a flood waited for up to 1.9 s. That is open ([665](665-a-flood-still-delays-newcomers.md)).

@@ -4,6 +4,6 @@
 
 **The cause.** Every compressed body got a thread at once, only to find its `timeout`. Each thread kept memory of its own.
 
-**The fix.** Two threads unpack up to 256 KiB of each body, and two more take those that are larger. A body waits for one for a quarter of the usual deadline. After that the proxy goes by its first 2 KiB, as a frontend does. The same flood now takes 6 threads and about 300 MiB. The cost is that a compressed body whose `timeout` comes late may be held to the default deadline while those threads are busy.
+**The fix.** Two threads unpack up to 256 KiB of each body, and two more take those that are larger. If both are taken, a body waits for a quarter of the usual deadline. After that the proxy goes by its first 2 KiB, as a frontend does. The same flood now takes 6 threads and about 300 MiB. The cost is that a compressed body whose `timeout` comes late may be held to the default deadline while those threads are busy.
 
 **The test.** `test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory`, seen to fail.

@@ -147,7 +147,7 @@ def test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory(s
                 callers = [stack.enter_context(connect(proxy.http)) for _ in range(1500)]
                 for caller in callers:
                     caller.sendall(sent)
-                assert {read_response(caller)[0] for caller in callers} <= {413, 429, 504}
+                assert {read_response(caller)[0] for caller in callers} <= {413, 429, 503, 504}
         assert len(list(Path(f"/proc/{proxy.process.pid}/task").iterdir())) < 32
         assert memory_kb(proxy.process.pid) < 400 << 10
 

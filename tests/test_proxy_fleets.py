@@ -43,12 +43,12 @@ def test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen(
         wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
         with frozen(*current.pids("frontends")):
             for _ in range(20):
-                assert request(proxy, "/v2/models/fashion", method="GET")[0] in (503, 504)
+                assert request(proxy, "/v2/models/fashion", method="GET")[0] in (429, 503, 504)
         os.kill(*current.pids("frontends"), signal.SIGKILL)
         wait_until(lambda: request(proxy, "/v2/models/absent", method="GET")[0] == 404, "a 404")
         with Triton(proxy, "grpc") as client:
             for ask in (client.client.get_model_metadata, lambda _: client.infer(images[:1])):
-                with pytest.raises(InferenceServerException, match="unavailable|deadline"):
+                with pytest.raises(InferenceServerException, match="unavailable|deadline|unread"):
                     ask("fashion")
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import select
 import socket
 import struct
 import threading
@@ -267,20 +266,26 @@ def test_a_proxy_takes_a_burst_of_calls_with_a_token_that_it_has_not_seen(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a stranger")
-def test_a_probe_does_not_wait_for_a_flood_that_came_after_it(start_fleet, tokens):
-    fleet, sent = start_fleet(tokens=tokens), calls(head(), 1000)
+def test_probes_do_not_wait_for_a_flood_of_strangers(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens)
+    for _ in range(8):
+        assert wait_of_probes_in_a_flood(fleet) < 0.06
+
+
+def wait_of_probes_in_a_flood(fleet) -> float:
+    sent, probes = calls(head(), 1000), []
     with contextlib.ExitStack() as stack:
         with frozen(*fleet.pids("frontends")):
-            flood = [stack.enter_context(connect(fleet.grpc)) for _ in range(900)]
-            probes, later = flood[200:400:10], flood[400:]
-            for it in flood:
-                it.sendall(calls(head(f"{INFERENCE}/ServerLive"), 1) if it in probes else sent)
-        for probe in probes:
-            probe.recv(1)
-        served = select.poll()
-        for stranger in later:
-            served.register(stranger, select.POLLIN)
-        assert len(served.poll(0)) < len(later) / 2
+            # They are all through it, so that no order of arrival favours them.
+            for _ in range(30):
+                for _ in range(30):
+                    stack.enter_context(connect(fleet.grpc)).sendall(sent)
+                probe = stack.enter_context(BareGrpc(fleet.grpc))
+                probes.append((probe, probe.call(f"{INFERENCE}/ServerLive")))
+            woke = time.monotonic()
+        for probe, call in probes:
+            probe.ending(call)
+        return time.monotonic() - woke
 
 
 def test_a_proxy_drops_no_call_whose_token_awaits_a_verdict(start_fleet, tokens, images):

@@ -1,7 +1,7 @@
 //! What a proxy must know of a request that it passes on unread: its model and its `timeout`.
 //! A mistake in either is for the frontend to explain.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use hyper::http::request::Parts;
 use tailcut_transport::body::Encoding;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
-use tailcut_transport::{Protocol, http};
+use tailcut_transport::{MAX_TIMEOUT, Protocol, http};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -25,23 +25,31 @@ static SMALL: LazyLock<Lane> = LazyLock::new(|| Lane::new("small bodies"));
 static LARGE: LazyLock<Lane> = LazyLock::new(|| Lane::new("large bodies"));
 
 /// A few threads for work that is too slow for the one that serves queries.
-struct Lane(Runtime);
+struct Lane {
+    threads: Runtime,
+    /// Each job holds a clone until it ends.
+    jobs: Arc<()>,
+}
 
 impl Lane {
     fn new(name: &str) -> Self {
         let threads = Builder::new_multi_thread().worker_threads(THREADS).thread_name(name).build();
-        Self(threads.expect("threads can be started"))
+        Self { threads: threads.expect("threads can be started"), jobs: Arc::default() }
     }
 
-    /// Leaves `work` undone if no thread comes free within `patience`.
+    /// Leaves `work` undone if all threads are taken, and none comes free within `patience`.
     async fn run<T: Send + 'static>(
         &self,
         patience: Duration,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let (begin, begun) = oneshot::channel();
-        let outcome = self.0.spawn(async { begin.send(()).ok().map(|()| work()) });
-        timeout(patience, begun).await.ok()?.ok()?;
+        let is_taken = Arc::strong_count(&self.jobs) > THREADS;
+        let ((begin, begun), job) = (oneshot::channel(), self.jobs.clone());
+        let outcome = self.threads.spawn(async move {
+            let _job = job;
+            begin.send(()).ok().map(|()| work())
+        });
+        timeout(if is_taken { patience } else { MAX_TIMEOUT }, begun).await.ok()?.ok()?;
         outcome.await.ok()?
     }
 }

@@ -60,7 +60,9 @@ pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
     }
     let json = json_in(head, body);
     let parsed = (json.len() <= SMALL_BYTES && is_in_doubt(json)).then(|| parse_timeout(json));
-    parsed.flatten().unwrap_or_else(|| timeout_in_json(json))
+    // `parameters` come first or last, and the search gives up after a few finds.
+    let at_end = || timeout_in_json(&json[json.len().saturating_sub(512)..]);
+    parsed.flatten().unwrap_or_else(|| timeout_in_json(json).or_else(at_end))
 }
 
 /// The JSON of a request, if it may mislead [`peek_timeout`] and is too large for that to parse.
