@@ -12,7 +12,7 @@ import pytest
 
 from clients import connect, json_request, post_head, read_response
 from fleets import PATIENCE_S, free_ports, frozen, wait_until
-from test_gone_clients import post
+from test_gone_clients import door_to, post  # noqa: F401
 
 TIMEOUT_S, GRACE_S = 0.005, 0.005
 
@@ -66,6 +66,28 @@ def test_a_crowd_whose_time_is_up_is_refused_unparsed(start_fleet, images, tmp_p
         for connection in crowd:
             connection.sendall(query(0))
             assert read_response(connection)[0] == 200
+
+
+@pytest.mark.parametrize("padding", [0, 300_000])
+def test_the_parameters_of_another_object_do_not_get_a_request_refused(
+    fleet,
+    images,
+    door_to,  # noqa: F811
+    padding,
+):
+    door = door_to(fleet)
+    pids = fleet.pids("frontends") if door is fleet else [door.process.pid]
+    other = {"id": '}"}', "gateway": {"parameters": {"timeout": 1}}, "padding": " " * padding}
+    patient = post(json_request(images[:1]) | other)
+    with ExitStack() as stack:
+        *crowd, last = (stack.enter_context(connect(door.http)) for _ in range(300))
+        with frozen(*pids):
+            for connection in crowd:
+                connection.sendall(post(json_request(images[:1], {"timeout": 5000})))
+            last.sendall(patient[:4000])
+            time.sleep(0.2)
+        last.sendall(patient[4000:])
+        assert read_response(last)[0] == 200
 
 
 def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):

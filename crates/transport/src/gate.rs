@@ -5,8 +5,9 @@
 //! since refusals can fill a core too. So requests wait here, where waiting costs nothing, and only two
 //! milliseconds' work is let in at a time.
 //!
-//! They go in order, until the wait has grown by half a deadline or has not ended for two. That is
-//! overload. Then the newest go first, since they can still be answered in time. Those that have been
+//! They go in order, until the wait has not ended for two deadlines, or has grown by half of one while
+//! as much work again is left. That is overload.
+//! Then the newest go first, since they can still be answered in time. Those that have been
 //! passed over are refused, with as much of the CPU as that takes, up to three quarters of it. If even that
 //! leaves them late, it is better spent on answers, and they get only an eighth. HTTP/1 clients cannot
 //! send more meanwhile, and so slow down to what we can do.
@@ -126,6 +127,8 @@ struct Queue<W> {
     waiters_seen: u64,
     /// Since when some have been waiting, and how long the oldest had then.
     behind: Option<(Instant, Duration)>,
+    /// How many have had their turn since then.
+    served: f32,
     late_since: Option<Instant>,
     round: Round,
     rounds: u32,
@@ -141,6 +144,7 @@ impl<W> Queue<W> {
             waiting: BTreeMap::new(),
             waiters_seen: 0,
             behind: None,
+            served: 0.0,
             late_since: None,
             round: Round::InOrder,
             rounds: 0,
@@ -180,9 +184,12 @@ impl<W> Queue<W> {
         let [oldest, newest] = [self.waiting.first_key_value(), self.waiting.last_key_value()]
             .map(|end| end.map_or(now, |((arrived, _), _)| *arrived));
         let (since, first_wait) = *self.behind.get_or_insert((now, now - oldest));
+        // A burst that is draining will soon be through, however long its last members have waited.
+        let is_long = self.waiting.len() as f32
+            > self.served * (self.deadline / 2).div_duration_f32(now - since);
         let is_overload = self.round != Round::InOrder
             || now - since > 2 * self.deadline
-            || now - oldest > first_wait + self.deadline / 2;
+            || is_long && now - oldest > first_wait + self.deadline / 2;
         let (has_stale, had_stale) = (self.is_stale(oldest, now), self.round == Round::Stale);
         self.late_since = (now - oldest > self.deadline).then(|| self.late_since.unwrap_or(now));
         let is_in_vain = self.late_since.is_some_and(|it| now - it > LATE_FOR * self.deadline);
@@ -216,9 +223,10 @@ impl<W> Queue<W> {
             let fitting = taken * ROUND.div_duration_f32(took);
             *size = size.midpoint(fitting).clamp(fewest, TURNS.1);
         }
+        self.served += taken;
         if self.waiting.is_empty() {
             (self.behind, self.round, self.taken) = (None, Round::InOrder, 0.0);
-            self.late_since = None;
+            (self.served, self.late_since) = (0.0, None);
         }
         !self.waiting.is_empty()
     }
@@ -230,18 +238,21 @@ mod tests {
 
     const DEADLINE: Duration = Duration::from_millis(60);
     const ANSWER: Duration = Duration::from_micros(40);
+    /// A refusal at sight, and one of a request that had to be parsed.
     const REFUSAL: Duration = Duration::from_micros(16);
+    const PARSED_REFUSAL: Duration = Duration::from_micros(25);
 
     /// A core that can answer 25,000 requests a second, for clients with 8,000 connections.
     struct Core {
         queue: Queue<Instant>,
         now: Instant,
+        refusal: Duration,
         late_refusals: u32,
     }
 
     impl Core {
         fn new() -> Self {
-            Self { queue: Queue::new(DEADLINE), now: Instant::now(), late_refusals: 0 }
+            Self { queue: Queue::new(DEADLINE), now: Instant::now(), refusal: REFUSAL, late_refusals: 0 }
         }
 
         /// Offers `rate` for a second. Returns how many were answered in time, and how many refused.
@@ -261,7 +272,7 @@ mod tests {
                     let is_answered = !turn.is_shed(timeout) && now + took - arrived < timeout;
                     *if is_answered { &mut answered } else { &mut refused } += 1;
                     self.late_refusals += u32::from(now + took - arrived >= timeout);
-                    took += if is_answered { ANSWER } else { REFUSAL };
+                    took += if is_answered { ANSWER } else { self.refusal };
                     true
                 });
                 self.queue.end_round(took);
@@ -273,8 +284,14 @@ mod tests {
 
     #[test]
     fn refusals_are_in_time_for_as_long_as_the_core_can_make_them() {
-        for (rate, least_answered) in [(30_000, 20_000), (40_000, 14_000), (50_000, 7000)] {
-            let mut core = Core::new();
+        // The most that each leaves time for is 21,666, 15,000, 8,333 and 16,666.
+        for (refusal, rate, least_answered) in [
+            (REFUSAL, 30_000, 20_000),
+            (REFUSAL, 40_000, 14_000),
+            (REFUSAL, 50_000, 7000),
+            (PARSED_REFUSAL, 30_000, 15_500),
+        ] {
+            let mut core = Core { refusal, ..Core::new() };
             for _ in 0..3 {
                 let (answered, _) = core.offer(rate, DEADLINE);
                 assert!(answered > least_answered, "{answered} of {rate}");
@@ -287,14 +304,26 @@ mod tests {
 
     #[test]
     fn overload_leaves_most_of_the_best_rate_and_ends_with_the_load() {
-        for rate in [30_000, 75_000, 125_000] {
-            let mut core = Core::new();
+        let at_sight = [30_000, 75_000, 125_000].map(|rate| (REFUSAL, rate));
+        let parsed = [50_000, 125_000].map(|rate| (PARSED_REFUSAL, rate));
+        for (refusal, rate) in at_sight.into_iter().chain(parsed) {
+            let mut core = Core { refusal, ..Core::new() };
             core.offer(rate, DEADLINE);
             let (answered, refused) = core.offer(rate, DEADLINE);
             assert!(answered > 20_000, "{answered} of {rate}");
             assert!(refused > 4000, "nobody waits for ever, yet only {refused} were refused");
             assert!(core.offer(12_000, DEADLINE).0 > 11_900);
             assert_eq!(core.offer(12_000, DEADLINE).1, 0);
+        }
+    }
+
+    #[test]
+    fn a_burst_that_is_draining_is_answered_and_a_larger_one_is_refused_in_time() {
+        for (burst, can_be_answered) in [(800, true), (2000, false)] {
+            let mut core = Core::new();
+            (0..burst).for_each(|_| core.queue.wait(core.now, core.now));
+            assert_eq!(core.offer(20_000, DEADLINE).1 == 0, can_be_answered, "{burst}");
+            assert_eq!(core.late_refusals, 0, "{burst}");
         }
     }
 

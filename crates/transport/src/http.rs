@@ -81,7 +81,9 @@ fn json_in<'a>(head: &Parts, body: &'a [u8]) -> &'a [u8] {
 pub(crate) fn is_in_doubt(json: &[u8]) -> bool {
     let mut keys = timeout_keys(json);
     memchr::memmem::find(json, br"\u00").is_some()
-        || keys.next().is_some_and(|key| !is_in_parameters(json, key) || keys.next().is_some())
+        || keys.next().is_some_and(|key| {
+            !is_in_parameters(json, key) || keys.next().is_some() || is_nested(json, key)
+        })
 }
 
 /// Whether `key` is plainly a member of an object called `parameters`.
@@ -90,6 +92,22 @@ fn is_in_parameters(json: &[u8], key: usize) -> bool {
     let before = &near[..memchr::memrchr2(b'{', b'}', near).unwrap_or(0)];
     let name = before.trim_ascii_end().strip_suffix(b":").unwrap_or_default();
     name.trim_ascii_end().ends_with(br#""parameters""#)
+}
+
+/// Whether `key` lies deeper than the request's own parameters, if a short search can tell.
+fn is_nested(json: &[u8], key: usize) -> bool {
+    let (mut depth, mut is_in_string) = (0, false);
+    let mut marks = memchr::memchr3_iter(b'"', b'{', b'}', &json[..key]);
+    for at in marks.by_ref().take(4 << 10) {
+        let is_escaped = || json[..at].iter().rev().take_while(|&&it| it == b'\\').count() % 2 == 1;
+        match json[at] {
+            b'"' => is_in_string ^= !is_escaped(),
+            _ if is_in_string => {}
+            b'{' => depth += 1,
+            _ => depth -= 1,
+        }
+    }
+    depth > 2 && marks.next().is_none()
 }
 
 /// Its `timeout`, or that it has none, unless it does not parse.
@@ -125,8 +143,11 @@ pub(crate) fn timeout_in_json(json: &[u8]) -> Option<Duration> {
         let rest = String::from_utf8_lossy(&rest[..rest.len().min(64)]);
         timeout_of(rest.split([',', '}']).next()?.trim().trim_matches('"'))
     };
-    // A tensor may have a parameter of that name too, and the longest cuts no request short.
-    timeout_keys(json).filter(|&key| is_in_parameters(json, key)).filter_map(value).max()
+    // Each look at the depth is a search from the start, so only the first two get one.
+    let keys = timeout_keys(json).filter(|&key| is_in_parameters(json, key)).enumerate();
+    let keys = keys.filter(|&(index, key)| index >= 2 || !is_nested(json, key));
+    // If several are left, the longest cuts no request short.
+    keys.filter_map(|(_, key)| value(key)).max()
 }
 
 /// Where the first few strings end that read `timeout`. Any of its letters may be an escape.
