@@ -28,3 +28,6 @@ Both would also undo what tells a request's age, which rests on one thread's hea
 though 19 ms late at the median where it was 50. `test_a_frontend_that_wakes_refuses_its_backlog_at_once` is expected to fail.
 
 **The test.** `tests/test_waking.py` failed without the fix in all twelve forms: HTTP and gRPC, new and used connections, a frontend and a proxy.
+
+**The attack.** We froze a real frontend and a proxy three more times as they woke to 300 requests, and each request got one response. Over TLS, we followed stale requests with a line's end, a byte or another request,
+also at the edge of the glance's 8 KiB. None was answered, and patient ones were. We did not try gRPC.

@@ -27,3 +27,12 @@ A request that is refused at sight counts as one query of no model, and is not t
 
 **The test.** `test_a_crowd_whose_time_is_up_is_refused_unparsed` in `tests/test_late_refusals.py` failed without the fix. So did the gate's `refusals_are_in_time_for_as_long_as_the_core_can_make_them`, with the old share of rounds.
 The gate's older test now takes a refusal to cost 16 µs and not 25, and asks for most of the best rate at 75,000 a second in place of 50,000, which can now be refused in time.
+
+**The changed test, judged independently.** The old one was wrong at 30,000 a second. It asked for 20,000 answers of 40 µs, and with 10,000 refusals of 25 µs that is more than a core, so only late refusals could pass it.
+Its gate made 5,040 of those a second. But its cases of 50,000 and 125,000 at 25 µs were right and still pass, and only HTTP/1 refusals became cheaper, so the new test was less strict. Both cases are back.
+The companion now has 30,000 at 25 µs, where it asks for no late refusal and 15,500 answers of the 16,666 that are possible.
+
+**The attack.** On a real frontend and proxy that woke to a crowd, we sent pipelined and chunked requests, `Expect`, two lengths, odd lengths, bare line feeds and half-closed connections. Each got one response for each request, or a 400 for bad framing.
+A `timeout` in an `id` or in a tensor's bytes misled neither, but [one in another object's `parameters` did](721-another-objects-parameters.md). Over TLS, a wrong or missing token got 401. We did not try tenants' shares.
+A flood from 3,000 connections still got 27,000 to 42,000 answers in 2 s. With 20 requests pipelined on each, under 1% were answered, as at `a4e8159`.
+[Bursts that used to be answered were refused](720-a-draining-burst-was-taken-for-overload.md). `test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request` failed when we had the door throw away only what it had read already.

@@ -10,3 +10,5 @@ So requests that had been decoded waited for up to a third of a second, while ne
 **Still open:** its compressed bodies had none in one run, and 12 in another, which were up to 14 ms late. We did not find out why.
 
 **The test.** `work_that_another_thread_has_finished_does_not_starve_while_this_one_is_busy` in `crates/transport/src/runtime.rs` failed without the fix.
+
+**The attack.** None was made on real processes.

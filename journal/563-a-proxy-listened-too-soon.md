@@ -7,3 +7,5 @@
 **The fix.** It reserves its TCP ports first, and listens just before its ready line. Until then a connection is refused. A Unix socket that is taken is reported only then.
 
 **The test.** `test_a_proxy_that_is_starting_takes_no_connection_before_it_can_read_it` failed without the fix.
+
+**The attack.** None was made on real processes.

@@ -7,3 +7,5 @@
 **The fix.** Up to 256 may wait. They count as open calls and as memory, as before. At 45,000 and at 60,000 a second no refusal was then late, nor in the outside checker's scene of saturated connections. Having the gate remember overload across short breaks was tried first, and did not help.
 
 **The test.** `a_crowd_of_refusals_needs_only_one_turn_of_their_connection` in `crates/transport/src/grpc/stream.rs` failed without the fix.
+
+**The attack.** None was made on real processes.

@@ -5,12 +5,12 @@
 //! since refusals can fill a core too. So requests wait here, where waiting costs nothing, and only two
 //! milliseconds' work is let in at a time.
 //!
-//! They go in order, until the wait has not ended for two deadlines, or has grown by half of one while
-//! as much work again is left. That is overload.
-//! Then the newest go first, since they can still be answered in time. Those that have been
-//! passed over are refused, with as much of the CPU as that takes, up to three quarters of it. If even that
-//! leaves them late, it is better spent on answers, and they get only an eighth. HTTP/1 clients cannot
-//! send more meanwhile, and so slow down to what we can do.
+//! They go in order, until the wait has not ended for two deadlines, or has grown by half of one
+//! while as much work again is left. That is overload. Then the newest go first, since they can still
+//! be answered in time. Those that have been passed over are refused, with as much of the CPU as that
+//! takes, up to three quarters of it. If even that leaves them late, it is better spent on answers,
+//! and they get only an eighth. HTTP/1 clients cannot send more meanwhile, and so slow down to what
+//! we can do.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -252,7 +252,12 @@ mod tests {
 
     impl Core {
         fn new() -> Self {
-            Self { queue: Queue::new(DEADLINE), now: Instant::now(), refusal: REFUSAL, late_refusals: 0 }
+            Self {
+                queue: Queue::new(DEADLINE),
+                now: Instant::now(),
+                refusal: REFUSAL,
+                late_refusals: 0,
+            }
         }
 
         /// Offers `rate` for a second. Returns how many were answered in time, and how many refused.
