@@ -13,4 +13,4 @@ an otherwise idle process 2.3% of a core on a virtual machine.
 **The test.** `a_short_pause_counts_too` in `crates/transport/src/socket.rs`. It uses the new types, so it could not be run without the fix.
 The review's check of short pauses found 73 to 124 late answers before, and none now.
 
-**The attack.** An independent attempt only read this fix, and ran its tests on busy cores.
+**The attack.** 600 gRPC calls, each with a ping behind it, came during pauses of 4 to 14 ms of a real frontend or proxy. On quiet cores none was answered late. Beside a compiler five were, by 1.5 ms at most. We did not find out whether that was a pause after the last look at the clock.

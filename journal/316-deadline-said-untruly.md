@@ -14,4 +14,4 @@ to send it again. Five assertions that expected `deadline` over gRPC or a Unix s
 of the backlog. The review's checks of waking and of saturated connections found no needless `deadline` in 32,288, where there were about
 600.
 
-**The attack.** With twelve busy loops on six cores, none of 600 requests by gRPC or a Unix socket was told that it had waited unread. A client's own ping can hide a message's age, which broke a drill. Four tests that this fix had loosened are strict again (493).
+**The attack.** With twelve busy loops on six cores, none of 600 requests by gRPC or a Unix socket was told that it had waited unread. A client's own ping can hide a message's age, which broke a drill. Four tests that this fix had loosened are strict again (493). In a later attempt, none of 1,200 calls that came during short pauses was refused.
