@@ -77,7 +77,7 @@ def test_the_parameters_of_another_object_do_not_get_a_request_refused(
 ):
     door = door_to(fleet)
     pids = fleet.pids("frontends") if door is fleet else [door.process.pid]
-    other = {"id": '}"}', "gateway": {"parameters": {"timeout": 1}}, "padding": " " * padding}
+    other = {"id": '}"}', "padding": " " * padding, "gateway": {"parameters": {"timeout": 1}}}
     patient = post(json_request(images[:1]) | other)
     with ExitStack() as stack:
         *crowd, last = (stack.enter_context(connect(door.http)) for _ in range(300))

@@ -95,9 +95,16 @@ fn is_in_parameters(json: &[u8], key: usize) -> bool {
 }
 
 /// Whether `key` lies deeper than the request's own parameters, if a short search can tell.
+/// `json` may lack its start or its end.
 fn is_nested(json: &[u8], key: usize) -> bool {
+    let (before, after) = json.split_at(key);
+    braces_opened(before).is_some_and(|it| it > 2) || braces_opened(after).is_some_and(|it| it < -2)
+}
+
+/// How many more objects begin than end, unless there is too much to count.
+fn braces_opened(json: &[u8]) -> Option<i32> {
     let (mut depth, mut is_in_string) = (0, false);
-    let mut marks = memchr::memchr3_iter(b'"', b'{', b'}', &json[..key]);
+    let mut marks = memchr::memchr3_iter(b'"', b'{', b'}', json);
     for at in marks.by_ref().take(4 << 10) {
         let is_escaped = || json[..at].iter().rev().take_while(|&&it| it == b'\\').count() % 2 == 1;
         match json[at] {
@@ -107,7 +114,7 @@ fn is_nested(json: &[u8], key: usize) -> bool {
             _ => depth -= 1,
         }
     }
-    depth > 2 && marks.next().is_none()
+    marks.next().is_none().then_some(depth)
 }
 
 /// Its `timeout`, or that it has none, unless it does not parse.
@@ -143,7 +150,7 @@ pub(crate) fn timeout_in_json(json: &[u8]) -> Option<Duration> {
         let rest = String::from_utf8_lossy(&rest[..rest.len().min(64)]);
         timeout_of(rest.split([',', '}']).next()?.trim().trim_matches('"'))
     };
-    // Each look at the depth is a search from the start, so only the first two get one.
+    // Each look at the depth is a search of its own, so only the first two get one.
     let keys = timeout_keys(json).filter(|&key| is_in_parameters(json, key)).enumerate();
     let keys = keys.filter(|&(index, key)| index >= 2 || !is_nested(json, key));
     // If several are left, the longest cuts no request short.
