@@ -24,7 +24,7 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 
-from etcd import Etcd, own_host
+from etcd import ALLOW_ETCD, Etcd, own_host
 from fleets import PATIENCE_S, wait_until
 from monitoring import is_ready
 from nodes import Nodes
@@ -47,6 +47,7 @@ class Fleet(Nodes):
         self.frontends = [f"{self.host}:{18000 + index}" for index in range(FRONTENDS)]
 
     def boot(self, release: str):
+        self.environment |= ALLOW_ETCD
         self.environment["TAILCUT_STORE"] = self.enter_context(Etcd(self.folder)).address
         for version in ["1", "2"]:
             bundle = DEMO / "bundles" / version
@@ -60,8 +61,10 @@ class Fleet(Nodes):
         halves = [range(SERVERS // 2), range(SERVERS // 2, SERVERS)]
         for frontend, servers in enumerate(halves):
             for kind, index in [*(("server", index) for index in servers), ("frontend", frontend)]:
-                self.processes[f"{kind}-{index}"].terminate()
-                assert self.processes[f"{kind}-{index}"].wait(PATIENCE_S) == 0
+                process, log = self.processes[f"{kind}-{index}"]
+                process.terminate()
+                status = process.wait(PATIENCE_S)
+                assert status == 0, f"{process.args} ended with {status}:\n{log.read_text()}"
                 self.launch(after, kind, index)
                 time.sleep(self.args.pause_s)
             if frontend == 0:
@@ -92,7 +95,7 @@ class Fleet(Nodes):
             ready = self.frontends[index], "/v2/health/ready"
         name = f"{kind}-{index}"
         node = self.start(kind, f"--name={name}", *flags, program=PROGRAMS[release])
-        self.processes[name] = node.process
+        self.processes[name] = node.process, node.log
         wait_until(lambda: is_ready(*ready), name)
 
     def order(self, release: str, *arguments) -> str:
