@@ -87,12 +87,22 @@ fn parse() -> anyhow::Result<Command> {
     Ok(Command::from_arg_matches(&matches)?)
 }
 
+#[expect(unsafe_code, reason = "the standard library has no exit that skips the C library's hooks")]
+unsafe extern "C" {
+    safe fn _exit(status: std::ffi::c_int) -> !;
+}
+
 fn main() -> ExitCode {
     let command = parse();
+    let is_server = matches!(command, Ok(Command::Server(_)));
     let serves_queries =
         matches!(command, Ok(Command::Server(_) | Command::Frontend(_) | Command::Proxy(_)));
     let result = log::start(serves_queries).and_then(|()| run(command?));
     let result = result.inspect_err(log::fatal);
     tailcut_observe::log::flush();
+    if is_server {
+        // An ordinary exit would take ONNX Runtime apart under a check or a load that still runs.
+        _exit(result.is_err().into());
+    }
     if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
