@@ -72,9 +72,11 @@ def test_a_client_cannot_aim_its_bad_requests_at_the_canary(nodes, images, send)
     assert nodes.run("rollout", "promote", check=False).returncode == 0
 
 
-@pytest.mark.parametrize("clients, lanes, timeout_ms", [(1, 16, 20), (8, 2, 100)])
+@pytest.mark.parametrize(
+    "clients, lanes, timeout_ms, pauses", [(1, 16, 20, 0), (8, 2, 100, 0), (8, 2, 100, 40)]
+)
 def test_a_flood_of_hopeless_requests_does_not_condemn_a_canary(
-    nodes, images, clients, lanes, timeout_ms
+    nodes, images, clients, lanes, timeout_ms, pauses
 ):
     """Its one input falls under suspicion, or it leaves the old version no room either."""
     for bundle in [DEMO_BUNDLE, SECOND]:
@@ -89,7 +91,13 @@ def test_a_flood_of_hopeless_requests_does_not_condemn_a_canary(
             request(fleet, INFER, json_request(image[None], {"timeout": 1000 * timeout_ms}))
 
     with ThreadPoolExecutor(clients) as pool:
-        list(pool.map(flood, images[:clients]))
+        floods = pool.map(flood, images[:clients])
+        # A frontend learns nothing from the time that a job took if it was paused meanwhile.
+        for _ in range(pauses):
+            with frozen(*fleet.pids("frontends")):
+                time.sleep(0.02)
+            time.sleep(0.25)
+        list(floods)
     nodes.run("rollout", "promote")
 
 

@@ -177,6 +177,12 @@ impl<C: Code, T> Frontend<C, T> {
         self.tasks.versions.get(bundle)?.least_times(self.tasks.config.policy)
     }
 
+    /// The same, or until that is known, the quickest that a server has run it.
+    pub fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
+        let quickest = self.tasks.versions.get(bundle)?.latency.quickest_run();
+        self.least_times(bundle).or(quickest.map(|exact| LeastTimes { exact, any: exact }))
+    }
+
     /// `None` if no healthy server holds this bundle.
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
         // Any query that is being collected may be handed back and run. If those took no room, a

@@ -169,6 +169,10 @@ impl Dispatcher {
         self.ask(move |it| it.core.least_times(bundle)).await?
     }
 
+    pub async fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
+        self.ask(move |it| it.core.best_guess_of_times(bundle)).await?
+    }
+
     /// All that has been counted so far, unless the task has failed.
     pub async fn snapshot(&self) -> Option<FrontendSnapshot> {
         let rest = self.ask(Driver::snapshot).await?;

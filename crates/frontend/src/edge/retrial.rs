@@ -146,7 +146,7 @@ impl Retrials {
 
     /// How many times over the old version could have run its rows, at the best pace that it has had.
     async fn runs_allowed(&self, case: &Case) -> f64 {
-        let least = async || self.dispatcher.least_times(case.old.digest()).await;
+        let least = async || self.dispatcher.best_guess_of_times(case.old.digest()).await;
         let _turn = self.timing.lock().await;
         if least().await.is_none() {
             let rows = vec![case.rows[0].clone(); ROWS_TO_TIME];

@@ -70,6 +70,9 @@ impl<C: Code, T> Tasks<C, T> {
         let usual = version.latency.measured(flight.role);
         let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
         self.servers.finished_job(link, is_prompt);
+        if flight.role == Role::Model {
+            version.latency.note_run(sample.ran);
+        }
         if flight.stalled || flight.sent_at < self.woke_at {
             return;
         }

@@ -107,6 +107,7 @@ pub struct Latency {
     network: Window,
     timing: Option<Timing>,
     best_median: Option<Duration>,
+    quickest_run: Option<Duration>,
     sizes: Vec<Size>,
 }
 
@@ -142,6 +143,7 @@ impl Latency {
             network: Window::default(),
             timing: None,
             best_median: None,
+            quickest_run: None,
             sizes: sizes
                 .iter()
                 .map(|size| Size { expected: size.time, service: Gauge::default() })
@@ -189,6 +191,15 @@ impl Latency {
 
     pub fn best_median(&self) -> Option<Duration> {
         self.best_median
+    }
+
+    /// A server's own time for a query holds even if a pause of ours has spoilt the sample.
+    pub fn note_run(&mut self, ran: Duration) {
+        self.quickest_run = Some(self.quickest_run.map_or(ran, |quickest| quickest.min(ran)));
+    }
+
+    pub fn quickest_run(&self) -> Option<Duration> {
+        self.quickest_run
     }
 
     /// Whether enough has been seen to tell one plan's odds from another's.
