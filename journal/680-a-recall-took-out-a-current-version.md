@@ -6,4 +6,4 @@
 
 **The fix.** It asks the store first, and ignores the recall of a version that is live there. A server that is cut off lets go up to 2 s later than it did. While its store is down, any member can still recall a version from it.
 
-**The test.** `test_a_recall_does_not_take_out_a_version_that_the_servers_own_store_calls_for` in `tests/test_cut_off.py`. It failed before.
+**The test.** `test_a_recall_does_not_take_out_a_version_that_the_servers_own_store_calls_for` in `tests/test_cut_off.py`. It failed before. The last test there shows what is left, and is expected to fail.

@@ -309,6 +309,89 @@ The rows and scripts beside an entry have its number.
 - [514](514-strangers-took-the-room-for-long-heads.md) Strangers took the room for long heads
 - [515](515-some-text-passed-for-weights.md) Some text passed for weights
 
+## Bugs: what was left open, and what attacking those mends found
+- [520](520-refilling-is-asked-for-by-name.md) `deploy` confirmed into an empty mount point, or another bucket
+- [521](521-a-withdrawal-reaches-servers-that-are-cut-off.md) A frontend and servers that were all cut off served a withdrawn version
+- [522](522-a-canarys-miss-gets-a-retrial.md) Hopeless requests rolled back a sound canary
+- [523](523-a-move-waits-for-absent-frontends.md) A move stranded a quiet frontend that was cut off
+- [524](524-an-undeploy-that-lost-its-confirmation.md) An `undeploy` that lost its confirmation wiped later settings
+- [525](525-a-late-write-left-an-old-report.md) A late write could leave a node's old report in the store
+- [526](526-undeploy-checked-the-wrong-successor.md) `undeploy` moved traffic to a version that it had not checked
+- [527](527-settings-outlived-a-second-undeploy.md) Settings outlived a second `undeploy` by release 0.2
+- [528](528-a-request-that-was-still-being-parsed.md) A rollout did not wait for a request that was still being parsed
+- [530](530-a-canary-starved-the-old-version.md) A canary that answered nothing was promoted
+- [540](540-an-outvoted-server-is-shunned.md) An outvoted server answered again before it was borne out
+- [541](541-collected-outputs-were-never-compared.md) Collected outputs were never compared
+- [542](542-an-input-that-turned-harmful.md) An input that turned harmful was trusted for ten seconds
+- [543](543-the-largest-tenants-first-batch.md) The largest tenant's first batch reached every server
+- [544](544-copies-at-several-frontends.md) Copies at several frontends cannot share four servers
+- [545](545-a-flood-pushed-out-kept-outputs.md) A tenant's flood pushed out the others' kept outputs
+- [546](546-two-promises-that-conflict.md) A lone input in a long outage: two promises conflict
+- [547](547-whole-copies-kept-a-fleet-late.md) Whole copies kept a fleet late long after its overload
+- [548](548-a-fence-set-in-an-outage.md) A fence that was set in an outage starved its tenant
+- [549](549-a-patient-query-stayed-on-a-frozen-server.md) A patient query stayed on a frozen server
+- [550](550-a-frontend-lacked-racks.md) A frontend lacked racks that the fleet had
+- [551](551-a-server-that-was-listed-twice.md) A server that was listed twice ran two of a group
+- [552](552-good-groups-put-off-every-check.md) Good groups put off every check of what was served
+- [553](553-smaller-jobs-that-could-not-be-used.md) Smaller jobs that could not be used crowded out exact answers
+- [554](554-a-suspension-on-an-uneven-network.md) After a suspension, an uneven network kept every job late
+- [560](560-the-hasty-go-first-after-a-freeze.md) After a freeze, hasty requests waited behind the whole backlog
+- [561](561-refusals-at-sight.md) Refusals were late as soon as a frontend was overloaded
+- [562](562-finished-work-starved.md) Work that a worker had finished starved behind a busy thread
+- [563](563-a-proxy-listened-too-soon.md) A starting proxy took connections before it read them
+- [564](564-a-pipeline-keeps-its-order.md) A pipelined request's refusal still waits behind a patient one
+- [565](565-a-stream-waited-for-its-connection.md) A saturated stream's refusals fell behind its messages
+- [580](580-connections-held-what-nobody-counted.md) Connections held memory that nobody counted
+- [581](581-old-bursts-kept-the-room-for-heads.md) Old bursts of refusals kept the room for long heads
+- [582](582-the-oldest-stranger-makes-room.md) Strangers had a tenant's first long head refused
+- [583](583-a-proxy-read-a-strangers-body.md) A proxy read a stranger's body, and kept a revoked token's streams
+- [584](584-a-proxy-did-not-count-its-refusals.md) A proxy did not count its own refusals
+- [585](585-strangers-took-the-thread-by-reconnecting.md) Strangers took the thread by connecting again and again
+- [586](586-a-line-end-lent-its-stamp.md) A line end behind a request made it look fresh
+- [587](587-a-revoked-token-kept-its-connections.md) A revoked token kept its connections and calls
+- [588](588-parameters-that-were-still-overlooked.md) Parameters that were still overlooked
+- [600](600-operators-are-sealed-too.md) Operators were outside the seal
+- [601](601-a-model-that-writes-to-its-weights.md) A model that writes to its weights was never answered
+- [602](602-weights-that-change-in-a-running-backend.md) Weights that change in a running backend
+- [603](603-a-random-model-was-never-checked.md) A random model was never checked
+- [604](604-triton-ignored-a-second-upload.md) Triton ignored a second upload
+- [605](605-a-mended-backend-was-convicted-again.md) A mended backend was convicted again
+- [606](606-a-full-triton-put-inputs-in-quarantine.md) A full Triton put good inputs in quarantine
+- [620](620-zeros-stood-in-for-a-photos-end.md) Zeros stood in for the end of a photo
+- [621](621-a-binary-secret-beside-the-model.md) A model could take in a binary key that lay beside it
+- [622](622-a-child-waited-among-futures.md) A fork's child waited among futures for its parent's call
+- [623](623-accuracy-against-folders-out-of-order.md) Accuracy was measured against folders that were out of order
+- [624](624-the-client-dropped-what-it-was-asked.md) The Python client sent its token less safely than it was asked to
+- [625](625-a-callback-hung-the-client.md) A callback could hang the Python client for good
+- [626](626-a-webp-got-room-for-partitions-it-lacked.md) A WebP got room for partitions that it lacked
+- [627](627-an-idle-node-kept-waking.md) An idle node kept waking
+- [628](628-a-busy-frontend-condemned-a-sound-canary.md) A frontend that was often paused condemned a sound canary
+- [640](640-a-preloaded-allocator-crashed-the-server.md) A preloaded allocator crashed the server
+- [641](641-a-late-draw-passed-for-damage.md) A late draw passed for damage
+- [642](642-tritons-behind-a-balancer.md) Tritons behind a balancer served nothing
+- [643](643-a-gateway-hid-the-statistics.md) A gateway that hid the statistics stopped a load
+- [644](644-a-batch-queued-to-be-compared.md) A batch queued up to be compared
+- [645](645-an-honest-dropout-was-taken-for-wrong.md) An honest dropout was taken for wrong
+- [660](660-a-parameter-on-a-tensor.md) A parameter on a tensor itself was skipped
+- [661](661-the-word-timeout-elsewhere.md) The word `timeout` elsewhere in a body was believed
+- [662](662-unknown-while-its-frontend-was-frozen.md) A proxy called a model unknown while its frontend was frozen
+- [663](663-gzip-bombs-at-a-proxy.md) Gzip bombs took a proxy past half a gibibyte
+- [664](664-strangers-at-a-proxy.md) Strangers had all of a proxy's places and time
+- [665](665-a-flood-still-delays-newcomers.md) A flood of strangers still delays newcomers and probes
+- [666](666-tls-hid-what-lent-its-stamp.md) Bytes that TLS hid made a request look fresh
+- [680](680-a-recall-took-out-a-current-version.md) A recall took out a version that was current
+- [681](681-doubt-about-the-dead.md) Dead nodes failed `rollback` and `undeploy`, with no way out
+- [682](682-one-older-release-dropped-what-another-set.md) Release 0.2 dropped a `--most-rebuilt` that `8b21706` had set
+- [683](683-a-canary-whose-misses-were-all-excused.md) A canary whose misses were all excused was promoted
+- [700](700-trials-hid-a-wrong-server.md) A server on trial hid another that was wrong
+- [701](701-verdicts-left-no-server.md) Verdicts left no server, for ever
+- [702](702-rebuilt-from-a-culprits-output.md) An answer was rebuilt from an outvoted server's output
+- [703](703-what-verdicts-still-get-wrong.md) What verdicts still get wrong
+- [704](704-a-batchs-parity-takes-its-rows-lanes.md) A batch's parity takes the lanes that its last rows need
+- [705](705-a-server-crashed-as-it-stopped.md) A server now and then crashed as it stopped
+- [720](720-a-draining-burst-was-taken-for-overload.md) A burst that was draining was taken for overload
+- [721](721-another-objects-parameters.md) Another object's `parameters` got a patient request refused
+
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
 - [480](480-the-audit-let-breaches-pass.md) The audit was laxer than the promises
@@ -317,3 +400,4 @@ The rows and scripts beside an entry have its number.
 - [510](510-the-promises-checked-after-the-mends.md) The promises, checked after the mends
 - [511](511-a-review-of-the-changed-tests-and-the-last-fixes.md) A review of the changed tests, and of the last fixes
 - [512](512-what-the-mends-cost.md) What the mends cost
+- [529](529-three-members-and-three-releases.md) Rollouts on three members of etcd, and among three releases

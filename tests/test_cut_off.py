@@ -175,3 +175,14 @@ def test_a_move_does_not_strand_a_quiet_frontend_that_is_cut_off(nodes, images):
         for quiet_s in [40, 90]:
             time.sleep(quiet_s)
             assert answer(fleet, images[:1]) == "1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store could gainsay it")
+def test_a_recall_from_elsewhere_takes_nothing_out_while_the_store_is_down(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    other = nodes.folder / "other"
+    shutil.copytree(nodes.folder / "store", other, ignore=shutil.ignore_patterns(".*"))
+    with cut_off(nodes):
+        nodes.run("undeploy", "fashion", "--force", f"--store={other}", check=False)
+        assert answer(fleet, images[:1]) == "1"
