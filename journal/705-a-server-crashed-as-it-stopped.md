@@ -6,4 +6,4 @@
 
 **The fix.** A server that has finished, and written its log, ends with `_exit`. Then 1,893 servers were stopped in the same way, and none crashed.
 
-**The test.** None shows it reliably. `test_a_rolling_upgrade_and_the_way_back_miss_nothing` checks every node's status, and now says which it was.
+**The test.** [629](629-a-server-that-gave-up-failed-good-inputs.md)'s shows that no exit hook runs. None shows the crash itself reliably. `test_a_rolling_upgrade_and_the_way_back_miss_nothing` checks every node's status, and now says which it was.

@@ -87,11 +87,6 @@ fn parse() -> anyhow::Result<Command> {
     Ok(Command::from_arg_matches(&matches)?)
 }
 
-#[expect(unsafe_code, reason = "the standard library has no exit that skips the C library's hooks")]
-unsafe extern "C" {
-    safe fn _exit(status: std::ffi::c_int) -> !;
-}
-
 fn main() -> ExitCode {
     let command = parse();
     let is_server = matches!(command, Ok(Command::Server(_)));
@@ -101,8 +96,7 @@ fn main() -> ExitCode {
     let result = result.inspect_err(log::fatal);
     tailcut_observe::log::flush();
     if is_server {
-        // An ordinary exit would take ONNX Runtime apart under a check or a load that still runs.
-        _exit(result.is_err().into());
+        tailcut_server::exit(result.is_err().into());
     }
     if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -37,3 +37,4 @@ pub use handle::{Handle, start};
 pub use model::{Inference, Model, Outcome};
 pub use priority::Priority;
 pub use settings::Settings;
+pub use watchdog::exit;

@@ -80,5 +80,17 @@ impl Watch {
 pub fn give_up(why: &str) -> ! {
     tracing::error!("exiting, to be restarted: {why}");
     tailcut_observe::log::flush();
-    std::process::exit(1)
+    exit(1)
+}
+
+/// An ordinary exit would take ONNX Runtime apart under the inferences and checks that still run.
+pub fn exit(status: i32) -> ! {
+    #[expect(
+        unsafe_code,
+        reason = "the standard library has no exit that skips the C library's hooks"
+    )]
+    unsafe extern "C" {
+        safe fn _exit(status: std::ffi::c_int) -> !;
+    }
+    _exit(status)
 }

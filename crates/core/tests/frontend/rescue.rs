@@ -223,3 +223,22 @@ fn a_patient_query_on_a_frozen_server_moves_once_another_is_back() {
     h.answer(1);
     assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
 }
+
+#[test]
+fn no_policy_drops_a_patient_query_with_a_link_that_the_frontend_itself_has_closed() {
+    for policy in [Policy::Plain, Policy::Parm] {
+        let mut h = Harness::new(policy, 2, 2);
+        h.query(1);
+        let frozen = h.jobs(1)[0].link;
+        for input in 2..10 {
+            h.query_with(input, |query| {
+                (query.deadline, query.exact_only) =
+                    (query.deadline + Duration::from_secs(10), true)
+            });
+        }
+        let behind_it = (2..10).find(|&input| h.jobs(input)[0].link == frozen).unwrap();
+        h.run_until(3000, &[frozen]);
+        assert_eq!(h.outcome(behind_it), None);
+        assert_ne!(h.jobs(behind_it).last().unwrap().link, frozen);
+    }
+}

@@ -186,14 +186,23 @@ impl<C: Code, T> Tasks<C, T> {
     /// Closes a link that is stuck or talks nonsense.
     pub(super) fn cut_off(&mut self, link: LinkId, why: Disconnect, now: Time) {
         self.actions.push_back(Action::Disconnect(link, why));
-        self.link_down(link, now);
+        self.lose_jobs(link, why == Disconnect::Stuck, now);
     }
 
     pub fn link_down(&mut self, link: LinkId, now: Time) {
+        self.lose_jobs(link, false, now);
+    }
+
+    /// If the server `might_have_woken`, its queries are lost by our doing, so every policy asks again.
+    fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
         let flights = self.servers.link_down(link, now);
         self.pen.blame(link, flights.iter().filter_map(Flight::suspect), now);
         for flight in flights {
             self.strike(link, &flight, now);
+            let is_owed = might_have_woken && !self.rules.resends && flight.role == Role::Model;
+            if is_owed && self.is_needed(flight.job) && self.counted_on(flight.job) == 0 {
+                _ = self.next_job(flight.job, Why::Trouble, now);
+            }
             self.job_in_trouble(flight.job, true, now);
             self.wake_copies(&flight.inputs, now);
         }

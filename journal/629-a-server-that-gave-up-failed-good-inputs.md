@@ -1,0 +1,9 @@
+# 629. A server that gave up failed good inputs as it ended
+
+**How it showed.** In [the record of a drill](740-the-promises-checked-again.md), two servers that were exiting over a hung inference failed ten other jobs. A good input was refused as `model_failed`.
+
+**The cause.** An ordinary exit takes ONNX Runtime apart while other lanes still run. [705](705-a-server-crashed-as-it-stopped.md) had mended that only for a clean stop.
+
+**The fix.** Both ways of ending go through one function, which skips the exit hooks. The drill was not run again, and nobody else has tried to break this mend.
+
+**The test.** `test_a_server_ends_without_taking_its_runtime_apart_under_other_lanes` in `tests/test_trust.py` preloads a hook that tells if it runs. Its case of a hung server failed without the fix.
