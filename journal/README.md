@@ -391,6 +391,8 @@ The rows and scripts beside an entry have its number.
 - [705](705-a-server-crashed-as-it-stopped.md) A server now and then crashed as it stopped
 - [720](720-a-draining-burst-was-taken-for-overload.md) A burst that was draining was taken for overload
 - [721](721-another-objects-parameters.md) Another object's `parameters` got a patient request refused
+- [629](629-a-server-that-gave-up-failed-good-inputs.md) A server that gave up failed good inputs as it ended
+- [630](630-a-closed-link-took-a-patient-query.md) A link that the frontend closed took a patient query with it
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
@@ -401,3 +403,5 @@ The rows and scripts beside an entry have its number.
 - [511](511-a-review-of-the-changed-tests-and-the-last-fixes.md) A review of the changed tests, and of the last fixes
 - [512](512-what-the-mends-cost.md) What the mends cost
 - [529](529-three-members-and-three-releases.md) Rollouts on three members of etcd, and among three releases
+- [740](740-the-promises-checked-again.md) The promises, checked again
+- [741](741-what-the-later-mends-cost.md) What the later mends cost
