@@ -8,3 +8,5 @@ so it never learned that of a slow model.
 **The fix.** Until a version has been timed, a retrial goes by the quickest run that a server has reported of it. That does not depend on the frontend's clock.
 
 **The test.** That test has a new case, which pauses the frontend for 20 ms at a time. It failed in 16 of 16 runs without the fix, and passed in 16 of 16 with it, as did the case on four cores.
+
+**The attack.** An independent attempt ran its test on busy cores, and tried no other way.

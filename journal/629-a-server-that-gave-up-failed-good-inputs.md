@@ -4,6 +4,8 @@
 
 **The cause.** An ordinary exit takes ONNX Runtime apart while other lanes still run. [705](705-a-server-crashed-as-it-stopped.md) had mended that only for a clean stop.
 
-**The fix.** Both ways of ending go through one function, which skips the exit hooks. The drill was not run again, and nobody else has tried to break this mend.
+**The fix.** Both ways of ending go through one function, which skips the exit hooks. The drill was not run again.
 
-**The test.** `test_a_server_ends_without_taking_its_runtime_apart_under_other_lanes` in `tests/test_trust.py` preloads a hook that tells if it runs. Its case of a hung server failed without the fix.
+**The test.** `test_a_server_that_ends_does_not_take_the_runtime_apart` in `tests/test_self_checks.py`. Its second case failed without the fix.
+
+**The attack.** An independent attempt on 705 found the same fault, and wrote that test.

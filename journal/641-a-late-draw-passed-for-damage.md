@@ -7,3 +7,5 @@
 **The fix.** A random model also has only its tensors sealed if it has such a dropout, or if its sizes may depend on its input.
 
 **The test.** `test_a_dropout_that_first_draws_for_a_query_is_no_damage` in `tests/test_seals.py` failed without the fix.
+
+**The attack.** An independent attempt only read it. Such a model's operators are outside the seal, and PROMISES.md now says so.

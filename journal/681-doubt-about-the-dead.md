@@ -7,3 +7,5 @@
 **The fix.** At most 512 are called at a time, so each further 512 that are silent take 2 to 7 s more. The error names the key to delete for a node that is down for good.
 
 **The test.** `test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors` and `test_the_doubt_about_machines_that_have_died_names_a_way_out` in `tests/test_cut_off.py`. Both failed before.
+
+**The attack.** An independent attempt only read it.

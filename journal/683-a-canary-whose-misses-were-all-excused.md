@@ -7,3 +7,5 @@
 **The fix.** It is forgotten only if the old version could not have answered at all. Otherwise it is doubtful, and a canary is not promoted while most of its requests are missed or doubtful ([journal 530](530-a-canary-starved-the-old-version.md)). The cost is that a flood of such requests can fail a sound rollout, if it fills the servers and is most of the canary's traffic. The old version then stays.
 
 **The test.** `test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare` in `tests/test_canaries.py`. It failed before.
+
+**The attack.** On real processes, it costs more than is said above. A sound canary with all the traffic can be rolled back though no server is full ([755](755-timeouts-that-are-seldom-met.md)).

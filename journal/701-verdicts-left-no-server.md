@@ -9,3 +9,5 @@ So did one frontend whose old processors had outvoted the new ones, and were the
 The cost is that two which are wrong alike come back if all the rest have gone, as they would at a new frontend. One alone never does.
 
 **The test.** The first two tests in `crates/core/tests/frontend/verdicts.rs` failed before. The next two hold that wrong servers stay out.
+
+**The attack.** In the core's harness, two that are wrong alike came back while the rest were replaced, and stayed afterwards. That is the cost above, and [754](754-two-that-are-wrong-alike.md) has its test. It was not tried on real processes.

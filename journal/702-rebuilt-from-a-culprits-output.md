@@ -7,3 +7,6 @@
 **The fix.** Nothing is rebuilt in a group of that version that already has an output. The cost is that those queries have only re-sends to cover them, once for each verdict.
 
 **The test.** `no_answer_is_rebuilt_from_an_output_that_came_before_the_verdict` in `crates/core/tests/frontend/verdicts.rs` failed before.
+
+**The attack.** In the core's harness, one server was wrong while jobs took random times and links were lost. In 1,200 runs, of three policies and three to six servers, no other was outvoted and no answer after the verdict was wrong.
+24 of them are now a test in the same file. It was not tried on real processes.

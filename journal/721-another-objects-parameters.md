@@ -8,3 +8,5 @@
 A body beyond those bounds can still mislead it, which harms only its sender.
 
 **The test.** `test_the_parameters_of_another_object_do_not_get_a_request_refused` in `tests/test_late_refusals.py` failed without the fix in all four forms.
+
+**The attack.** Seven misleading bodies, small and large, went to a real frontend and a proxy. Two were refused as `deadline` ([756](756-more-that-passed-for-a-timeout.md)).

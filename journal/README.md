@@ -393,6 +393,11 @@ The rows and scripts beside an entry have its number.
 - [721](721-another-objects-parameters.md) Another object's `parameters` got a patient request refused
 - [629](629-a-server-that-gave-up-failed-good-inputs.md) A server that gave up failed good inputs as it ended
 - [630](630-a-closed-link-took-a-patient-query.md) A link that the frontend closed took a patient query with it
+- [752](752-an-undeployed-model-stayed-unavailable.md) A proxy called an undeployed model `unavailable` for ever
+- [753](753-made-up-tokens-took-a-proxys-calls.md) Made-up tokens took all of a proxy's calls
+- [754](754-two-that-are-wrong-alike.md) Two servers that are wrong alike can bear each other out
+- [755](755-timeouts-that-are-seldom-met.md) Timeouts that are seldom met roll back a sound canary
+- [756](756-more-that-passed-for-a-timeout.md) More that passed for a request's `timeout`
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
@@ -405,3 +410,4 @@ The rows and scripts beside an entry have its number.
 - [529](529-three-members-and-three-releases.md) Rollouts on three members of etcd, and among three releases
 - [740](740-the-promises-checked-again.md) The promises, checked again
 - [741](741-what-the-later-mends-cost.md) What the later mends cost
+- [750](750-the-last-changed-tests-judged.md) The last changed tests, judged

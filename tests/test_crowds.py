@@ -119,6 +119,7 @@ def test_a_crowd_and_three_tenants_bombs_take_under_half_a_gibibyte(start_fleet,
     (tmp_path / "tokens").write_text("".join(f"{token[0]} {token}\n" for token in tokens))
     fleet = start_fleet(policy="plain", tokens=tmp_path / "tokens")
     photo = saved("PNG", Image.new("RGB", (3900, 3900)))
+    assert request(fleet, "/classify", photo, {"authorization": f"Bearer {tokens[0]}"})[0] == 200
     bombs = [(photo, "identity"), (gzip.compress(bytes(15 << 20)), "gzip")]
     introduced = head() + b"\0\x0dauthorization\x17Bearer " + tokens[0].encode()
     unfinished = frame(HEADERS, LONG_HEAD, 3) + frame(CONTINUATION, bytes(16_000), 3)[:-1]

@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from clients import connect, json_request, post_head, read_response
+from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import PATIENCE_S, free_ports, frozen, wait_until
 from test_gone_clients import door_to, post  # noqa: F401
 
@@ -88,6 +88,24 @@ def test_the_parameters_of_another_object_do_not_get_a_request_refused(
             time.sleep(0.2)
         last.sendall(patient[4000:])
         assert read_response(last)[0] == 200
+
+
+HASTY = {"parameters": {"timeout": 1}}
+BEYOND_THE_SEARCH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only two finds get a look at their depth"
+)
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        {'not "parameters': {"timeout": 1}},
+        pytest.param({"hops": [HASTY] * 3}, marks=BEYOND_THE_SEARCH),
+    ],
+)
+def test_a_large_request_is_not_refused_for_what_looks_like_its_timeout(fleet, images, other):
+    body = json_request(images[:1]) | other | {"padding": " " * 300_000}
+    assert request(fleet, INFER, body)[0] == 200
 
 
 def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):

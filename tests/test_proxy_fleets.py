@@ -13,7 +13,8 @@ import pytest
 from tritonclient.utils import InferenceServerException
 
 from clients import TRANSPORTS, Triton, request
-from fleets import DEMO_BUNDLE, TAILCUT, copy_of, frozen, wait_until
+from etcd import own_host
+from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, frozen, wait_until
 from proxies import counter, running_proxy
 from secured import Secured
 
@@ -50,6 +51,34 @@ def test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen(
             for ask in (client.client.get_model_metadata, lambda _: client.infer(images[:1])):
                 with pytest.raises(InferenceServerException, match="unavailable|deadline|unread"):
                     ask("fashion")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy is not told of versions")
+def test_a_version_is_not_called_unknown_while_the_frontend_that_has_it_is_dead(start_fleet):
+    current, behind = start_fleet(bundle=SECOND), start_fleet()
+    with running_proxy([current.http, behind.http]) as proxy:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        os.kill(*current.pids("frontends"), signal.SIGKILL)
+        for _ in range(20):
+            assert request(proxy, "/v2/models/fashion/versions/2", method="GET")[0] != 404
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_an_undeployed_model_is_unknown_though_a_dead_frontend_is_listed(
+    nodes, tmp_path, is_restarted
+):
+    for bundle in [copy_of(DEMO_BUNDLE, tmp_path / "other", model="other"), DEMO_BUNDLE]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    dead, live = nodes.frontend(), nodes.frontend(f"{own_host()}:8000")
+    with running_proxy([dead.http, live.http]) as proxy:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        for frontend in [dead, live] if is_restarted else [dead]:
+            os.kill(*frontend.pids("frontends"), signal.SIGKILL)
+        nodes.run("undeploy", "fashion", "--force")
+        if is_restarted:
+            nodes.frontend(live.http)
+        wait_until(lambda: request(proxy, "/v2/models/fashion", method="GET")[0] == 404, "a 404")
 
 
 def test_a_frontend_that_is_behind_does_not_set_a_models_deadline(start_fleet, images):

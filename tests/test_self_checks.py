@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,7 @@ import pytest
 from backends.stand_in import StandIn, Status
 from bit_flips import flip, flip_a_bias
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, wait_until
+from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
 from monitoring import metric
 from relays import Meddler
 from variants import UNIT_VECTOR, constant, ending_in, node, run
@@ -234,6 +235,21 @@ def test_a_server_that_is_wrong_and_cannot_reload_exits(nodes):
     assert flip_a_bias(server.process.pid, DEMO_BUNDLE, bit=22)
     wait_until(server.process.poll, "an exit")
     assert "a reload did not mend it" in server.log.read_text()
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_server_that_ends_does_not_take_the_runtime_apart(nodes, gives_up):
+    """An inference may still be running. glibc says when it finalises a library."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.start("server", "--listen=127.0.0.1:0", LD_DEBUG="files")).ready()
+    if gives_up:
+        for file in nodes.folder.glob("cache/**/model.onnx"):
+            file.write_bytes(b"damaged")
+        assert flip_a_bias(server.process.pid, DEMO_BUNDLE, bit=22)
+    else:
+        server.process.terminate()
+    assert server.process.wait(PATIENCE_S) == int(gives_up)
+    assert not re.search("calling fini: .*libonnxruntime.so", server.log.read_text())
 
 
 def test_a_model_that_draws_random_numbers_is_left_alone(nodes):

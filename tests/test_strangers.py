@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import socket
 import struct
 import threading
@@ -303,3 +304,26 @@ def test_a_proxy_drops_no_call_whose_token_awaits_a_verdict(start_fleet, tokens,
                     strangers.enter_context(connect(proxy.http))
                     time.sleep(0.1)
             assert client.ending(call)["grpc-status"] == "0"
+
+
+def test_made_up_tokens_leave_a_proxys_calls_to_a_tenant(start_fleet, tokens, images):
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    fleet, message = start_fleet(tokens=tokens, deadline_ms=60_000), infer_message(images[:1])
+    with (
+        running_proxy([fleet.http], "--read-timeout-ms=600000") as proxy,
+        BareGrpc(proxy.grpc) as tenant,
+        contextlib.ExitStack() as stack,
+    ):
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+        tenant.ending(tenant.call(path := f"{INFERENCE}/ModelInfer", message, token=ANN))
+        # No probe's token is checked, and these never end.
+        sent = calls(head(f"{INFERENCE}/ServerLive") + b"\0\x0dauthorization\x08Bearer x", 3)
+        for _ in range(5000):
+            with contextlib.suppress(ConnectionError):
+                stack.enter_context(connect(proxy.grpc)).sendall(sent)
+        for _ in range(20):
+            time.sleep(0.15)
+            with frozen(*fleet.pids("servers")):
+                burst = [tenant.call(path, message, token=ANN) for _ in range(8)]
+                tenant.ending(tenant.call(WATCH))
+            assert {tenant.ending(it)["grpc-status"] for it in burst} == {"0"}

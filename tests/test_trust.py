@@ -1,7 +1,6 @@
 """Models, backends and inputs that misbehave without looking broken."""
 
 import json
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,10 +10,9 @@ import pytest
 
 from backends.stand_in import StandIn
 from clients import json_request, request
-from fleets import PATIENCE_S, Oracle, wait_until
+from fleets import Oracle, wait_until
 from linear_bundle import random_pixels
 from monitoring import metric
-from nodes import ANY_PORT
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
 
@@ -256,30 +254,6 @@ def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deplo
     code, body = ask(fleet, rows := random_pixels(64), exact_only=True)
     assert code == 200
     Oracle(bundle).check_exact(rows[-1:], body["outputs"][0]["data"][-5:])
-
-
-TELLS_OF_EXIT_HOOKS = """
-    long write(int, const void *, unsigned long);
-    __attribute__((destructor)) static void end(void) { write(2, "hooks ran\\n", 10); }
-"""
-
-
-@pytest.mark.parametrize("is_stuck", [False, True])
-def test_a_server_ends_without_taking_its_runtime_apart_under_other_lanes(nodes, deploy, is_stuck):
-    library = nodes.folder / "hooks.so"
-    compiler = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"]
-    subprocess.run(compiler, input=TELLS_OF_EXIT_HOOKS, text=True, check=True)
-    deploy(Stuck())
-    flags = [f"--listen={ANY_PORT}", "--inference-timeout-ms=400"]
-    (server := nodes.start("server", *flags, LD_PRELOAD=str(library))).ready()
-    # Any child that it has had ended as usual.
-    before = server.log.read_text().count("hooks ran")
-    if is_stuck:
-        ask(nodes.frontend(policy="plain", deadline_ms=3000), odd_pixels())
-    else:
-        server.process.terminate()
-    assert server.process.wait(PATIENCE_S) == is_stuck
-    assert server.log.read_text().count("hooks ran") == before
 
 
 def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):

@@ -32,12 +32,13 @@ impl KnownDeadlines {
     }
 
     pub fn hear(&mut self, link: LinkId, address: &str, deadlines: Deadlines) {
-        let before = self.said.get(&link);
-        if before == Some(&deadlines) {
+        if self.said.get(&link) == Some(&deadlines) {
             return;
         }
         // Only the store makes a frontend drop a model, so the others will too once they hear it.
-        for (model, _) in before.into_iter().flatten().filter(|it| !deadlines.contains_key(it.0)) {
+        // It may have done so between two of our links to it.
+        let before = self.models.remove(address).unwrap_or_default();
+        for model in before.iter().filter(|&it| !deadlines.contains_key(it)) {
             self.models.values_mut().for_each(|models| _ = models.remove(model));
         }
         self.models.insert(address.into(), deadlines.keys().cloned().collect());

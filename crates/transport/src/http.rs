@@ -91,7 +91,7 @@ fn is_in_parameters(json: &[u8], key: usize) -> bool {
     let near = &json[key.saturating_sub(4 << 10)..key];
     let before = &near[..memchr::memrchr2(b'{', b'}', near).unwrap_or(0)];
     let name = before.trim_ascii_end().strip_suffix(b":").unwrap_or_default();
-    name.trim_ascii_end().ends_with(br#""parameters""#)
+    name.trim_ascii_end().strip_suffix(br#""parameters""#).is_some_and(|it| !it.ends_with(br"\"))
 }
 
 /// Whether `key` lies deeper than the request's own parameters, if a short search can tell.

@@ -186,15 +186,14 @@ impl Line {
 
     /// A connection's first call is always taken, so that probes get through whoever has the rest.
     pub fn open_call(self: &Arc<Self>) -> Result<OpenCall, Error> {
-        let is_known = self.is_known() || self.may_be_known.load(Relaxed);
-        let spare = match (self.open_calls.load(Relaxed), is_known) {
+        let spare = match (self.open_calls.load(Relaxed), self.is_known()) {
             (0, _) | (..STRANGERS_CALLS, false) => None,
-            (_, false) => {
+            (_, false) if !self.may_be_known.load(Relaxed) => {
                 let advice = "too many calls are open that have no token; send the header \
                               `authorization: Bearer TOKEN`";
                 return Err(Error::new(Reason::Unauthenticated, advice));
             }
-            (_, true) => Some(self.spare_call().ok_or_else(|| {
+            _ => Some(self.spare_call().ok_or_else(|| {
                 Error::overloaded("this process has too many calls open; retry later, or run more")
             })?),
         };
@@ -248,8 +247,10 @@ impl Line {
         }
     }
 
+    /// Anyone can make up a token, so half are kept for those whose token has been taken.
     pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {
-        self.spare.calls.clone().try_acquire_owned().ok()
+        let has_room = self.is_known() || self.spare.calls.available_permits() > SPARE_CALLS / 2;
+        has_room.then(|| self.spare.calls.clone().try_acquire_owned().ok())?
     }
 
     pub(crate) fn open_calls(&self) -> usize {

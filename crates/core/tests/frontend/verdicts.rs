@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg32;
+use tailcut_core::Code;
 use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
 
-use crate::harness::{Harness, Outcome};
+use crate::harness::{Harness, Outcome, Sent};
 
 fn fleet(servers: usize) -> Harness {
     let mut h = Harness::new(Policy::Plain, servers, servers);
@@ -136,6 +139,66 @@ fn no_answer_is_rebuilt_from_an_output_that_came_before_the_verdict() {
     h.jobs(1000).iter().skip(1).for_each(|sent| h.complete(sent));
     h.run_until(2100, &[]);
     assert!(!matches!(h.outcome(1000), Some(Outcome::Rebuilt(_))), "{:?}", h.outcome(1000));
+}
+
+/// Server 0 is always wrong. Jobs take their time, and any server may be lost.
+#[test]
+fn whatever_else_fails_only_the_wrong_server_is_outvoted_and_then_no_answer_is_wrong() {
+    for seed in 0..24 {
+        let (mut rng, servers) = (Pcg32::seed_from_u64(seed), 3 + seed as usize % 4);
+        let policy = [Policy::Resend, Policy::Coded, Policy::Auto][seed as usize % 3];
+        let h = &mut Harness::new(policy, servers, servers);
+        h.shows_checks = true;
+        let (mut input, mut verdict_at) = (0, None);
+        while verdict_at.is_none_or(|it| h.now_ms() < it + 4000) {
+            input += 1;
+            h.run_until(h.now_ms() + 1, &[]);
+            h.query(input);
+            for Sent { server, link, job } in std::mem::take(&mut h.sent) {
+                let output = job.input * if server == 0 { 2 } else { 1 };
+                match rng.random_range(0..3000) {
+                    0 => h.handle(Event::LinkDown(link)),
+                    1..600 => h.reply(&Sent { server, link, job }, h.versions[0].digest(), output),
+                    _ => h.sent.push(Sent { server, link, job }),
+                }
+            }
+            verdict_at = verdict_at.or((!h.outvoted.is_empty()).then(|| h.now_ms()));
+            assert!(input < 200_000, "seed {seed} has no verdict");
+        }
+        assert!(h.outvoted.iter().all(|&server| server == 0), "seed {seed}");
+        for (input, (outcome, _)) in h.outcomes.iter().filter(|it| Some(it.1.1) > verdict_at) {
+            if let Outcome::Exact(output) | Outcome::Rebuilt(output) = outcome {
+                assert_eq!(output, input, "seed {seed}");
+            }
+        }
+    }
+}
+
+/// They look just like the new processors above.
+#[test]
+#[should_panic(expected = "they answered")]
+fn known_issue_two_that_are_wrong_alike_stay_out_while_the_rest_are_replaced() {
+    let (h, is_wrong) = (&mut fleet(5), |server, _| server >= 5);
+    for last in 5..7 {
+        list(h, &Vec::from_iter(0..=last));
+        while h.shared.len() < last - 4 {
+            serve(h, 1, is_wrong);
+        }
+    }
+    list(h, &[5, 6]);
+    serve(h, 500, is_wrong);
+    list(h, &[5, 6, 1, 2, 3]);
+    assert_eq!(serve(h, 200, is_wrong).0, 0, "they answered");
+}
+
+/// That makes two against two, as when a sound server is outvoted by two wrong ones.
+#[test]
+#[should_panic(expected = "it was let back")]
+fn known_issue_one_more_server_that_is_wrong_on_the_same_input_overturns_no_verdict() {
+    let h = &mut accuser(7, 4);
+    let evidence = *h.outcomes.last_key_value().unwrap().0;
+    serve(h, 6000, |server, input| [3, 4].contains(&server) && input == evidence);
+    assert!(!h.shared.is_empty(), "it was let back");
 }
 
 #[test]
