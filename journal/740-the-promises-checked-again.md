@@ -63,3 +63,8 @@ Copies were written again, with the changes that are listed there and no looser 
 | A flipped bit that no probe shows | 5,716 of 36,171 wrong | 0 of 36,122, and the server noticed |
 
 The four passes that showed less than they seemed to still do. Eight harmful inputs that differ by a pixel again ended 6 of 16 servers.
+
+## Once more, on a fresh seed
+
+After the two bugs were mended, someone else ran the outside checker once on `f63139a`, with the seed 179800458. Of 714,467 requests, **it failed on P17 alone:** 22,165 refusals were late in overload, and 12,415 at a frontend that wakes.
+The flood of photos had none this time, and we do not know why the runs differ.
