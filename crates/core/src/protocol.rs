@@ -1,7 +1,7 @@
 //! What frontends and model servers say to each other.
 //!
-//! A server opens each connection with [`Update::Serving`], and ends every job it receives with
-//! exactly one [`Update::Done`] or [`Update::Dropped`].
+//! A server says what it is [`Update::Serving`] as each connection opens, and ends every job it
+//! receives with exactly one [`Update::Done`] or [`Update::Dropped`].
 
 use std::fmt;
 use std::ops::Deref;
@@ -249,6 +249,9 @@ pub enum Update<O> {
     /// Its operator has said that a sound server's outputs may be at this [distance](crate::Code::distance)
     /// from its own. It follows the first [`Serving`](Self::Serving), if there is any such.
     Tolerates(f32),
+    /// It has been outvoted on this bundle since it started. This comes before each
+    /// [`Serving`](Self::Serving) that has the bundle, so that no frontend needs the store to know.
+    WasOutvoted(Digest),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

@@ -128,8 +128,12 @@ impl Driver {
                 }
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
                     let model = self.models.iter().find(|it| it.bundle.digest() == dispute.bundle);
-                    self.counts.disputes += u64::from(model.is_some_and(|it| it.heeds(dispute)));
-                    continue;
+                    let is_heeded = model.is_some_and(|it| it.heeds(dispute));
+                    self.counts.disputes += u64::from(is_heeded);
+                    if !(is_heeded && dispute.is_outvoted) {
+                        continue;
+                    }
+                    Event::Outvoted(dispute.bundle)
                 }
                 Heard::Message(_, ToServer::Recall(bundle)) => {
                     if self.models.iter().any(|it| it.bundle.digest() == bundle) {

@@ -24,6 +24,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             Update::Serving { .. }
             | Update::Collected { .. }
             | Update::Tolerates(_)
+            | Update::WasOutvoted(_)
             | Update::Heartbeat => {}
         },
     }

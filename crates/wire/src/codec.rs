@@ -49,6 +49,7 @@ const RELOAD: u8 = 14;
 const DONE_WITH_OTHERS: u8 = 15;
 const DISPUTED: u8 = 30;
 const TOLERATES: u8 = 31;
+const WAS_OUTVOTED: u8 = 32;
 const RECALL: u8 = 40;
 /// In place of a flag that only release 0.2 has a use for.
 const UNUSED: u8 = 0;
@@ -160,7 +161,10 @@ impl Decode for ToServer<Bytes> {
 
 impl Encode for ToFrontend<Output> {
     fn since(&self) -> Version {
-        if let Update::Tolerates(_) = self.update { Version::V4 } else { Version::V3 }
+        match self.update {
+            Update::Tolerates(_) | Update::WasOutvoted(_) => Version::V4,
+            _ => Version::V3,
+        }
     }
 
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
@@ -207,6 +211,10 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(TOLERATES);
                 out.put_f32_le(*distance);
             }
+            Update::WasOutvoted(bundle) => {
+                out.put_u8(WAS_OUTVOTED);
+                out.put_slice(&bundle.0);
+            }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
@@ -252,6 +260,7 @@ impl Decode for ToFrontend<Output> {
                 },
             },
             TOLERATES if version >= Version::V4 => Update::Tolerates(rest.try_get_f32_le()?),
+            WAS_OUTVOTED if version >= Version::V4 => Update::WasOutvoted(get_digest(rest)?),
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };

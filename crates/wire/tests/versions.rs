@@ -170,13 +170,14 @@ fn a_frontend_of_release_0_2_blames_no_input_for_a_backends_fault() {
 }
 
 #[test]
-fn a_frontend_of_release_0_2_hears_of_no_tolerance() {
-    let (reply, mut bytes) =
-        (Reply { update: Update::Tolerates(0.5), ..old(HEARTBEAT) }, Vec::new());
-    reply.encode(Version::V4, &mut bytes);
-    assert_eq!(Reply::decode(Version::V4, &bytes).unwrap(), reply);
-    let (_, wrote) = converse::<Request>(Link::accepted, said(3, &[]), reply).unwrap();
-    assert_eq!(wrote, said(3, &["0400 00 00  06"]));
+fn a_frontend_of_release_0_2_hears_of_no_tolerance_and_no_verdict() {
+    for update in [Update::Tolerates(0.5), Update::WasOutvoted(Digest([0xab; 32]))] {
+        let (reply, mut bytes) = (Reply { update, ..old(HEARTBEAT) }, Vec::new());
+        reply.encode(Version::V4, &mut bytes);
+        assert_eq!(Reply::decode(Version::V4, &bytes).unwrap(), reply);
+        let (_, wrote) = converse::<Request>(Link::accepted, said(3, &[]), reply).unwrap();
+        assert_eq!(wrote, said(3, &["0400 00 00  06"]));
+    }
 }
 
 #[test]

@@ -78,8 +78,7 @@ impl<C: Code, T> Frontend<C, T> {
             Event::Unreachable(link) => tasks.unreachable(link, now),
             Event::Fleet(ring) => {
                 collector.follow(ring.addresses(), ring.frontends());
-                tasks.servers.set_ring(ring);
-                tasks.upkeep(now);
+                tasks.follow(ring, now);
             }
             Event::Suspects(suspects) => {
                 tasks.probation.hear(suspects.iter().filter_map(Suspect::culprit).collect());

@@ -21,6 +21,8 @@ pub enum Event<I, O> {
     },
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),
+    /// A frontend has outvoted it on this bundle. The others hear that when it next offers the bundle.
+    Outvoted(Digest),
     /// The driver is awake: for [`Server::next_tick`](super::Server::next_tick), or for other events.
     Tick,
 }

@@ -30,6 +30,8 @@ const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 /// [`next_tick`](Self::next_tick).
 pub struct Server<I, O> {
     bundles: Vec<Digest>,
+    /// Those that it has been outvoted on.
+    outvoted: Vec<Digest>,
     peers: Vec<Peer>,
     queue: VecDeque<Queued<I>>,
     /// The most that queued inputs may weigh, and how to weigh one.
@@ -90,6 +92,7 @@ impl<I, O: Clone> Server<I, O> {
     fn on(lanes: Lanes) -> Self {
         Self {
             bundles: Vec::new(),
+            outvoted: Vec::new(),
             peers: Vec::new(),
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
@@ -154,6 +157,8 @@ impl<I, O: Clone> Server<I, O> {
                     self.announce(self.peers[index].id, now);
                 }
             }
+            Event::Outvoted(bundle) if self.outvoted.contains(&bundle) => {}
+            Event::Outvoted(bundle) => self.outvoted.push(bundle),
             Event::Tick => self.tick(now),
         }
     }
@@ -329,6 +334,11 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn announce(&mut self, peer: PeerId, now: Time) {
+        for bundle in self.outvoted.clone() {
+            if self.bundles.contains(&bundle) {
+                self.tell(peer, Update::WasOutvoted(bundle), now);
+            }
+        }
         let lanes = self.lanes.count() as u16;
         self.tell(peer, Update::Serving { lanes, bundles: self.bundles.clone() }, now);
     }

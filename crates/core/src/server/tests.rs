@@ -51,10 +51,22 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             Update::Collected { found: Some(_), .. } => "collected".into(),
             Update::Collected { found: None, .. } => "not found".into(),
             Update::Heartbeat => "heartbeat".into(),
+            Update::WasOutvoted(_) => "was outvoted".into(),
             Update::Tolerates(distance) => format!("tolerates {distance}"),
         },
     };
     std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()
+}
+
+#[test]
+fn one_that_was_outvoted_says_so_to_every_frontend_before_it_offers_that_bundle() {
+    let mut server = server(1);
+    server.handle(Event::Outvoted(BUNDLE), at(0));
+    server.handle(Event::Serving(vec![OTHER]), at(0));
+    assert_eq!(drain(&mut server, 0), ["serving"]);
+    server.handle(Event::Serving(vec![BUNDLE, OTHER]), at(0));
+    server.handle(Event::Connected(PeerId(1)), at(0));
+    assert_eq!(drain(&mut server, 0), ["was outvoted", "serving"].repeat(2));
 }
 
 #[test]

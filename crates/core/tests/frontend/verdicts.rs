@@ -1,5 +1,6 @@
 //! Where [probation](crate::probation) meets other faults, and fleets of two kinds of processor.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,13 +8,21 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::Code;
 use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
+use tailcut_core::protocol::Update;
 
-use crate::harness::{Harness, Outcome, Sent};
+use crate::harness::{Harness, LANES, Outcome, Sent};
 
 fn fleet(servers: usize) -> Harness {
     let mut h = Harness::new(Policy::Plain, servers, servers);
     h.shows_checks = true;
     h
+}
+
+fn end_jobs(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) {
+    while let Some(sent) = h.sent.pop() {
+        let factor = if doubles(sent.server, sent.job.input) { 2 } else { 1 };
+        h.reply(&sent, sent.job.bundle, factor * sent.job.input);
+    }
 }
 
 /// What clients got for so many queries, one each 10 ms: the answers that were doubled, and the
@@ -25,10 +34,7 @@ fn serve(h: &mut Harness, queries: usize, doubles: impl Fn(usize, i64) -> bool) 
         h.pause(9);
         h.run_until(h.now_ms() + 1, &[]);
         h.query(input);
-        while let Some(sent) = h.sent.pop() {
-            let factor = if doubles(sent.server, sent.job.input) { 2 } else { 1 };
-            h.reply(&sent, sent.job.bundle, factor * sent.job.input);
-        }
+        end_jobs(h, &doubles);
         doubled += usize::from(h.outcome(input) == Some(&Outcome::Exact(2 * input)));
         refused += usize::from(!matches!(h.outcome(input), Some(Outcome::Exact(_))));
     }
@@ -45,11 +51,16 @@ fn accuser(servers: usize, wrong: usize) -> Harness {
 }
 
 fn list(h: &mut Harness, addresses: &[usize]) {
+    list_among(h, &["f"], addresses);
+}
+
+fn list_among(h: &mut Harness, frontends: &[&str], addresses: &[usize]) {
     let info = |it: &usize| {
         let name: Arc<str> = it.to_string().into();
         ServerInfo { address: name.clone(), rack: name.clone(), name }
     };
-    let ring = Ring::new(addresses.iter().map(info).collect(), vec!["f".into()]);
+    let frontends = frontends.iter().map(|&it| it.into()).collect();
+    let ring = Ring::new(addresses.iter().map(info).collect(), frontends);
     h.handle(Event::Fleet(Arc::new(ring)));
 }
 
@@ -174,10 +185,9 @@ fn whatever_else_fails_only_the_wrong_server_is_outvoted_and_then_no_answer_is_w
     }
 }
 
-/// They look just like the new processors above.
+/// While they are alone they look just like the new processors above.
 #[test]
-#[should_panic(expected = "they answered")]
-fn known_issue_two_that_are_wrong_alike_stay_out_while_the_rest_are_replaced() {
+fn two_that_are_wrong_alike_are_out_again_once_the_rest_have_been_replaced() {
     let (h, is_wrong) = (&mut fleet(5), |server, _| server >= 5);
     for last in 5..7 {
         list(h, &Vec::from_iter(0..=last));
@@ -188,13 +198,27 @@ fn known_issue_two_that_are_wrong_alike_stay_out_while_the_rest_are_replaced() {
     list(h, &[5, 6]);
     serve(h, 500, is_wrong);
     list(h, &[5, 6, 1, 2, 3]);
+    end_jobs(h, is_wrong);
     assert_eq!(serve(h, 200, is_wrong).0, 0, "they answered");
 }
 
-/// That makes two against two, as when a sound server is outvoted by two wrong ones.
+/// It is the very run in which the new processors above must serve.
 #[test]
-#[should_panic(expected = "it was let back")]
-fn known_issue_one_more_server_that_is_wrong_on_the_same_input_overturns_no_verdict() {
+#[should_panic(expected = "they answered")]
+fn known_issue_two_that_are_wrong_alike_stay_out_while_they_are_all_that_is_left() {
+    let (h, is_wrong) = (&mut fleet(5), |server, _| server >= 5);
+    for last in 5..7 {
+        list(h, &Vec::from_iter(0..=last));
+        while h.shared.len() < last - 4 {
+            serve(h, 1, is_wrong);
+        }
+    }
+    list(h, &[5, 6]);
+    assert_eq!(serve(h, 500, is_wrong).0, 0, "they answered");
+}
+
+#[test]
+fn one_more_server_that_is_wrong_on_the_same_input_overturns_no_verdict() {
     let h = &mut accuser(7, 4);
     let evidence = *h.outcomes.last_key_value().unwrap().0;
     serve(h, 6000, |server, input| [3, 4].contains(&server) && input == evidence);
@@ -202,22 +226,128 @@ fn known_issue_one_more_server_that_is_wrong_on_the_same_input_overturns_no_verd
 }
 
 #[test]
-#[should_panic(expected = "it answered")]
-fn known_issue_a_verdict_follows_a_server_to_another_address() {
+fn a_verdict_follows_a_server_to_another_address() {
     let h = &mut accuser(5, 4);
     list(h, &[0, 1, 2, 3, 5]);
     assert_eq!(serve(h, 200, |server, _| server == 5).0, 0, "it answered");
 }
 
+/// Server 4 pauses, and says as it comes back that it has been outvoted.
+fn confess(h: &mut Harness) {
+    let link = *h.servers.iter().rfind(|(_, server)| **server == 4).unwrap().0;
+    let bundle = h.versions[0].digest();
+    h.tell(link, Update::Serving { lanes: LANES, bundles: vec![] });
+    h.tell(link, Update::WasOutvoted(bundle));
+    h.tell(link, Update::Serving { lanes: LANES, bundles: vec![bundle] });
+}
+
 /// A frontend that starts afresh after all have stopped has heard just as little.
 #[test]
+fn a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
+    let (first, h) = (accuser(5, 4), &mut fleet(5));
+    assert_eq!(first.outvoted, [4]);
+    confess(h);
+    assert_eq!(serve(h, 200, |server, _| server == 4), (0, 0), "it answered");
+    assert!(!h.shared.is_empty(), "it has no verdict of its own");
+
+    let h = &mut fleet(5);
+    confess(h);
+    serve(h, 110, |_, _| false);
+    assert!(serve(h, 50, |server, _| server == 4).0 > 0, "once mended, it is still out");
+}
+
+/// The input has gone with the frontend that had it.
+#[test]
 #[should_panic(expected = "it answered")]
-fn known_issue_a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
+fn known_issue_a_verdict_on_a_rare_input_outlives_its_frontend() {
+    let (first, h) = (accuser(5, 4), &mut fleet(5));
+    let evidence = *first.outcomes.last_key_value().unwrap().0;
+    confess(h);
+    let (doubled, _) = serve(h, 200, |server, input| server == 4 && input == evidence);
+    for client in 0..20 {
+        h.query_with(client, |query| query.input = evidence);
+        end_jobs(h, |server, input| server == 4 && input == evidence);
+        assert_eq!(
+            (doubled, h.outcome(client)),
+            (0, Some(&Outcome::Exact(evidence))),
+            "it answered"
+        );
+    }
+}
+
+/// Nobody is left who knew of the verdict, if the server has been restarted too.
+#[test]
+#[should_panic(expected = "it answered")]
+fn known_issue_a_verdict_outlives_both_its_frontend_and_its_server() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
     assert_eq!(first.outvoted, [4]);
     assert_eq!(serve(h, 200, |server, _| server == 4).0, 0, "it answered");
 }
 
+/// How many servers answer clients, once any trials are over.
+fn in_service(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) -> usize {
+    serve(h, 300, &doubles);
+    let mut used = BTreeSet::new();
+    for _ in 0..300 {
+        let input = 1000 + h.outcomes.len() as i64;
+        h.query(input);
+        used.extend(h.jobs(input).first().map(|sent| sent.server));
+        end_jobs(h, &doubles);
+    }
+    used.len()
+}
+
+#[test]
+fn one_input_keeps_one_server_out_while_a_fleet_moves_to_other_processors() {
+    let h = &mut accuser(9, 8);
+    let near_tie = *h.outcomes.last_key_value().unwrap().0;
+    for first in 1..20 {
+        list(h, &Vec::from_iter(first..first + 9));
+        let used = in_service(h, |server, input| server >= 8 && input == near_tie);
+        assert!(used >= 8 && h.shared.len() <= 1, "{used} servers from {first} on");
+    }
+    assert!(h.shared.is_empty());
+}
+
+#[test]
+fn a_verdict_passes_to_a_newcomer_that_is_none_of_its_frontends_servers() {
+    let frontends = ["f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p", "q"];
+    let h = &mut Harness::among(&frontends, Policy::Plain, 90, 90);
+    h.shows_checks = true;
+    let wrong = *h.servers.values().next().unwrap();
+    while h.shared.is_empty() {
+        serve(h, 1, |server, _| server == wrong);
+    }
+    let mut last = wrong;
+    for address in 100..110 {
+        let others = (0..90).filter(|&it| it != wrong);
+        list_among(h, &frontends, &Vec::from_iter(others.chain([address])));
+        assert_eq!(serve(h, 30, |server, _| [last, address].contains(&server)), (0, 0));
+        assert!(h.outvoted.contains(&address), "it was not told");
+        last = address;
+    }
+}
+
+#[test]
+fn a_verdicts_input_that_turns_harmful_ends_few_newcomers_and_holds_up_none() {
+    let h = &mut accuser(5, 4);
+    let evidence = *h.outcomes.last_key_value().unwrap().0;
+    serve(h, 20, |server, _| server == 4);
+    list(h, &[0, 1, 2, 3]);
+    serve(h, 1100, |_, _| false);
+    list(h, &Vec::from_iter((0..12).filter(|&it| it != 4)));
+    let mut ended = 0;
+    for _ in 0..50 {
+        while let Some(sent) = h.sent.pop_if(|sent| sent.job.input == evidence) {
+            ended += 1;
+            h.handle(Event::LinkDown(sent.link));
+        }
+        h.run_until(h.now_ms() + 200, &[]);
+    }
+    assert_eq!((ended, in_service(h, |_, _| false)), (3, 11));
+}
+
+/// It looks just like one that is wrong on those inputs, which may come again.
 #[test]
 #[should_panic(expected = "it is still out")]
 fn known_issue_a_sound_server_that_differs_on_a_few_inputs_serves_again_once_those_stop() {

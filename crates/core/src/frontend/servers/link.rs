@@ -50,6 +50,8 @@ pub struct Link {
     /// What its server can run, and those of them that we would send it.
     pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
+    /// It is kept from some only until it has run one job, so none need stand in for it.
+    is_held: bool,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -140,6 +142,7 @@ impl Link {
             lanes: 1,
             offered: SmallVec::new(),
             bundles: SmallVec::new(),
+            is_held: false,
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -168,11 +171,13 @@ impl Link {
         self.server_id.point().0
     }
 
-    /// Takes all that its server offers, but what that is `shunned` for.
-    pub fn take_offer(&mut self, shunned: &[Culprit]) {
+    /// Takes all that its server offers, but what that is `shunned` or `held` for.
+    pub fn take_offer(&mut self, shunned: &[Culprit], held: &[(LinkId, Digest)]) {
         self.bundles.clone_from(&self.offered);
-        let server = self.server_id;
+        let (id, server) = (self.id, self.server_id);
         self.bundles.retain(|&mut bundle| !shunned.contains(&Culprit { server, bundle }));
+        self.is_held = self.bundles.iter().any(|&bundle| held.contains(&(id, bundle)));
+        self.bundles.retain(|&mut bundle| !held.contains(&(id, bundle)));
     }
 
     /// Whether it would turn one more job away, however patient.
@@ -196,7 +201,11 @@ impl Link {
 
     /// Whether the server is known to be of no use for now, so that another should stand in.
     pub fn is_out(&self) -> bool {
-        if self.is_up() { self.bundles.is_empty() } else { self.failures > 0 }
+        if self.is_up() { self.bundles.is_empty() && !self.is_held } else { self.failures > 0 }
+    }
+
+    pub fn is_opening(&self) -> bool {
+        self.wanted && !self.is_up() && !self.is_out()
     }
 
     pub fn is_stuck(&self, now: Time) -> bool {

@@ -20,10 +20,11 @@ pub use queue::Pace;
 use rand::Rng;
 pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::trust::{Culprit, Held};
 use crate::backoff::retry_after;
+use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Time};
 
@@ -54,9 +55,12 @@ pub struct Servers {
     hands: Vec<Vec<ServerInfo>>,
     /// The names of the racks that links have used; a rack's number is its place here.
     racks: Vec<Arc<str>>,
-    /// Those that get no queries, and the ones among them that we need a link to, to try them again.
+    /// The addresses in the ring.
+    listed: FxHashSet<ServerId>,
+    /// See [`Servers::shun`].
     shunned: Vec<Culprit>,
-    accused: Vec<Culprit>,
+    held: Vec<(LinkId, Digest)>,
+    sought: Vec<ServerId>,
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
     is_searching: bool,
@@ -84,7 +88,9 @@ impl Servers {
             hands: Vec::new(),
             racks: Vec::new(),
             shunned: Vec::new(),
-            accused: Vec::new(),
+            listed: FxHashSet::default(),
+            held: Vec::new(),
+            sought: Vec::new(),
             peak_flights: 0.0,
             is_searching: false,
             last_link: 0,
@@ -94,11 +100,14 @@ impl Servers {
         }
     }
 
-    /// It takes effect at the next upkeep.
-    pub fn set_ring(&mut self, ring: Arc<Ring>) {
-        self.ring = ring;
+    /// It takes effect at the next upkeep. Returns the addresses that are new.
+    pub fn set_ring(&mut self, ring: Arc<Ring>) -> Vec<ServerId> {
+        let listed = FxHashSet::from_iter(ring.addresses().map(|it| ServerId::of(it)));
+        let new = listed.difference(&self.listed).copied().collect();
+        (self.ring, self.listed) = (ring, listed);
         self.hands.clear();
         self.prefer_homes();
+        new
     }
 
     /// Whether upkeep would find nothing to do.
@@ -137,8 +146,7 @@ impl Servers {
     /// Forgets the links that are no longer wanted, and returns those of them that are open. Old
     /// links stay until their replacements have connected, so a new ring costs no query.
     pub fn drop_unwanted(&mut self) -> Vec<LinkId> {
-        let opening = |link: &Link| link.wanted && !link.is_up() && !link.is_out();
-        if self.links.iter().all(|link| link.wanted) || self.links.iter().any(opening) {
+        if self.links.iter().all(|link| link.wanted) || self.links.iter().any(Link::is_opening) {
             return Vec::new();
         }
         let unwanted = self.links.extract_if(.., |link| !link.wanted && link.flights().is_empty());
@@ -199,7 +207,7 @@ impl Servers {
             }
         }
         self.hands = hands;
-        self.keep_accused(now);
+        self.keep_sought(now);
     }
 
     /// Keeps those of the `further` servers that have been found to serve, and tries the next few.
@@ -281,7 +289,7 @@ impl Servers {
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
         let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return false };
         (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
-        link.take_offer(&self.shunned);
+        link.take_offer(&self.shunned, &self.held);
         link.is_out()
     }
 

@@ -1,5 +1,6 @@
 //! Keeping queries from the servers that are on [probation](crate::frontend::trust::Probation).
 
+use super::link::Link;
 use super::{ServerInfo, Servers};
 use crate::frontend::trust::{Culprit, Witness};
 use crate::point::ServerId;
@@ -7,26 +8,49 @@ use crate::protocol::LinkId;
 use crate::{Digest, Time};
 
 impl Servers {
-    /// Replaces those that get no queries, and returns the new ones. We keep a link to each of the
-    /// `accused`.
-    pub fn shun(&mut self, shunned: Vec<Culprit>, accused: Vec<Culprit>) -> Vec<Culprit> {
+    /// Replaces those that get no queries, and returns the new ones. Nor do the links that are `held`
+    /// for a vote. We keep a link to each of the `sought`.
+    pub fn shun(
+        &mut self,
+        shunned: Vec<Culprit>,
+        held: Vec<(LinkId, Digest)>,
+        sought: Vec<ServerId>,
+    ) -> Vec<Culprit> {
         let new = shunned.iter().filter(|it| !self.shunned.contains(it)).copied().collect();
-        self.accused = accused;
-        if shunned != self.shunned {
-            self.shunned = shunned;
+        self.sought = sought;
+        if shunned != self.shunned || held != self.held {
+            (self.shunned, self.held) = (shunned, held);
             self.prefer_homes();
         }
         new
     }
 
-    /// They may be none of our subset, and the other frontends wait for us to try them again.
-    pub(super) fn keep_accused(&mut self, now: Time) {
-        let ring = self.ring.clone();
-        for Culprit { server, .. } in self.accused.clone() {
-            if let Some(server) = ring.find(server) {
-                self.link_to(server, now).wanted = true;
+    /// They may be none of our subset, and the other frontends wait for us to try them.
+    pub(super) fn keep_sought(&mut self, now: Time) {
+        for server in self.sought.clone() {
+            if let Some(server) = self.find(server).cloned() {
+                self.link_to(&server, now).wanted = true;
             }
         }
+    }
+
+    /// Those that could run the bundle, whether or not they get its queries.
+    pub fn offering(&self, bundle: Digest) -> impl Iterator<Item = Witness> {
+        let links = self.links.iter().filter(move |it| it.is_up() && it.offered.contains(&bundle));
+        links.filter_map(|link| self.witness(link.id))
+    }
+
+    pub fn is_listed(&self, server: ServerId) -> bool {
+        self.listed.contains(&server)
+    }
+
+    pub fn is_present(&self, server: ServerId) -> bool {
+        self.is_listed(server) && self.links.iter().any(|it| it.server_id == server && it.is_up())
+    }
+
+    /// Whether some server is about to be of use.
+    pub fn expects_more(&self) -> bool {
+        !self.held.is_empty() || self.links.iter().any(Link::is_opening)
     }
 
     pub fn is_shunned(&self, id: LinkId, bundle: Digest) -> bool {

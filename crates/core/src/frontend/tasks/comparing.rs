@@ -1,14 +1,15 @@
-//! The jobs of spot checks and of trials, and what servers are told of them.
+//! The jobs of spot checks, of trials and of votes, and what servers are told of them.
 
-use rand::seq::IteratorRandom;
+use std::sync::Arc;
+
 use smallvec::smallvec;
 
 use super::Tasks;
 use super::sending::CHECK_TIME;
 use super::task::Task;
 use crate::frontend::api::{Action, Query, Refusal};
-use crate::frontend::servers::Flight;
-use crate::frontend::trust::{Case, Culprit, Finding, Suspect, Witness};
+use crate::frontend::servers::{Flight, Ring};
+use crate::frontend::trust::{Case, Culprit, Dissent, Finding, Suspect, Verdict, Witness};
 use crate::protocol::{Dispute, Job, JobId, LinkId, ToServer};
 use crate::{Code, Digest, Role, Time};
 
@@ -78,15 +79,12 @@ impl<C: Code, T> Tasks<C, T> {
                 self.ask_a_third(case, now);
             }
             (Finding::Differed(by), Some(culprit)) if by > witness.tolerance => {
-                self.probation.differed(culprit);
+                self.probation.begin_trials(culprit);
                 self.ask_a_third(case, now);
             }
             (Finding::Outvoted(odd, by), None) => self.outvote(case, odd, by, now),
             (Finding::Outvoted(odd, by), Some(culprit)) if odd.server == culprit.server => {
-                // One that was asked for want of any other can only bear it out.
-                if !self.servers.is_shunned(link, culprit.bundle) {
-                    self.outvote(case, odd, by, now)
-                }
+                self.outvote(case, odd, by, now)
             }
             // With only two in service, no spot check could find a third to outvote either.
             (Finding::Outvoted(odd, by), Some(culprit))
@@ -95,23 +93,19 @@ impl<C: Code, T> Tasks<C, T> {
             {
                 self.outvote(Case { on_trial: None, ..case }, odd, by, now)
             }
-            (_, Some(culprit)) => self.probation.was_right(culprit, &case.input),
+            (_, Some(culprit)) => self.probation.was_right(culprit),
         }
     }
 
     fn ask_a_third(&mut self, case: Case<C>, now: Time) {
         let third = self.servers.any_healthy(case.code.digest(), &case.servers(), &mut self.rng);
-        let third = third.or_else(|| {
-            let others = self.probation.last_resorts(case.on_trial?, &self.servers);
-            others.filter_map(|it| self.servers.ready_for_trial(it)).choose(&mut self.rng)
-        });
         // A reconstruction is approximate anyway, so no server leaves over its parity model.
         if let (Some(third), Role::Model) = (third, case.role) {
             self.ask_about(case, third, now);
         }
     }
 
-    fn outvote(&mut self, mut case: Case<C>, odd: Witness, by: f32, now: Time) {
+    fn outvote(&mut self, case: Case<C>, odd: Witness, by: f32, now: Time) {
         let bundle = self.versions.get_or_add(&case.code).code.digest();
         if by <= odd.tolerance {
             return;
@@ -121,13 +115,15 @@ impl<C: Code, T> Tasks<C, T> {
             self.dispute(odd.link, bundle, by, true);
         }
         if case.on_trial.is_none() {
-            let (server, code) = (self.servers.find(odd.server).cloned(), case.code.clone());
-            self.actions.extend(server.map(|server| Action::Shunned { server, code }));
+            self.report(odd, case.code.clone());
         }
-        let (culprit, witnesses) = (Culprit { server: odd.server, bundle }, case.servers());
-        let (input, answer) = (case.code.detach(&case.input), case.answers.remove(1));
-        self.probation.accuse(culprit, input, answer, witnesses, now);
+        self.probation.add(Verdict::new(case, odd.server, now));
         self.apply_probation(now);
+    }
+
+    fn report(&mut self, odd: Witness, code: Arc<C>) {
+        let server = self.servers.find(odd.server).cloned();
+        self.actions.extend(server.map(|server| Action::Shunned { server, code }));
     }
 
     fn dispute(&mut self, link: LinkId, bundle: Digest, by: f32, is_outvoted: bool) {
@@ -135,30 +131,61 @@ impl<C: Code, T> Tasks<C, T> {
         self.actions.push_back(Action::Send { link, message });
     }
 
-    /// Tries each accused server again on the input that it got wrong, and lets those back that may be.
+    /// The server pauses when it is told, so it is not while the version needs it to vote again.
+    fn confirm(&mut self, bundle: Digest, (odd, by): Dissent) {
+        if self.servers.holding(bundle) >= 2 {
+            self.dispute(odd.link, bundle, by, true);
+        }
+    }
+
+    /// Takes the output of a job that a verdict waits for.
+    pub(super) fn count_vote(&mut self, link: LinkId, job: JobId, output: C::Output, now: Time) {
+        let Some(verdict) = self.probation.awaiting(link, job) else { return };
+        let bundle = verdict.bundle;
+        if let Some((version, witness)) = self.versions.get(bundle).zip(self.servers.witness(link))
+            && let Some(dissent) = verdict.count(&version.code, witness, output, now)
+        {
+            self.confirm(bundle, dissent);
+        }
+        self.review_probation(now);
+    }
+
+    pub fn follow(&mut self, ring: Arc<Ring>, now: Time) {
+        let new = self.servers.set_ring(ring);
+        self.probation.verdicts.iter_mut().for_each(|it| it.follow(&new, &self.servers));
+        self.upkeep(now);
+    }
+
+    /// Brings each verdict's vote up to date, and lets those servers back that may be.
     pub(super) fn review_probation(&mut self, now: Time) {
-        for culprit in Vec::from_iter(self.probation.accused()) {
-            if let Some(link) = self.servers.ready_for_trial(culprit)
-                && let Some(version) = self.versions.get(culprit.bundle)
-                && let Some((input, answer)) = self.probation.retry(culprit, now)
-            {
-                let (code, answers, on_trial) =
-                    (version.code.clone(), smallvec![answer], Some(culprit));
-                self.ask_about(
-                    Case { code, role: Role::Model, input, answers, on_trial },
-                    link,
-                    now,
-                );
+        let mut accused = Vec::from_iter(self.probation.accused_anywhere());
+        for mut verdict in std::mem::take(&mut self.probation.verdicts) {
+            let bundle = verdict.bundle;
+            let Some(code) = self.versions.get(bundle).map(|it| it.code.clone()) else { continue };
+            if let Some(heir) = verdict.review(&code, &self.servers, &accused) {
+                accused.extend(verdict.accused());
+                self.report(heir.0, code.clone());
+                self.confirm(bundle, heir);
+            }
+            if !verdict.is_spent() && !verdict.is_stranded(&code, &self.servers, &accused) {
+                for link in verdict.due(&self.servers, now) {
+                    let input = verdict.input.clone();
+                    verdict.expect(link, self.ask(link, bundle, Role::Model, input, now));
+                }
+                self.probation.verdicts.push(verdict);
             }
         }
-        self.probation.review(&self.servers, |bundle| self.versions.get(bundle).is_some());
+        self.probation.review(&self.servers);
         self.apply_probation(now);
     }
 
     /// Keeps queries from those that are on probation, and tells the other frontends what is new.
     pub fn apply_probation(&mut self, now: Time) {
-        let (shunned, accused) = (self.probation.shunned(), self.probation.accused());
-        for Culprit { bundle, .. } in self.servers.shun(shunned.collect(), accused.collect()) {
+        let (verdicts, servers) = (&self.probation.verdicts, &self.servers);
+        let held = verdicts.iter().flat_map(|it| it.held(servers, now)).collect();
+        let sought = verdicts.iter().flat_map(|it| it.sought(servers)).collect();
+        let shunned = self.probation.shunned().collect();
+        for Culprit { bundle, .. } in self.servers.shun(shunned, held, sought) {
             for member in self.groups.spoil(bundle) {
                 if self.table.get(&member).is_some_and(Task::had_trouble) {
                     self.try_again(member, Refusal::Unavailable, now);
@@ -174,11 +201,24 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn ask_about(&mut self, case: Case<C>, link: LinkId, now: Time) {
+        let job = self.ask(link, case.code.digest(), case.role, case.input.clone(), now);
+        self.spot_checks.expect(job, case);
+    }
+
+    fn ask(
+        &mut self,
+        link: LinkId,
+        bundle: Digest,
+        role: Role,
+        input: C::Input,
+        now: Time,
+    ) -> JobId {
+        let id = self.fresh_id();
         let job = Job {
-            input: case.input.clone(),
-            id: self.fresh_id(),
-            bundle: case.code.digest(),
-            role: case.role,
+            input,
+            id,
+            bundle,
+            role,
             sent_at: now,
             start_by: now + CHECK_TIME,
             patience: CHECK_TIME,
@@ -186,8 +226,8 @@ impl<C: Code, T> Tasks<C, T> {
             heartbeat: None,
             keep: None,
         };
-        self.spot_checks.expect(job.id, case);
         let flight = Flight::of(&job, job.start_by);
         self.launch(link, job, flight, None);
+        id
     }
 }

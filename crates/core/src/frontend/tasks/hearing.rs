@@ -6,6 +6,7 @@ use super::task::{Cover, Setback};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Sample;
 use crate::frontend::servers::{Disconnect, Flight};
+use crate::frontend::trust::{Culprit, Witness};
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
 use crate::{Code, Digest, Role, SizeId, Time};
 
@@ -18,6 +19,17 @@ impl<C: Code, T> Tasks<C, T> {
             Update::Serving { lanes, bundles, .. } => {
                 if self.servers.serving(link, lanes, bundles) {
                     self.upkeep(now);
+                } else if !self.probation.verdicts.is_empty() {
+                    self.review_probation(now);
+                }
+            }
+            Update::WasOutvoted(bundle) => {
+                // It says so whenever its offer changes, and one that stands has had its trials.
+                let is_new = !self.servers.offering(bundle).any(|it| it.link == link);
+                if let Some(Witness { server, .. }) = self.servers.witness(link).filter(|_| is_new)
+                {
+                    self.probation.begin_trials(Culprit { server, bundle });
+                    self.apply_probation(now);
                 }
             }
             Update::Done { job, bundle, output, queued, ran } => {
@@ -26,8 +38,10 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 let flight = self.servers.land(link, job, now).expect("it has been checked");
                 self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
-                // It may have been outvoted since it was sent the job.
-                if self.servers.is_shunned(link, bundle) && !self.spot_checks.is_trial(job) {
+                if self.probation.awaiting(link, job).is_some() {
+                    self.count_vote(link, job, output, now);
+                } else if self.servers.is_shunned(link, bundle) && !self.spot_checks.is_trial(job) {
+                    // It has been outvoted since it was sent the job.
                     self.job_dropped(link, &flight, DropReason::Faulty, now);
                 } else {
                     self.job_done(link, &flight, output, now);
@@ -223,14 +237,20 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn pardon(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.pardon(held, now));
-        self.check_with(flight, None, now);
-        self.spot_checks.forget(flight.job);
+        self.gave_no_output(link, flight, false, now);
     }
 
     /// The server was lost with this job.
     fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.strike(held, true, now));
+        self.gave_no_output(link, flight, true, now);
+    }
+
+    fn gave_no_output(&mut self, link: LinkId, flight: &Flight, is_lost: bool, now: Time) {
         self.check_with(flight, None, now);
         self.spot_checks.forget(flight.job);
+        if let Some(verdict) = self.probation.awaiting(link, flight.job) {
+            verdict.forget(link, is_lost, now);
+        }
     }
 }

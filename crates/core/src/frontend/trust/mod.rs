@@ -7,6 +7,7 @@ mod probation;
 mod spot_checks;
 mod strikes;
 mod takers;
+mod verdict;
 
 pub use failures::Failures;
 pub use pen::{Fence, Pen};
@@ -14,3 +15,4 @@ pub use probation::{Culprit, Probation};
 pub use spot_checks::{Case, Checks, Finding, SpotChecks, Witness};
 pub use strikes::{Leave, Strikes, Suspect};
 pub use takers::Held;
+pub use verdict::{Dissent, Verdict};

@@ -1,24 +1,22 @@
 //! Servers that have been outvoted. No output of theirs is used until they have been borne out.
 //!
 //! Their own checks passed while they were wrong, so neither a pause nor a restart shows that they
-//! are mended. The frontend that outvoted one keeps the input, and has every frontend shun it until
-//! it gets that input right. Then each frontend has it run queries that others have answered.
-
-use std::time::Duration;
+//! are mended. The frontend that outvoted one keeps the [verdict](super::verdict), and has every
+//! frontend shun it for as long as that stands. Then each has it run queries that others have
+//! answered. So does a frontend that has only the server's own word that it was outvoted.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use super::spot_checks::Witness;
+use super::verdict::Verdict;
 use crate::frontend::servers::Servers;
 use crate::point::ServerId;
-use crate::{Code, Digest, Time};
+use crate::protocol::{JobId, LinkId};
+use crate::{Code, Digest};
 
 /// It must be right this many times in a row, since it may be wrong only now and then.
 const TRIALS: u32 = 100;
-const RETRY_EVERY: Duration = Duration::from_secs(1);
-/// Beyond this many the oldest evidence is dropped, as its server has most likely gone for good.
-const MOST_ACCUSED: usize = 32;
+/// Beyond this many, one that is overturned is dropped, or else the oldest.
+const MOST_VERDICTS: usize = 32;
 
 /// A server, by its address, and the version that it got wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,138 +25,101 @@ pub struct Culprit {
     pub bundle: Digest,
 }
 
-/// A server, and the output that it gave.
-type Testimony<C> = (Witness, <C as Code>::Output);
-type Witnesses = SmallVec<[ServerId; 2]>;
-
-struct Record<C: Code> {
+struct Record {
     culprit: Culprit,
-    evidence: Option<Evidence<C>>,
-    /// Whether another frontend holds evidence against it.
+    /// Whether another frontend has a verdict against it.
     is_listed: bool,
     trials_left: u32,
 }
 
-/// The input that it got wrong, and what another server gave for it.
-struct Evidence<C: Code> {
-    input: C::Input,
-    answer: Testimony<C>,
-    /// The two that outvoted it.
-    witnesses: Witnesses,
-    retry_at: Time,
+pub struct Probation<C: Code> {
+    /// Oldest first.
+    pub verdicts: Vec<Verdict<C>>,
+    records: Vec<Record>,
 }
-
-/// Oldest first.
-pub struct Probation<C: Code>(Vec<Record<C>>);
 
 impl<C: Code> Probation<C> {
     pub fn new() -> Self {
-        Self(Vec::new())
+        Self { verdicts: Vec::new(), records: Vec::new() }
     }
 
     pub fn has(&self, culprit: Culprit) -> bool {
-        self.0.iter().any(|it| it.culprit == culprit)
+        self.shunned().any(|it| it == culprit)
     }
 
     pub fn shunned(&self) -> impl Iterator<Item = Culprit> {
-        self.0.iter().map(|it| it.culprit)
+        self.records.iter().map(|it| it.culprit)
     }
 
-    /// Those that we hold evidence against.
+    /// Those that our own verdicts are against.
     pub fn accused(&self) -> impl Iterator<Item = Culprit> {
-        self.0.iter().filter(|it| it.evidence.is_some()).map(|it| it.culprit)
+        self.verdicts.iter().flat_map(Verdict::accused)
+    }
+
+    /// The same for every frontend's.
+    pub fn accused_anywhere(&self) -> impl Iterator<Item = Culprit> {
+        self.records.iter().filter(|it| it.is_listed).map(|it| it.culprit).chain(self.accused())
     }
 
     /// Those that are to run queries which others have answered.
     pub fn on_trial(&self) -> impl Iterator<Item = Culprit> {
-        self.0.iter().filter(|it| it.evidence.is_none() && it.trials_left > 0).map(|it| it.culprit)
+        let owing = self.records.iter().filter(|it| it.trials_left > 0).map(|it| it.culprit);
+        owing.filter(|&culprit| !self.accused().any(|it| it == culprit))
     }
 
-    fn find(&mut self, culprit: Culprit) -> Option<&mut Record<C>> {
-        self.0.iter_mut().find(|it| it.culprit == culprit)
+    /// The verdict that waits for this job's output.
+    pub fn awaiting(&mut self, link: LinkId, job: JobId) -> Option<&mut Verdict<C>> {
+        self.verdicts.iter_mut().find(|it| it.awaits(link, job))
     }
 
-    pub fn accuse(
-        &mut self,
-        culprit: Culprit,
-        input: C::Input,
-        answer: Testimony<C>,
-        witnesses: Witnesses,
-        now: Time,
-    ) {
-        let is_listed = self.find(culprit).is_some_and(|it| it.is_listed);
-        self.0.retain(|it| it.culprit != culprit);
-        let evidence = Some(Evidence { input, answer, witnesses, retry_at: now + RETRY_EVERY });
-        self.0.push(Record { culprit, evidence, is_listed, trials_left: TRIALS });
-        let accused = self.0.iter_mut().rev().filter(|it| it.evidence.is_some());
-        accused.skip(MOST_ACCUSED).for_each(|it| it.evidence = None);
+    fn record(&mut self, culprit: Culprit) -> &mut Record {
+        let place = self.records.iter().position(|it| it.culprit == culprit).unwrap_or_else(|| {
+            self.records.push(Record { culprit, is_listed: false, trials_left: TRIALS });
+            self.records.len() - 1
+        });
+        &mut self.records[place]
+    }
+
+    pub fn add(&mut self, verdict: Verdict<C>) {
+        if self.verdicts.len() == MOST_VERDICTS {
+            let overturned = self.verdicts.iter().position(|it| it.accused().next().is_none());
+            self.verdicts.remove(overturned.unwrap_or(0));
+        }
+        verdict.accused().for_each(|it| self.begin_trials(it));
+        self.verdicts.push(verdict);
     }
 
     /// Replaces those that the other frontends accuse.
     pub fn hear(&mut self, listed: Vec<Culprit>) {
-        self.0.iter_mut().for_each(|it| it.is_listed &= listed.contains(&it.culprit));
-        for culprit in listed {
-            match self.find(culprit) {
-                Some(record) => record.is_listed = true,
-                None => self.0.push(Record {
-                    culprit,
-                    evidence: None,
-                    is_listed: true,
-                    trials_left: TRIALS,
-                }),
-            }
-        }
+        self.records.iter_mut().for_each(|it| it.is_listed = false);
+        listed.into_iter().for_each(|culprit| self.record(culprit).is_listed = true);
     }
 
-    /// The input that it got wrong and the right answer, if it is time to try that again.
-    pub fn retry(&mut self, culprit: Culprit, now: Time) -> Option<(C::Input, Testimony<C>)> {
-        let evidence = self.find(culprit)?.evidence.as_mut().filter(|it| now >= it.retry_at)?;
-        evidence.retry_at = now + RETRY_EVERY;
-        Some((evidence.input.clone(), evidence.answer.clone()))
+    pub fn begin_trials(&mut self, culprit: Culprit) {
+        self.record(culprit).trials_left = TRIALS;
     }
 
-    /// The others on probation, if nobody else is left to bear it out, and those that outvoted it
-    /// have gone or been outvoted in turn. Else sound processors of two kinds could all stay out.
-    pub fn last_resorts(
-        &self,
-        culprit: Culprit,
-        servers: &Servers,
-    ) -> impl Iterator<Item = Culprit> {
-        let bundle = culprit.bundle;
-        let stands = |&server: &ServerId| {
-            servers.find(server).is_some() && !self.has(Culprit { server, bundle })
-        };
-        let evidence =
-            self.0.iter().find(|it| it.culprit == culprit).and_then(|it| it.evidence.as_ref());
-        let is_stranded = servers.holding(bundle) == 0
-            && evidence.is_some_and(|it| !it.witnesses.iter().any(stands));
-        self.shunned().filter(move |it| is_stranded && it.bundle == bundle && *it != culprit)
-    }
-
-    pub fn was_right(&mut self, culprit: Culprit, input: &C::Input) {
-        if let Some(record) = self.find(culprit) {
-            record.evidence.take_if(|it| it.input == *input);
+    pub fn was_right(&mut self, culprit: Culprit) {
+        if let Some(record) = self.records.iter_mut().find(|it| it.culprit == culprit) {
             record.trials_left = record.trials_left.saturating_sub(1);
         }
     }
 
-    pub fn differed(&mut self, culprit: Culprit) {
-        if let Some(record) = self.find(culprit) {
-            record.trials_left = TRIALS;
-        }
-    }
-
     /// Ends the probation of those that nobody accuses any more, once they have passed their trials
-    /// or can have none. Evidence goes with its version, when that is no longer `in_use`.
-    pub fn review(&mut self, servers: &Servers, in_use: impl Fn(Digest) -> bool) {
-        self.0.retain_mut(|record| {
+    /// or can have none.
+    pub fn review(&mut self, servers: &Servers) {
+        let accused = Vec::from_iter(self.accused());
+        accused.iter().for_each(|&it| self.begin_trials(it));
+        self.records.retain(|record| {
             let culprit @ Culprit { server, bundle } = record.culprit;
-            record.evidence.take_if(|_| !in_use(bundle));
-            let is_alone =
-                || servers.holding(bundle) == 0 && servers.ready_for_trial(culprit).is_some();
+            let is_alone = || {
+                servers.holding(bundle) == 0
+                    && !servers.expects_more()
+                    && servers.ready_for_trial(culprit).is_some()
+            };
             let owes_trials =
                 || record.trials_left > 0 && servers.is_linked_to(server) && !is_alone();
-            record.evidence.is_some() || record.is_listed || owes_trials()
+            accused.contains(&culprit) || record.is_listed || owes_trials()
         });
     }
 }
