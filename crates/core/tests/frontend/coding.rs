@@ -232,8 +232,7 @@ fn a_group_that_lost_a_member_and_its_parity_is_not_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "its own parity took the lanes")]
-fn known_issue_a_batch_that_fits_an_idle_fleet_has_a_lane_for_every_row() {
+fn a_batch_that_fits_an_idle_fleet_has_a_lane_for_every_row() {
     let rows_with_a_lane = |policy| {
         let h = &mut Harness::new(policy, 7, 7);
         h.warm_up(32);
@@ -245,4 +244,15 @@ fn known_issue_a_batch_that_fits_an_idle_fleet_has_a_lane_for_every_row() {
     };
     assert_eq!(rows_with_a_lane(Policy::Resend), 70);
     assert_eq!(rows_with_a_lane(Policy::Auto), 70, "its own parity took the lanes");
+}
+
+#[test]
+fn a_batchs_parity_follows_its_last_row_and_keeps_apart_from_its_members() {
+    let h = &mut Harness::new(Policy::Coded, 7, 7);
+    let start = h.warm_up(32);
+    let rows = [1, 10, 100, 1000];
+    rows.into_iter().for_each(|row| h.query_with(row, |query| query.batch = Some(1)));
+    h.run_until(start + 1, &[]);
+    let servers = rows.into_iter().chain([1111]).map(|input| h.jobs(input)[0].server);
+    assert_eq!(BTreeSet::from_iter(servers).len(), 5);
 }

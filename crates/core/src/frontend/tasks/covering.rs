@@ -29,14 +29,24 @@ impl<C: Code, T> Tasks<C, T> {
         let can_spend = self.versions.get_or_add(&task.code).budget.can_spend();
         match task.plan.seat {
             Some(seat) => self.join_group(id, seat, can_spend, now),
-            None if can_spend => self.back_up(id, now),
+            None if can_spend => self.send_spare(id, now),
             None => {}
         }
     }
 
-    /// Sends a second job for a query that may not need one, if some server has room.
-    fn back_up(&mut self, id: JobId, now: Time) {
-        if self.counted_on(id) < 2 {
+    /// Sends a parity query, or a second job for a query that may not need one, if some server has
+    /// room. The rest of its request's rows have first call on that.
+    pub(super) fn send_spare(&mut self, id: JobId, now: Time) {
+        let Some(task) = self.table.get(&id) else { return };
+        let arriving =
+            self.arriving.filter(|&(batch, until)| task.batch == Some(batch) && now < until);
+        if let Some((_, until)) = arriving {
+            self.timers.set(until, Timer::Spare(id));
+        } else if task.role.is_parity() {
+            if self.next_job(id, Why::Begun, now).is_err() {
+                self.give_up_if_hopeless(id, Refusal::Overloaded, now);
+            }
+        } else if self.counted_on(id) < 2 {
             _ = self.next_job(id, Why::Precaution, now);
         }
     }
@@ -108,7 +118,7 @@ impl<C: Code, T> Tasks<C, T> {
             None if members.len() == 1 => {
                 let member = members[0];
                 self.dissolve(id, now);
-                return self.back_up(member, now);
+                return self.send_spare(member, now);
             }
             None => {
                 self.versions.get_or_add(code).best_role(members.len(), left).and_then(Role::size)
@@ -146,7 +156,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (code, role, expires) =
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { heartbeat: most_patient.plan.heartbeat, ..Plan::NONE };
-        let fence = most_patient.fence;
+        let (batch, fence) = (most_patient.batch, most_patient.fence);
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
@@ -157,13 +167,12 @@ impl<C: Code, T> Tasks<C, T> {
             cover: Cover::Group(id),
             fingerprints,
             owner,
+            batch,
             fence,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });
         self.groups.get_mut(id).expect("it has live tasks").set_parity_task(task);
-        if self.next_job(task, Why::Begun, now).is_err() {
-            self.give_up_if_hopeless(task, Refusal::Overloaded, now);
-        }
+        self.send_spare(task, now);
     }
 }

@@ -45,6 +45,8 @@ use crate::{Code, Role, Time};
 
 /// If we are this late for a timer, we were not running.
 const PAUSE: Duration = Duration::from_millis(5);
+/// The rows of one request come closer together than this.
+const BETWEEN_ROWS: Duration = Duration::from_millis(1);
 
 pub struct Tasks<C: Code, T> {
     pub config: Config,
@@ -59,6 +61,8 @@ pub struct Tasks<C: Code, T> {
     last_id: u64,
     groups: Groups<C>,
     copies: Copies,
+    /// The request whose rows are coming, and when the last is taken to have come.
+    arriving: Option<(u64, Time)>,
     failures: Failures,
     pen: Pen,
     unchecked: FxHashMap<JobId, Unchecked<C>>,
@@ -90,6 +94,7 @@ impl<C: Code, T> Tasks<C, T> {
             last_id: 0,
             groups: Groups::new(rules.parity == Use::Always),
             copies: Copies::default(),
+            arriving: None,
             failures: Failures::default(),
             pen: Pen::default(),
             unchecked: FxHashMap::default(),
@@ -139,8 +144,12 @@ impl<C: Code, T> Tasks<C, T> {
         self.pen.asked(tenant, now);
         let fence =
             query.batch.and_then(|it| self.pen.fence_for_batch(it, code.digest(), &self.servers));
+        if let Some(batch) = query.batch.filter(|_| !self.rules.is_blind) {
+            self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
+        }
         let id = self.add(Task {
             owner: tenant,
+            batch: query.batch,
             fence,
             fingerprints: [fingerprint].into_iter().collect(),
             tenant: (!exact_only).then_some(tenant),
@@ -231,6 +240,7 @@ impl<C: Code, T> Tasks<C, T> {
             match timer {
                 Timer::Seal(group) => self.seal(group, now),
                 Timer::Cover(id) => self.cover(id, now),
+                Timer::Spare(id) => self.send_spare(id, now),
                 Timer::Release(id) => self.release(id, now),
                 Timer::Retry(id) => self.try_again(id, Refusal::Unavailable, now),
                 Timer::Discard(group) => self.groups.discard_if_deserted(group),
@@ -274,9 +284,11 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Seal(group) | Timer::Discard(group) => {
                     self.groups.get(group).is_some_and(Group::is_open)
                 }
-                Timer::Cover(id) | Timer::Release(id) | Timer::Retry(id) | Timer::Expire(id) => {
-                    self.table.contains_key(&id)
-                }
+                Timer::Cover(id)
+                | Timer::Spare(id)
+                | Timer::Release(id)
+                | Timer::Retry(id)
+                | Timer::Expire(id) => self.table.contains_key(&id),
             };
             if is_live {
                 return;

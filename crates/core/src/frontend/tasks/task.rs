@@ -23,6 +23,8 @@ pub struct Task<C: Code, T> {
     pub plan: Plan,
     /// Whose input it is.
     pub owner: Tenant,
+    /// See [`Query::batch`](crate::frontend::Query::batch).
+    pub batch: Option<u64>,
     /// What keeps its request from some servers.
     pub fence: Option<Fence>,
     /// Whose groups it may join. `None` if it takes no reconstruction.
@@ -77,6 +79,7 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             owner: Tenant::default(),
+            batch: None,
             fence: None,
             tenant: None,
             cover: Cover::None,

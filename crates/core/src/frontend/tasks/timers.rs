@@ -11,6 +11,8 @@ pub enum Timer {
     Seal(GroupId),
     /// The query gets the second job or the seat that was planned for it.
     Cover(JobId),
+    /// A second job or a parity query has waited for the rest of its request's rows.
+    Spare(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
     /// There may be a server, or a re-send to spare, by now.
