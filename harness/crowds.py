@@ -9,7 +9,7 @@ from proxies import counted, varint
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 DATA, HEADERS, SETTINGS, CONTINUATION = 0, 1, 4, 9
-ACK, END_HEADERS = 1, 4
+ACK, END_STREAM, END_HEADERS = 1, 1, 4
 
 
 def frame(kind: int, payload: bytes, stream=1, flags=0) -> bytes:

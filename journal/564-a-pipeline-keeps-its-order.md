@@ -9,6 +9,6 @@
 - `test_a_pipelined_request_counts_from_when_it_came` demands the patient request's answer in the very case in which the open test demands the refusal. No server can pass both.
 - It could not be complete. The hasty request may lie behind megabytes of others, which would all have to be read and held first.
 
-Give pipelined requests one `timeout`, or use separate connections or gRPC.
+A second look found no other way: the two tests still contradict each other, and PROMISES.md states the exception. Give pipelined requests one `timeout`, or use separate connections or gRPC.
 
 **The test.** `test_a_pipelined_request_is_refused_in_time_behind_a_patient_one` is expected to fail.

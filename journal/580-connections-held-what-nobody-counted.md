@@ -12,6 +12,6 @@ It costs 8 bytes for each allocation, and two atomic additions for a connection'
 
 **The test.** In `tests/test_crowds.py`, the tests of the most connections, of a mix, of bombs and of a relay's headers failed without the fix. The test of an honest crowd guards against the fix itself. No test shows the quicker giving back alone.
 
-**The attack.** An independent attempt read the allocator and found it sound. Batches of 30,000 rows with raised limits were answered by a real frontend and a proxy, over HTTP and gRPC. Gzip bombs took a proxy to 601 MiB ([663](663-gzip-bombs-at-a-proxy.md)). One tenant's large photos left another's 3,000 idle gRPC connections alone, but closed 1,398 of 6,500, since both share the limit. That cost stays. The test of bombs had a photo that is refused unread as `too_large`, so it now has one that is decoded.
+**The attack.** An independent attempt read the allocator and found it sound. Batches of 30,000 rows with raised limits were answered by a real frontend and a proxy, over HTTP and gRPC. Gzip bombs took a proxy to 601 MiB ([663](663-gzip-bombs-at-a-proxy.md)). One tenant's large photos left another's 3,000 idle gRPC connections alone, but closed 1,398 of 6,500, since both share the limit. That cost stays for a tenant that holds more than [its share](820-a-crowd-closed-anothers-few-connections.md). The test of bombs had a photo that is refused unread as `too_large`, so it now has one that is decoded.
 
 **The changed test.** The test of the most connections held 2,048 to an eighth of 512 MiB, and now holds 16,000 to 400 MiB. The same attempt judged the old one wrong. It took memory to grow in proportion, which a shared limit does not: 2,048 now take 145 MiB, and yet 16,384 leave a frontend or a proxy at 379 MiB in all. The new one is stricter about the promise. It opens nearly the real number, and its 400 MiB and an idle proxy's 26 are under 512. Before the fix it fails, with 1,055 MiB.

@@ -7,3 +7,7 @@
 **The fix.** Our four parameters are refused as members of an input or an output too, with advice on where they belong. Other members are still skipped, since gateways add their own.
 
 **The test.** Two new cases in `test_a_parameter_in_the_wrong_place_is_refused`, which failed without the fix.
+
+**The attack.** `exactOnly` and `exact-only` were still skipped beside `inputs`, on a tensor and under another name, though gRPC refuses them on a tensor. They are now refused, as are the same spellings of `min_confidence`.
+Other slips in a wrong place are still skipped over HTTP. And an honest request with both `params` and `options` was refused for a duplicate field.
+Two more cases in the same test, and `test_a_gateway_may_add_both_params_and_options`, failed before.

@@ -7,3 +7,5 @@
 **The fix.** A find counts only if it is plainly within `parameters`. Any other puts the JSON in doubt. A proxy then parses it, [on another thread](663-gzip-bombs-at-a-proxy.md) if it is large, and a door in a crowd does not refuse it at sight. Large JSON with escapes or stray finds costs a proxy one parse. A frontend also searches the end of such JSON. If it finds no `timeout`, the default deadline holds until the body is parsed.
 
 **The test.** `test_a_proxy_is_not_misled_by_the_word_timeout_elsewhere`, of which three cases failed without the fix, and `the_word_in_another_object_is_not_taken_for_its_timeout`, which was not run without it.
+
+**The attack.** Other words could still mislead the search, so [a walk](756-more-that-passed-for-a-timeout.md) has replaced it. Over gRPC a proxy [missed a `timeout`](821-a-timeout-behind-an-unknown-field.md) in another way.

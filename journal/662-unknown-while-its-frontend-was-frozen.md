@@ -6,8 +6,11 @@
 
 **The fix.** Frontends already tell a proxy their models. It now remembers each one's for as long as that address is listed, and says `unavailable` while any of them has the model. A model that a frontend is seen to drop was undeployed, and is forgotten for all. A name that no frontend ever had is still `unknown_model` at once.
 
-It does not cover `unknown_version`, a frontend of an earlier release, or one that has been out of reach since before it had the model or the proxy started. A proxy is told nothing of those. The first has a test that is expected to fail.
+The same holds for versions, which frontends now tell after their models' deadlines, where older proxies do not look. The cost is that whoever plays a proxy hears versions' names too.
+And a version that has left service is `unavailable` while a dead frontend that had it is listed, if no other was seen to drop it.
 
-**The test.** `test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen` was an expected failure, and now also kills the frontend and asks over gRPC. `deadlines.rs` tests the forgetting.
+It does not cover a frontend of an earlier release, or one that has been out of reach since before it had the model or the proxy started. A proxy is told nothing of those.
+
+**The test.** `test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen` was an expected failure, and now also kills the frontend and asks over gRPC. So was `test_a_version_is_not_called_unknown_while_the_frontend_that_has_it_is_dead`. `deadlines.rs` tests the forgetting.
 
 **The attack.** With a dead frontend still listed, an `undeploy` gave `unknown_model` at once, unless the other was restarted meanwhile ([752](752-an-undeployed-model-stayed-unavailable.md)).

@@ -5,6 +5,9 @@
 **The cause.** A proxy [forgot a model](662-unknown-while-its-frontend-was-frozen.md) only if it saw a frontend drop it on one connection.
 
 **The fix.** It compares with what that address last said. The cost is that a frontend which comes back unable to load a model has the proxy forget who else had it.
-If no frontend that is alive ever told it of the model, it still cannot tell them from ones that are behind, and says `unavailable` until the dead one is unlisted.
+Frontends also name the models that the store says were undeployed, with the epoch of each model's settings. Such word overrules only older word, so a frontend that is cut off cannot deny a model that was deployed again.
 
 **The test.** `test_an_undeployed_model_is_unknown_though_a_dead_frontend_is_listed` in `tests/test_proxy_fleets.py`. Its second case failed without the fix.
+`test_an_undeployed_model_is_unknown_though_only_a_dead_frontend_ever_had_it` shows the epochs' part, and failed without them.
+
+**The attack.** The first fix had no answer to a frontend that starts only after the `undeploy`. That is the second test.

@@ -77,6 +77,10 @@ def test_a_row_that_the_encoder_would_clamp_joins_no_group(start_fleet, tmp_path
         wait_until(lambda value=value: is_grouped(2, value), "a parity query")
 
 
+def test_a_gateway_may_add_both_params_and_options(fleet):
+    assert request(fleet, INFER, json_request(BLANK) | {"params": {}, "options": {}})[0] == 200
+
+
 def test_a_parameter_in_the_wrong_place_is_refused(fleet):
     usual, flag = json_request(BLANK), {"exact_only": True}
     for path, body, headers in [
@@ -85,6 +89,8 @@ def test_a_parameter_in_the_wrong_place_is_refused(fleet):
         (INFER, usual | flag, None),
         (INFER, usual | {"Parameters": flag}, None),
         (INFER, usual | {"params": flag}, None),
+        (INFER, usual | {"exactOnly": True}, None),
+        (INFER, usual | {"options": {"exact-only": True}}, None),
         (INFER, usual | {"inputs": [usual["inputs"][0] | {"parameters": flag}]}, None),
         (INFER, usual | {"outputs": [{"name": "scores", "parameters": flag}]}, None),
         (INFER, usual | {"inputs": [usual["inputs"][0] | flag]}, None),

@@ -252,6 +252,11 @@ def test_hoarded_bodies_shut_out_only_large_requests(start_fleet, images, oracle
         wait_until(lambda: upload()[0] == 400, "the memory to be given back")
 
 
+def test_a_body_that_could_never_find_room_is_too_large_and_not_overloaded(start_fleet):
+    status, body = request(start_fleet(max_buffered_mb=4), INFER, bytes(4 * MIB))
+    assert status == 413 and "--max-buffered-mb" in body["error"]
+
+
 def test_connections_are_capped_and_idle_ones_make_room(start_fleet):
     fleet = start_fleet(max_connections=8, read_timeout_ms=3000)
 

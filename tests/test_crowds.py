@@ -4,6 +4,8 @@ import gzip
 import json
 import re
 import resource
+import select
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -16,6 +18,8 @@ from bare_grpc import WATCH, BareGrpc
 from clients import INFER, connect, json_request, post_head, read_response, request
 from crowds import (
     CONTINUATION,
+    END_HEADERS,
+    END_STREAM,
     HEADERS,
     LONG_HEAD,
     UNFINISHED_FRAME,
@@ -26,9 +30,10 @@ from crowds import (
     relay_call,
 )
 from fleets import frozen, wait_until
-from proxies import Relay, running_proxy
+from proxies import Relay, counter, running_proxy
 from test_overload import memory_kb
 from test_pixels import saved
+from test_strangers import ANN, BO
 
 
 @pytest.fixture(autouse=True)
@@ -139,6 +144,57 @@ def test_a_crowd_and_three_tenants_bombs_take_under_half_a_gibibyte(start_fleet,
     assert memory_kb(*fleet.pids("frontends")) < 512 << 10
 
 
+def idle_connections(stack: ExitStack, fleet, token: str, count: int) -> list:
+    """Each has made one call, which the frontend has refused."""
+    shown = head() + b"\0\x0dauthorization\x17Bearer " + token.encode()
+    connections = []
+    for _ in range(count):
+        connections.append(connection := stack.enter_context(connect(fleet.grpc)))
+        with suppress(ConnectionError):
+            connection.sendall(calls(shown, 1, flags=END_HEADERS | END_STREAM))
+            connection.recv(1 << 10)
+    return connections
+
+
+def count_closed(connections: list) -> int:
+    poll = select.poll()
+    for connection in connections:
+        poll.register(connection, select.POLLRDHUP)
+    return len(poll.poll(0))
+
+
+@pytest.fixture
+def two_tenants(start_fleet, tmp_path):
+    (tmp_path / "tokens").write_text(f"ann {ANN}\nbo {BO}\n")
+    return start_fleet(policy="plain", tokens=tmp_path / "tokens", read_timeout_ms=600_000)
+
+
+def test_one_tenants_crowd_does_not_close_anothers_few_idle_connections(two_tenants):
+    with ExitStack() as stack:
+        few = idle_connections(stack, two_tenants, ANN, 50)
+        crowd = []
+        # In waves, since connections that have just had work are the last to be closed.
+        while not count_closed(crowd):
+            time.sleep(1.1)
+            crowd += idle_connections(stack, two_tenants, BO, 200 if crowd else 6000)
+        assert count_closed(few) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both come out of one limit")
+def test_one_tenants_large_uploads_do_not_close_anothers_thousands_of_connections(two_tenants):
+    with ExitStack() as stack:
+        crowd = idle_connections(stack, two_tenants, ANN, 6500)
+        time.sleep(1.1)
+        for _ in range(4):
+            upload = post_head(14 << 20, f"authorization: Bearer {BO}") + bytes(13 << 20)
+            with suppress(ConnectionError):
+                stack.enter_context(connect(two_tenants.http)).sendall(upload)
+        for _ in range(50):
+            time.sleep(0.1)
+            request(two_tenants, "/classify", b"?", {"authorization": f"Bearer {BO}"})
+            assert count_closed(crowd) == 0
+
+
 def test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory(start_fleet):
     bomb = gzip.compress(bytes(17 << 20))
     sent = post_head(len(bomb), "Content-Encoding: gzip") + bomb
@@ -151,6 +207,24 @@ def test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory(s
                 assert {read_response(caller)[0] for caller in callers} <= {413, 429, 503, 504}
         assert len(list(Path(f"/proc/{proxy.process.pid}/task").iterdir())) < 32
         assert memory_kb(proxy.process.pid) < 400 << 10
+
+
+@pytest.mark.parametrize("is_shown", [True, False], ids=["a large one", "a small one"])
+def test_bodies_that_unpack_to_nothing_hold_up_no_other_at_a_proxy(start_fleet, images, is_shown):
+    nothing = gzip.compress(b"") * 750_000
+    inputs, patient = json_request(images[:1])["inputs"], {"parameters": {"timeout": 60_000_000}}
+    body = patient | {"inputs": inputs, "x": " " * 300_000} if is_shown else {"inputs": inputs}
+    packed = gzip.compress(json.dumps(body).encode())
+    fleet = start_fleet(policy="plain", deadline_ms=60_000)
+    with running_proxy([fleet.http]) as proxy, ExitStack() as stack:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready"), "the frontend")
+        for _ in range(3):
+            head = post_head(len(nothing), "Content-Encoding: gzip")
+            stack.enter_context(connect(proxy.http)).sendall(head + nothing)
+        time.sleep(0.3)
+        assert request(proxy, INFER, packed, {"content-encoding": "gzip"})[0] == 200
+        # Each of the others takes seconds, and is counted when it is passed on.
+        assert counter(proxy.http, "tailcut_proxy_requests_total") == 1
 
 
 def test_an_honest_crowd_that_is_too_large_for_the_memory_gets_a_response_each(start_fleet, images):

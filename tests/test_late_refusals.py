@@ -10,8 +10,10 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import PATIENCE_S, free_ports, frozen, wait_until
+from proxies import counter, running_proxy
 from test_gone_clients import door_to, post  # noqa: F401
 
 TIMEOUT_S, GRACE_S = 0.005, 0.005
@@ -91,21 +93,31 @@ def test_the_parameters_of_another_object_do_not_get_a_request_refused(
 
 
 HASTY = {"parameters": {"timeout": 1}}
-BEYOND_THE_SEARCH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only two finds get a look at their depth"
-)
+MANY = [""] * 40_000
 
 
 @pytest.mark.parametrize(
     "other",
     [
         {'not "parameters': {"timeout": 1}},
-        pytest.param({"hops": [HASTY] * 3}, marks=BEYOND_THE_SEARCH),
+        {"hops": [HASTY] * 3},
+        {"hops": [MANY, HASTY, MANY]},
     ],
 )
 def test_a_large_request_is_not_refused_for_what_looks_like_its_timeout(fleet, images, other):
     body = json_request(images[:1]) | other | {"padding": " " * 300_000}
     assert request(fleet, INFER, body)[0] == 200
+
+
+def test_a_proxy_finds_a_timeout_behind_a_field_that_it_does_not_know(start_fleet, images):
+    fleet = start_fleet(policy="plain", deadline_ms=50)
+    message = b"\xa0\x06\x01" + infer_message(images[:1], timeout=60_000_000)
+    with running_proxy([fleet.http]) as proxy, BareGrpc(proxy.grpc) as client:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready"), "the frontend")
+        with frozen(*fleet.pids("frontends")):
+            call = client.call(f"{INFERENCE}/ModelInfer", message)
+            time.sleep(0.3)
+        assert client.ending(call)["grpc-status"] == "0"
 
 
 def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):

@@ -53,7 +53,6 @@ def test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen(
                     ask("fashion")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy is not told of versions")
 def test_a_version_is_not_called_unknown_while_the_frontend_that_has_it_is_dead(start_fleet):
     current, behind = start_fleet(bundle=SECOND), start_fleet()
     with running_proxy([current.http, behind.http]) as proxy:
@@ -61,6 +60,26 @@ def test_a_version_is_not_called_unknown_while_the_frontend_that_has_it_is_dead(
         os.kill(*current.pids("frontends"), signal.SIGKILL)
         for _ in range(20):
             assert request(proxy, "/v2/models/fashion/versions/2", method="GET")[0] != 404
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 1, "the death")
+        with (
+            Triton(proxy, "grpc") as client,
+            pytest.raises(InferenceServerException, match="unavailable"),
+        ):
+            client.client.get_model_metadata("fashion", "2")
+        assert request(proxy, "/v2/models/fashion/versions/3", method="GET")[0] == 404
+
+
+def test_an_undeployed_model_is_unknown_though_only_a_dead_frontend_ever_had_it(nodes, tmp_path):
+    for bundle in [copy_of(DEMO_BUNDLE, tmp_path / "other", model="other"), DEMO_BUNDLE]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    dead, later = nodes.frontend(), f"{own_host()}:8000"
+    with running_proxy([dead.http, later]) as proxy:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 1, "the first")
+        os.kill(*dead.pids("frontends"), signal.SIGKILL)
+        nodes.run("undeploy", "fashion", "--force")
+        nodes.frontend(later)
+        wait_until(lambda: request(proxy, "/v2/models/fashion", method="GET")[0] == 404, "a 404")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -14,7 +14,7 @@ import pytest
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, pour
 from clients import INFER, connect, json_request, post_head, read_response, request
 from crowds import PREFACE, calls, head
-from fleets import frozen, wait_until
+from fleets import PATIENCE_S, frozen, wait_until
 from proxies import Relay, counted, counter, running_proxy, varint
 from test_gone_clients import door_to  # noqa: F401
 from test_overload import memory_kb
@@ -287,6 +287,40 @@ def wait_of_probes_in_a_flood(fleet) -> float:
         for probe, call in probes:
             probe.ending(call)
         return time.monotonic() - woke
+
+
+def test_a_probe_from_another_address_does_not_wait_for_a_flood(start_fleet, tokens):
+    fleet, sent = start_fleet(tokens=tokens), calls(head(), 1000)
+    host, port = fleet.grpc.rsplit(":", 1)
+
+    def share_of_the_floods_time() -> float:
+        with contextlib.ExitStack() as stack:
+            with frozen(*fleet.pids("frontends")):
+                flood, probes = [], []
+                for number in range(900):
+                    if number % 90 == 45:
+                        probe = stack.enter_context(BareGrpc(fleet.grpc))
+                        probes.append((probe, probe.call(f"{INFERENCE}/ServerLive")))
+                    stranger = socket.create_connection((host, port), PATIENCE_S, ("127.0.0.2", 0))
+                    flood.append(stack.enter_context(stranger))
+                    stranger.sendall(sent)
+                woke = time.monotonic()
+            for probe, call in probes:
+                probe.ending(call)
+            waited = time.monotonic() - woke
+            for stranger in flood:
+                with contextlib.suppress(ConnectionError):
+                    stranger.recv(1)
+            return waited / (time.monotonic() - woke)
+
+    shares = sorted(share_of_the_floods_time() for _ in range(5))
+    assert shares[3] < 0.5
+
+
+def test_the_body_of_an_upgrade_is_not_taken_for_a_proxys_frames(fleet):
+    with connect(fleet.http) as connection:
+        connection.sendall(post_head(10, "upgrade: tailcut-relay/2") + bytes(10))
+        assert connection.recv(12) == b"HTTP/1.1 400"
 
 
 def test_a_proxy_drops_no_call_whose_token_awaits_a_verdict(start_fleet, tokens, images):

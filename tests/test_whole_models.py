@@ -102,6 +102,9 @@ SECRETS = {
     "key": b"-----BEGIN PRIVATE KEY-----\r\n" * 60,
     "cut letter": b"token=abcdef0123456789\n" + "é".encode() * 12_000,
     "colours": b"token=abcdef0123456789\n\x1b[0m" * 60,
+    "utf-16": "token=abcdef0123456789abcdef0123456789".encode("utf-16"),
+    "latin-1": "# für den Server\ntoken=abcdef0123456789abcdef\n".encode("latin-1"),
+    "odd bytes": b"token=abcdef0123456789abcdef0123456789\0\a\n",
 }
 
 

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,6 +21,7 @@ const MOST_DEPTH: usize = 100;
 /// A file is judged to be text by this many bytes, if it has this many different ones.
 const MOST_SNIFFED: u64 = 16 << 10;
 const FEWEST_LETTERS: usize = 9;
+const ODD_ONE_IN: usize = 12;
 
 /// How the names of binary keys and stores of secrets end.
 const SECRETS: [&str; 12] =
@@ -201,6 +203,13 @@ fn is_text(file: &File) -> Result<bool> {
     // The last letter may have been cut in two.
     let is_utf8 = str::from_utf8(&start).err().is_none_or(|error| error.error_len().is_none());
     let is_text = is_utf8 && String::from_utf8_lossy(&start).chars().all(is_plain);
+    // In another encoding, or with a few odd bytes, it still begins or ends as text does.
+    let mut end = [0; 2];
+    file.read_at(&mut end, file.metadata()?.len().saturating_sub(2))?;
+    let has_mark = matches!(start[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) || end.contains(&b'\n');
+    start.retain(|&byte| byte != 0);
+    let odd = start.iter().filter(|&&byte| !(byte.is_ascii() && is_plain(byte.into()))).count();
+    let is_text = is_text || has_mark && odd <= start.len() / ODD_ONE_IN;
     // A few numbers, or many that are much the same, may look like text by chance.
     Ok(is_text && BTreeSet::from_iter(start).len() >= FEWEST_LETTERS)
 }

@@ -10,8 +10,9 @@ use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::frontend::Refusal;
-use tailcut_fleet::{Defaults, Served};
+use tailcut_fleet::{Defaults, Served, Settings};
 use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::relay::{Stock, Stocks};
 use tokio::sync::watch;
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
@@ -22,6 +23,8 @@ pub struct Catalog {
     preferred: Option<Digest>,
     /// The default deadlines that have been configured, by model. Proxies must hear of a change.
     pub deadlines: Arc<watch::Sender<BTreeMap<String, Option<Duration>>>>,
+    /// Likewise.
+    pub stocks: Arc<watch::Sender<Stocks>>,
 }
 
 #[derive(Default)]
@@ -99,6 +102,18 @@ impl Catalog {
         let named = |served: &Served| (name(served), Model::new(served));
         let (models, missing) = (models.iter().map(named).collect(), missing.to_vec());
         self.contents.store(Arc::new(Contents { models, missing }));
+    }
+
+    /// Follows [`replace`](Self::replace), with the settings of the models that there are or were.
+    pub fn take_stock(&self, settings: &BTreeMap<String, Settings>) {
+        let Contents { models, missing } = &**self.contents.load();
+        let gone = settings.iter().filter(|(name, it)| it.undeployed && !missing.contains(name));
+        let stock = |name: &String| {
+            let epoch = settings.get(name).map_or(0, |it| it.epoch);
+            (name.clone(), Stock { epoch, versions: self.versions(name) })
+        };
+        let new = Stocks::from_iter(models.keys().chain(gone.map(|(name, _)| name)).map(stock));
+        self.stocks.send_if_modified(|old| std::mem::replace(old, new) != *old);
     }
 
     /// The same list, but a request that names no version gets this bundle if its model has it.

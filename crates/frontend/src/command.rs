@@ -1,5 +1,6 @@
 //! `tailcut frontend`.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -184,6 +185,10 @@ struct View {
 impl Host for View {
     fn serve(&self, models: &[Served], missing: &[String]) {
         self.catalog.replace(models, missing);
+    }
+
+    fn take_stock(&self, settings: &BTreeMap<String, tailcut_fleet::Settings>) {
+        self.catalog.take_stock(settings);
     }
 
     fn findings(&self) -> watch::Receiver<Findings> {

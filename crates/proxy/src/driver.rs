@@ -125,9 +125,9 @@ impl Driver {
         self.state.lock().unwrap().deadlines.of(model)
     }
 
-    /// A frontend that last told us that it has this model.
-    pub fn holder_of(&self, model: &str) -> Option<Arc<str>> {
-        self.state.lock().unwrap().deadlines.holder_of(model)
+    /// A frontend that last told us that it has this model, and this `version` unless that is empty.
+    pub fn holder_of(&self, model: &str, version: &str) -> Option<Arc<str>> {
+        self.state.lock().unwrap().deadlines.holder_of(model, version)
     }
 
     /// Whether the frontends ask for tokens.
@@ -205,8 +205,9 @@ impl Driver {
             self.gate.set_deadline(usual_timeout);
             let mut state = self.state.lock().unwrap();
             // One that is not ready may have yet to hear of any model.
-            if ready && let Ok(deadlines) = postcard::from_bytes(&body) {
-                state.deadlines.hear(link, address, deadlines);
+            if ready && let Ok((deadlines, rest)) = postcard::take_from_bytes(&body) {
+                let stocks = postcard::from_bytes(rest).unwrap_or_default();
+                state.deadlines.hear(link, address, (deadlines, stocks));
             }
             if state.troubles.remove(address).is_some() {
                 tracing::info!("frontend {address} is in reach");

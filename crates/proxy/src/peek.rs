@@ -1,4 +1,4 @@
-//! What a proxy must know of a request that it passes on unread: its model and its `timeout`.
+//! What a proxy must know of a request that it passes on unread: its model, version and `timeout`.
 //! A mistake in either is for the frontend to explain.
 
 use std::sync::{Arc, LazyLock};
@@ -10,7 +10,7 @@ use hyper::http::request::Parts;
 use tailcut_transport::body::Encoding;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
-use tailcut_transport::{MAX_TIMEOUT, Protocol, http};
+use tailcut_transport::{MAX_TIMEOUT, Protocol, http, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -67,24 +67,30 @@ impl Proxy {
 
     async fn peek_http(&self, head: &Parts, body: &Bytes) -> Option<Peeked> {
         let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
-        let body = self.plain(body, encoding).await.unwrap_or_else(|| {
-            // The start may end within a number, so the last value is left out.
-            let start = encoding.start_of(body);
-            start.slice(..start.iter().rposition(|byte| b",}".contains(byte)).unwrap_or(0))
-        });
-        let parsed = match http::json_in_doubt(head, &body) {
-            Some(json) => LARGE.run(self.patience(), move || http::parse_timeout(&json)).await,
-            None => None,
+        let body =
+            self.enough_of(body, encoding, |it| http::peek_timeout(head, it).is_some()).await;
+        let timeout = match http::json_in_doubt(head, &body) {
+            Some(it) => LARGE.run(self.patience(), move || json::timeout(&it)).await.flatten(),
+            None => http::peek_timeout(head, &body),
         };
-        let timeout = parsed.flatten().unwrap_or_else(|| http::peek_timeout(head, &body));
-        let model = head.uri.path().strip_prefix("/v2/models/").and_then(|it| it.split('/').next());
-        Some(Peeked { model: model.unwrap_or_default().into(), timeout, ..Peeked::default() })
+        let mut parts = head.uri.path().strip_prefix("/v2/models/").unwrap_or_default().split('/');
+        let model = parts.next().unwrap_or_default().into();
+        let version = parts.next().filter(|&it| it == "versions").and(parts.next());
+        Some(Peeked {
+            model,
+            version: version.unwrap_or_default().into(),
+            timeout,
+            id: String::new(),
+        })
     }
 
     async fn peek_grpc(&self, head: &Parts, body: &Bytes) -> Option<Peeked> {
         let (message, encoding) = grpc::unframe(&head.headers, body.clone()).ok()?;
-        let plain = self.plain(&message, encoding).await;
-        let message = plain.unwrap_or_else(|| encoding.start_of(&message));
+        let will_do = |start: &Bytes| {
+            let Peeked { model, timeout, .. } = grpc::peek(start);
+            timeout.is_some() && !model.is_empty()
+        };
+        let message = self.enough_of(&message, encoding, will_do).await;
         // Each of these methods' messages begins with its model's name.
         let has_model = head.uri.path().contains("/Model");
         let peeked = if has_model { grpc::peek(&message) } else { Peeked::default() };
@@ -92,13 +98,25 @@ impl Proxy {
         Some(Peeked { timeout: peeked.timeout.into_iter().chain(of_call).min(), ..peeked })
     }
 
-    /// Each body is first tried as a small one, so that those never wait behind large ones.
-    async fn plain(&self, body: &Bytes, encoding: Encoding) -> Option<Bytes> {
-        if encoding == Encoding::Identity {
-            return Some(body.clone());
+    /// The start of a body, if that will do or the rest cannot be had.
+    async fn enough_of(
+        &self,
+        body: &Bytes,
+        encoding: Encoding,
+        will_do: impl Fn(&Bytes) -> bool,
+    ) -> Bytes {
+        let start = encoding.start_of(body);
+        if encoding == Encoding::Identity || will_do(&start) {
+            return start;
         }
+        self.plain(body, encoding).await.unwrap_or(start)
+    }
+
+    /// Each body that may be small is first tried as that, so that those never wait behind large ones.
+    /// A long one takes long even if it unpacks to nothing.
+    async fn plain(&self, body: &Bytes, encoding: Encoding) -> Option<Bytes> {
         let lanes = [(&*SMALL, SMALL_BYTES), (&*LARGE, self.limits.max_body_bytes())];
-        for (lane, limit) in lanes {
+        for (lane, limit) in lanes.into_iter().filter(|&(_, limit)| body.len() <= limit) {
             let (body, lease) = (body.clone(), self.memory.lease());
             let decoded = lane.run(self.patience(), move || encoding.decode(&body, limit, lease));
             if let Some(plain) = decoded.await?.ok()? {

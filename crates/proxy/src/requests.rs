@@ -218,7 +218,7 @@ impl Proxy {
         origin: &Origin,
     ) -> Result<Response, Error> {
         self.introduce(head, origin);
-        let Peeked { model, timeout, .. } =
+        let Peeked { model, version, timeout, .. } =
             self.peek(protocol, head, &body).await.unwrap_or_default();
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
@@ -237,11 +237,14 @@ impl Proxy {
         if reason.is_some_and(|it| it == Reason::Unauthenticated.word()) {
             self.tokens.forget(head.headers.get(AUTHORIZATION));
         }
-        if reason.is_some_and(|it| it == Reason::UnknownModel.word())
+        let unknown = [(Reason::UnknownModel, ""), (Reason::UnknownVersion, &*version)];
+        if let Some((_, version)) =
+            unknown.iter().find(|(why, _)| reason.is_some_and(|it| it == why.word()))
             && !model.is_empty()
-            && let Some(holder) = self.client.holder_of(&model)
+            && let Some(holder) = self.client.holder_of(&model, version)
         {
-            let advice = format!("frontend {holder} has `{model}`, but has not answered; retry");
+            let name = if version.is_empty() { model } else { format!("{model}/{version}") };
+            let advice = format!("frontend {holder} has `{name}`, but has not answered; retry");
             return Err(Error::new(Reason::Refused(Refusal::Unavailable), advice));
         }
         response.body = self.memory.hold_response(response.body)?;

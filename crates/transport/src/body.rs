@@ -58,6 +58,7 @@ async fn collect(
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large("the body is", limit));
     }
+    lease.could_hold(body.size_hint().lower() as usize)?;
     let (mut body, mut whole) = (pin!(body), Vec::new());
     while let Some(frame) = body.frame().await.map(Result::ok) {
         let frame = frame.ok_or_else(|| {
@@ -69,6 +70,7 @@ async fn collect(
         if whole.len() + chunk.len() > limit {
             return Err(too_large("the body is", limit));
         }
+        lease.could_hold(whole.len() + chunk.len())?;
         lease.grow_to(whole.len() + chunk.len())?;
         if whole.is_empty() && body.is_end_stream() {
             return lease.attach(chunk);

@@ -22,11 +22,10 @@ use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
 use crate::line::{Activity, Line, Spare, no_room_for_head};
 use crate::room::Room;
-use crate::runtime::Owned;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
 use crate::triage::{Triage, in_turn};
-use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, charged, grpc, http, http2, runtime};
+use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, http, http2};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
@@ -264,8 +263,8 @@ impl<S: Service> Door<S> {
             tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
         };
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
-        let handshake = charged(timeout(self.limits.read_timeout(), handshake));
-        if let Ok(Ok(Some(socket))) = Owned(runtime::handshakes().spawn(handshake)).await {
+        let (peer, patience) = (line.intake.peer, self.limits.read_timeout());
+        if let Some(socket) = self.strangers.shake_hands(peer, patience, handshake).await {
             self.converse(socket, line, protocol).await;
         }
     }

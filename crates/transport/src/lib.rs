@@ -5,7 +5,7 @@
 //!
 //! 1. Its time counts from the `arrival` of its bytes at the `socket`.
 //! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client stalls. Until it shows a
-//!    token, it is among the `strangers`. When the client goes, the request's future is dropped, which
+//!    token, it is among the `strangers`, who have a `rota`. When the client goes, the request's future is dropped, which
 //!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP. All connections share a
 //!    `room` in memory, and each has an `account` of what it holds.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU. After a
@@ -29,6 +29,7 @@ mod hangup;
 pub mod http;
 mod http1;
 mod http2;
+pub mod json;
 mod limits;
 mod line;
 pub mod memory;
@@ -36,6 +37,7 @@ mod origin;
 mod records;
 pub mod relay;
 mod room;
+mod rota;
 pub mod runtime;
 mod sketch;
 mod socket;

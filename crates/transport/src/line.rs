@@ -1,5 +1,6 @@
 //! What a connection shares with its requests, and with the door that watches over it.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
@@ -65,6 +66,8 @@ pub struct Line {
 #[derive(Default)]
 struct Pass {
     token: Option<HeaderValue>,
+    /// A hash of the token, however it is spelt, if one is needed.
+    owner: u64,
     revoked: Option<Instant>,
 }
 
@@ -169,14 +172,23 @@ impl Line {
             self.is_known.store(true, Relaxed);
             // A copy, since the original keeps all of the buffer that it was read into.
             let token = shown.and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
-            *pass = Pass { token, revoked: None };
+            let needed = shown.filter(|_| !service.is_welcome(&HeaderMap::new()));
+            let bare = needed.and_then(|it| it.as_bytes().get("Bearer ".len()..));
+            let hasher = BuildHasherDefault::<DefaultHasher>::new();
+            let owner = bare.map_or(0, |it| hasher.hash_one(it.trim_ascii()));
+            *pass = Pass { token, owner, revoked: None };
         }
+    }
+
+    /// The same for all connections with one token, and for all with none.
+    pub(crate) fn owner(&self) -> u64 {
+        self.pass.lock().unwrap().owner
     }
 
     /// Whether the last good token that it showed is revoked, and it has had time to show another.
     /// It would otherwise keep its place and its open calls for ever.
     pub(crate) fn has_lost_its_token(&self, service: &impl Service) -> bool {
-        let Pass { token: Some(token), revoked } = &mut *self.pass.lock().unwrap() else {
+        let Pass { token: Some(token), revoked, .. } = &mut *self.pass.lock().unwrap() else {
             return false;
         };
         let is_good = service.is_welcome(&HeaderMap::from_iter([(AUTHORIZATION, token.clone())]));

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 use crate::account::Account;
-use crate::error::Error;
+use crate::error::{Error, Reason};
 
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
 /// uploads cannot shut out ordinary queries.
@@ -96,6 +96,16 @@ impl Lease {
         self.memory.take(more, bytes <= SMALL_BYTES)?;
         self.add(more);
         Ok(())
+    }
+
+    /// Fails for a body that would find no room even alone, and so is not worth sending again.
+    pub(crate) fn could_hold(&self, bytes: usize) -> Result<(), Error> {
+        if bytes <= self.memory.whole.as_ref().unwrap_or(&self.memory).for_large() {
+            return Ok(());
+        }
+        let advice = "the body is over three quarters of `--max-buffered-mb`; send fewer rows or a \
+                      smaller photo, or raise that";
+        Err(Error::new(Reason::TooLarge, advice))
     }
 
     fn add(&mut self, bytes: usize) {

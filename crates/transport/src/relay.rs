@@ -44,6 +44,18 @@ pub enum FromProxy {
 /// answers at `/classify` is also there with an empty name. Release 0.2 sends no body.
 pub type Deadlines = BTreeMap<String, Duration>;
 
+/// Follows the [`Deadlines`], where older proxies do not look and older frontends send nothing.
+pub type Stocks = BTreeMap<String, Stock>;
+
+/// What a frontend has of one model.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stock {
+    /// That of the model's settings. It grows when the model is undeployed, or deployed again.
+    pub epoch: u64,
+    /// None, if the store says that it was undeployed.
+    pub versions: Vec<String>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum ToProxy {
     Alive { ready: bool, usual_timeout: Duration, point: u64 },

@@ -70,6 +70,7 @@ struct Guest {
 
 struct Weighed<'a> {
     guest: &'a Guest,
+    owner: u64,
     standing: Standing,
     bytes: usize,
 }
@@ -165,9 +166,18 @@ fn evict_down_to(limit: usize, all: &mut Vec<Weighed>) -> bool {
     if total <= limit {
         return false;
     }
+    let mut by_owner = BTreeMap::<u64, usize>::new();
+    all.iter().for_each(|it| *by_owner.entry(it.owner).or_default() += it.bytes);
+    let share = limit / by_owner.len();
+    // A token within its share is not the one to pay, unless that would break a request.
+    let is_spared = |it: &Weighed| match it.standing {
+        Standing::Stranger => false,
+        Standing::Idle | Standing::New => by_owner[&it.owner] <= share,
+        Standing::Working => true,
+    };
     // The heaviest go first, and of about equals the oldest, who have had most time to be served.
-    all.sort_unstable_by_key(|it| {
-        (Reverse(it.standing), it.bytes / LIGHT_BYTES, Reverse(it.guest.number))
+    all.sort_by_cached_key(|it| {
+        (Reverse((is_spared(it), it.standing)), it.bytes / LIGHT_BYTES, Reverse(it.guest.number))
     });
     while total > limit
         && let Some(it) = all.pop()
@@ -181,7 +191,8 @@ fn evict_down_to(limit: usize, all: &mut Vec<Weighed>) -> bool {
 impl Guest {
     fn weigh(&self, now: Instant) -> Option<Weighed<'_>> {
         let (standing, bytes) = (self.line.standing(now), self.account.weight());
-        (self.owes.load(Relaxed) == 0).then_some(Weighed { guest: self, standing, bytes })
+        let owner = self.line.owner();
+        (self.owes.load(Relaxed) == 0).then_some(Weighed { guest: self, owner, standing, bytes })
     }
 
     fn evict(&self, weight: usize) {

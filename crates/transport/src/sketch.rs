@@ -5,7 +5,8 @@ use std::time::Duration;
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 
-use crate::http::{JSON_LENGTH, is_in_doubt, is_infer, timeout_in_json, timeout_in_query};
+use crate::http::{JSON_LENGTH, is_infer, timeout_in_query};
+use crate::json::quick_timeout;
 
 /// A POST with a declared length, or its start.
 #[derive(Default)]
@@ -54,11 +55,7 @@ impl<'a> Sketch<'a> {
     /// Its `timeout`, or that it has none, if that shows.
     pub fn timeout(&self) -> Option<Option<Duration>> {
         match is_infer(self.path) {
-            true => self
-                .body
-                .get(..self.json_length?)
-                .filter(|it| !is_in_doubt(it))
-                .map(timeout_in_json),
+            true => quick_timeout(self.body.get(..self.json_length?)?),
             false => Some(timeout_in_query(self.query)),
         }
     }
@@ -104,7 +101,7 @@ mod tests {
     #[test]
     fn the_word_in_another_object_is_not_taken_for_its_timeout() {
         let request = post("").replace("parameters", "my_gateway");
-        assert_eq!(Sketch::of(request.as_bytes()).unwrap().timeout(), None);
+        assert_eq!(Sketch::of(request.as_bytes()).unwrap().timeout(), Some(None));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use rustix::net::sockopt::socket_peercred;
-use rustix::net::{RecvFlags, Shutdown, SocketFlags};
+use rustix::net::{RecvFlags, Shutdown, SocketFlags, acceptfrom_with};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
@@ -23,6 +23,7 @@ use tokio::net::TcpSocket;
 
 use crate::arrival::{Arrival, Ledger, Pulse};
 use crate::records::Records;
+use crate::rota::Peer;
 use crate::runtime::register;
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
@@ -115,7 +116,8 @@ impl Listener {
 
     /// Asks the kernel, which may have connections that tokio has not heard of yet.
     pub(crate) fn accept_waiting(&self) -> io::Result<Socket> {
-        let fd = rustix::net::accept_with(self, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC)?;
+        let (fd, from) = acceptfrom_with(self, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC)?;
+        let from = from.and_then(|it| SocketAddr::try_from(it).ok());
         if self.is_private && socket_peercred(&fd)?.uid != rustix::process::geteuid() {
             return Err(ErrorKind::ConnectionAborted.into());
         }
@@ -126,6 +128,7 @@ impl Listener {
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
         let intake = Arc::new(Intake {
+            peer: from.map(|it| Peer::at(it.ip())).unwrap_or_default(),
             reads: Mutex::new(Reads { last: Arrival::at(now), turn: None }),
             records: Mutex::default(),
         });
@@ -141,6 +144,7 @@ impl AsFd for Listener {
 
 /// What a socket shares with those who read it through TLS and hyper.
 pub(crate) struct Intake {
+    pub peer: Peer,
     reads: Mutex<Reads>,
     /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
     records: Mutex<Option<Records>>,

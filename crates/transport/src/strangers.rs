@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout};
 
-use crate::Protocol;
 use crate::arrival::Absence;
 use crate::line::Line;
-use crate::runtime::cpu_time;
+use crate::rota::{First, Peer, Place, Rota};
+use crate::runtime::{self, Owned, cpu_time};
+use crate::{Protocol, charged};
 
 /// Beyond this many, each new connection drops the oldest.
 const MOST: usize = 1024;
@@ -32,6 +33,10 @@ pub(crate) struct Strangers {
     all_time: Share<3>,
     /// For what they use beyond their own.
     further_time: Share<10>,
+    /// Those who wait for time.
+    queue: Rota,
+    /// Those who wait for the thread that shakes hands.
+    handshakes: Arc<Rota>,
 }
 
 /// One part in so many of the thread's time. It holds when that will have made up for what was used.
@@ -43,8 +48,6 @@ struct State {
     /// Oldest first.
     all: BTreeMap<u64, Stranger>,
     seen: u64,
-    /// Those who wait for time. The last goes first, or a flood would keep newcomers out long after it.
-    queue: BTreeMap<u64, Waker>,
 }
 
 struct Stranger {
@@ -58,9 +61,6 @@ struct Stranger {
 
 /// Takes a connection off the list when it ends.
 struct Listed<'a>(&'a Strangers, u64);
-
-/// Takes it out of the queue, and calls the next.
-struct Queued<'a>(&'a Strangers, u64);
 
 impl Strangers {
     /// Drops the oldest if there are too many, or if a new connection `needs_place`.
@@ -128,7 +128,7 @@ impl Strangers {
                     Step::Ended => return None,
                     Step::Known => return listed.remove().map(|it| it.place),
                     Step::Wait(until) => sleep_until(until.into()).await,
-                    Step::Queue => turn = Some(self.turn().await),
+                    Step::Queue => turn = Some(self.turn(line.intake.peer).await),
                 }
             }
         };
@@ -139,26 +139,26 @@ impl Strangers {
         }
     }
 
-    async fn turn(&self) -> Queued<'_> {
-        let queued = {
-            let state = &mut *self.state.lock().unwrap();
-            state.seen += 1;
-            Queued(self, state.seen)
-        };
+    /// A peer's newest goes first, or a flood would keep newcomers out long after it.
+    async fn turn(&self, peer: Peer) -> Place<'_> {
+        let place = self.queue.join(peer, First::Newest);
         loop {
-            poll_fn(|cx| {
-                let queue = &mut self.state.lock().unwrap().queue;
-                queue.insert(queued.1, cx.waker().clone());
-                if queue.keys().next_back() == Some(&queued.1) {
-                    Poll::Ready(())
-                } else {
-                    Poll::Pending
-                }
-            })
-            .await;
-            let Some(until) = self.all_time.owed_until() else { return queued };
+            place.is_next().await;
+            let Some(until) = self.all_time.owed_until() else { return place };
             sleep_until(until.into()).await;
         }
+    }
+
+    /// Runs a TLS handshake on the thread for those.
+    pub async fn shake_hands<T: Send + 'static>(
+        &self,
+        peer: Peer,
+        patience: Duration,
+        handshake: impl Future<Output = Option<T>> + Send + 'static,
+    ) -> Option<T> {
+        let rota = self.handshakes.clone();
+        let task = charged(timeout(patience, async move { rota.run(peer, handshake).await }));
+        Owned(runtime::handshakes().spawn(task)).await.ok()?.ok()?
     }
 
     fn list(&self, stranger: Stranger) -> Listed<'_> {
@@ -196,14 +196,6 @@ enum Step {
 impl Listed<'_> {
     fn remove(&self) -> Option<Stranger> {
         self.0.state.lock().unwrap().all.remove(&self.1)
-    }
-}
-
-impl Drop for Queued<'_> {
-    fn drop(&mut self) {
-        let queue = &mut self.0.state.lock().unwrap().queue;
-        queue.remove(&self.1);
-        queue.values().next_back().inspect(|next| next.wake_by_ref());
     }
 }
 

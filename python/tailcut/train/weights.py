@@ -16,6 +16,9 @@ MOST_BYTES = 2**31 - 1
 MOST_SNIFFED, FEWEST_LETTERS = 16 << 10, 9
 """A file is judged to be text by this many bytes, if it has this many different ones."""
 
+ODD_ONE_IN = 12
+"""One in so many may be of any kind, if it begins or ends as text does."""
+
 SECRETS = [
     "der",
     "key",
@@ -111,11 +114,21 @@ def _is_text(file: Path) -> bool:
     """A download often lands beside tokens and keys. Most are text, which no run of weights is."""
     with file.open("rb") as handle:
         start = handle.read(MOST_SNIFFED)
+        handle.seek(max(file.stat().st_size - 2, 0))
+        has_mark = start[:2] in (b"\xff\xfe", b"\xfe\xff") or b"\n" in handle.read()
     try:
         # The last letter may have been cut in two.
         text = codecs.getincrementaldecoder("utf-8")().decode(start)
-        is_plain = all(letter >= " " or letter in "\t\n\r\x1b" for letter in text)
+        is_text = all(map(_is_plain, text))
     except UnicodeDecodeError:
-        return False
+        is_text = False
+    # In another encoding, or with a few odd bytes, it still begins or ends as text does.
+    start = start.replace(b"\0", b"")
+    odd = sum(byte > 127 or not _is_plain(chr(byte)) for byte in start)
+    is_text |= has_mark and odd <= len(start) // ODD_ONE_IN
     # A few numbers, or many that are much the same, may look like text by chance.
-    return is_plain and len(set(start)) >= FEWEST_LETTERS
+    return is_text and len(set(start)) >= FEWEST_LETTERS
+
+
+def _is_plain(letter: str) -> bool:
+    return letter >= " " or letter in "\t\n\r\x1b"

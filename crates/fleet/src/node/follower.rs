@@ -196,6 +196,7 @@ impl Follower {
             let missing = self.records.models.keys().filter(|it| !self.served.contains_key(*it));
             let served = Vec::from_iter(self.served.values().cloned());
             self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
+            self.loader.host.take_stock(&self.records.settings);
         }
         self.report();
     }

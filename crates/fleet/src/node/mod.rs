@@ -17,7 +17,7 @@ mod slots;
 mod suspects;
 mod trials;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,6 +96,9 @@ pub trait Host: Send + Sync + 'static {
     /// What to serve from now on: one entry for each model that has a loaded version. `missing`
     /// names the others.
     fn serve(&self, _models: &[Served], _missing: &[String]) {}
+
+    /// Follows each [`serve`](Self::serve), with the settings of the models that there are or were.
+    fn take_stock(&self, _settings: &BTreeMap<String, crate::Settings>) {}
 
     /// The fleet's members, whenever they change.
     fn route(&self, _ring: Ring) {}

@@ -44,11 +44,15 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The response that accepts a proxy's connection, if that is what the request asks for.
-pub(super) fn upgrade<B>(
+pub(super) fn upgrade<B: Body>(
     edge: &Edge,
     request: &hyper::Request<B>,
 ) -> Option<hyper::Response<Full<Bytes>>> {
     let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == PROTOCOL)?;
+    if !request.body().is_end_stream() {
+        // Its body would be taken for frames.
+        return None;
+    }
     let mut response = hyper::Response::default();
     *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
     response.headers_mut().insert(UPGRADE, protocol.clone());
@@ -201,17 +205,20 @@ impl Session<'_> {
 
     async fn answer_pings(&self) -> Infallible {
         let mut configured = self.edge.catalog.deadlines.subscribe();
+        let mut stocks = self.edge.catalog.stocks.subscribe();
         loop {
             tokio::select! {
                 () = self.pinged.notified() => {}
                 _ = configured.changed() => {}
+                _ = stocks.changed() => {}
             }
             let (ready, usual_timeout) =
                 (self.edge.is_ready().await, self.edge.settings.deadline());
             let deadlines: Deadlines = (configured.borrow().iter())
                 .map(|(model, deadline)| (model.clone(), deadline.unwrap_or(usual_timeout)))
                 .collect();
-            let body = postcard::to_stdvec(&deadlines).expect("it is plain data").into();
+            let body = postcard::to_stdvec(&(deadlines, &*stocks.borrow_and_update()));
+            let body = body.expect("it is plain data").into();
             let alive =
                 ToProxy::Alive { ready, usual_timeout, point: self.edge.dispatcher.point.0 };
             _ = self.outbox.send(Outgoing::Frame(alive, body, self.take_place().await));

@@ -17,7 +17,7 @@ use hyper::HeaderMap;
 use hyper::body::{Body, Frame};
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use prost::Message;
-use prost::encoding::{WireType, decode_key};
+use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use tonic::metadata::MetadataValue;
 
 use self::proto::ModelInferRequest;
@@ -101,17 +101,27 @@ pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding)
 #[derive(Default)]
 pub struct Peeked {
     pub model: String,
+    /// Empty if it names none.
+    pub version: String,
     pub id: String,
     pub timeout: Option<Duration>,
 }
 
 pub fn peek(message: &Bytes) -> Peeked {
     let (mut request, mut rest) = (ModelInferRequest::default(), &message[..]);
-    // Its fields may come in any order. Each has a length, and the tensors have tags from 5.
+    // Its fields may come in any order, among unknown ones. The tensors have tags from 5.
     for _ in 0..MAX_PARTS {
         let mut within = rest;
-        let Ok((tag, WireType::LengthDelimited)) = decode_key(&mut within) else { break };
-        let Ok(length) = prost::decode_length_delimiter(&mut within) else { break };
+        let Ok((tag, kind)) = decode_key(&mut within) else { break };
+        if let WireType::Varint | WireType::ThirtyTwoBit | WireType::SixtyFourBit = kind {
+            let Ok(()) = skip_field(kind, tag, &mut within, DecodeContext::default()) else {
+                break;
+            };
+            rest = within;
+            continue;
+        }
+        let length = prost::decode_length_delimiter(&mut within);
+        let (WireType::LengthDelimited, Ok(length)) = (kind, length) else { break };
         let end = length.saturating_add(rest.len() - within.len());
         let Some(field) = rest.split_off(..end) else { break };
         if tag < 5 && length <= PEEK_BYTES {
@@ -119,7 +129,7 @@ pub fn peek(message: &Bytes) -> Peeked {
         }
     }
     let timeout = request.parameters.get("timeout").and_then(|it| timeout_of(&it.text()));
-    Peeked { model: request.model_name, id: request.id, timeout }
+    Peeked { model: request.model_name, version: request.model_version, id: request.id, timeout }
 }
 
 /// The `timeout` of a [`framed`] message, or that it has none, unless it is compressed.

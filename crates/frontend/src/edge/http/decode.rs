@@ -28,11 +28,15 @@ struct Body<'a> {
     outputs: Option<Vec<Output<'a>>>,
     // These four are here and on tensors only to be refused. Flattening would buffer their values.
     timeout: Option<IgnoredAny>,
+    #[serde(alias = "exactOnly", alias = "exact-only")]
     exact_only: Option<IgnoredAny>,
+    #[serde(alias = "minConfidence", alias = "min-confidence")]
     min_confidence: Option<IgnoredAny>,
     allow_partial: Option<IgnoredAny>,
-    #[serde(rename = "Parameters", alias = "parameter", alias = "params", alias = "options")]
+    #[serde(rename = "Parameters", alias = "parameter")]
     misnamed: Option<&'a RawValue>,
+    params: Option<&'a RawValue>,
+    options: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +51,9 @@ struct Tensor<'a> {
     /// Left as text until the shape has been checked, which bounds what it can grow to.
     data: Option<&'a RawValue>,
     timeout: Option<IgnoredAny>,
+    #[serde(alias = "exactOnly", alias = "exact-only")]
     exact_only: Option<IgnoredAny>,
+    #[serde(alias = "minConfidence", alias = "min-confidence")]
     min_confidence: Option<IgnoredAny>,
     allow_partial: Option<IgnoredAny>,
 }
@@ -59,7 +65,9 @@ struct Output<'a> {
     name: Cow<'a, str>,
     parameters: Option<TensorParameters>,
     timeout: Option<IgnoredAny>,
+    #[serde(alias = "exactOnly", alias = "exact-only")]
     exact_only: Option<IgnoredAny>,
+    #[serde(alias = "minConfidence", alias = "min-confidence")]
     min_confidence: Option<IgnoredAny>,
     allow_partial: Option<IgnoredAny>,
 }
@@ -72,7 +80,9 @@ struct TensorParameters {
     classification: Option<usize>,
     shared_memory_region: Option<IgnoredAny>,
     timeout: Option<IgnoredAny>,
+    #[serde(alias = "exactOnly", alias = "exact-only")]
     exact_only: Option<IgnoredAny>,
+    #[serde(alias = "minConfidence", alias = "min-confidence")]
     min_confidence: Option<IgnoredAny>,
     allow_partial: Option<IgnoredAny>,
 }
@@ -106,8 +116,10 @@ pub fn request(
     let Body { timeout, exact_only, min_confidence, allow_partial, .. } = request;
     check_absent([timeout, exact_only, min_confidence, allow_partial], "beside `inputs`")?;
     // Such a member may be a gateway's own, so it is refused only if it holds one of ours.
-    let misnamed = request.misnamed.and_then(|it| serde_json::from_str(it.get()).ok());
-    TensorParameters::check_absent(&misnamed.unwrap_or_default(), "under another name")?;
+    for member in [request.misnamed, request.params, request.options].into_iter().flatten() {
+        let found = serde_json::from_str(member.get()).unwrap_or_default();
+        TensorParameters::check_absent(&found, "under another name")?;
+    }
     let manifest = bundle.manifest();
     let Parameters { options, binary_data_output, mistake } =
         request.parameters.unwrap_or_default();

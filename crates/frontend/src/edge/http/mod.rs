@@ -161,10 +161,8 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             let (_intake, bundle) = (intake(), resolve()?);
             let ballot = Ballot::for_request(&catalog, &bundle, version);
             let peek = |start: &Bytes| {
-                // The start may end within a number, so the last value is left out.
-                let whole = start.iter().rposition(|byte| b",}".contains(byte)).unwrap_or(0);
                 let usually = || Allowed::Usually(edge.timeout_of(&bundle));
-                peek_timeout(head, &start[..whole]).map_or_else(usually, Allowed::Known)
+                peek_timeout(head, start).map_or_else(usually, Allowed::Known)
             };
             let body = edge.decompress(body, encoding()?, &caller, peek).await?;
             infer(edge, bundle, ballot, head, body, caller).await

@@ -1,0 +1,131 @@
+//! Peers' addresses take turns. Before a connection has been read, its address is all that tells it
+//! from a flood.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::net::{IpAddr, Ipv6Addr};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::pin::pin;
+use std::sync::Mutex;
+use std::task::{Poll, Waker};
+
+/// An address, or an IPv6 network, since one machine can have all of that. Unix sockets share one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Peer(Option<IpAddr>);
+
+impl Peer {
+    pub fn at(address: IpAddr) -> Self {
+        Self(Some(match address.to_canonical() {
+            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
+            address => address,
+        }))
+    }
+}
+
+/// Which of one peer's connections goes first.
+#[derive(Clone, Copy)]
+pub(crate) enum First {
+    Oldest,
+    Newest,
+}
+
+#[derive(Default)]
+pub(crate) struct Rota(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// By peer and rank.
+    waiting: BTreeMap<(Peer, i64), Waker>,
+    /// Who had the last turn.
+    last: Peer,
+    seen: i64,
+}
+
+/// Dropping it calls the next.
+pub(crate) struct Place<'a>(&'a Rota, (Peer, i64));
+
+impl Rota {
+    pub fn join(&self, peer: Peer, first: First) -> Place<'_> {
+        let state = &mut *self.0.lock().unwrap();
+        state.seen += 1;
+        Place(self, (peer, if let First::Oldest = first { state.seen } else { -state.seen }))
+    }
+
+    /// Takes a turn for each step of `work`. The thread must have nothing more urgent to do.
+    pub async fn run<T>(&self, peer: Peer, work: impl Future<Output = T>) -> T {
+        // It keeps its rank, so that what has been begun is finished first.
+        let (mut work, key) = (pin!(work), self.join(peer, First::Oldest).1);
+        loop {
+            let place = Place(self, key);
+            place.is_next().await;
+            // Whoever else is ready must get into the queue, and may come before us.
+            tokio::task::yield_now().await;
+            place.is_next().await;
+            let step = futures::poll!(work.as_mut());
+            drop(place);
+            match step {
+                Poll::Ready(outcome) => return outcome,
+                Poll::Pending => futures::pending!(),
+            }
+        }
+    }
+}
+
+impl State {
+    fn next(&self) -> Option<(&(Peer, i64), &Waker)> {
+        let mut later = self.waiting.range((Excluded((self.last, i64::MAX)), Unbounded));
+        later.next().or_else(|| self.waiting.first_key_value())
+    }
+
+    fn is_next(&self, key: (Peer, i64)) -> bool {
+        self.next().is_some_and(|(next, _)| *next == key)
+    }
+}
+
+impl Place<'_> {
+    pub async fn is_next(&self) {
+        poll_fn(|cx| {
+            let state = &mut *self.0.0.lock().unwrap();
+            state.waiting.insert(self.1, cx.waker().clone());
+            if state.is_next(self.1) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let state = &mut *self.0.0.lock().unwrap();
+        if state.is_next(self.1) {
+            state.last = self.1.0;
+        }
+        state.waiting.remove(&self.1);
+        state.next().inspect(|(_, next)| next.wake_by_ref());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_peer_with_one_connection_does_not_wait_for_anothers_hundred() {
+        let shared = Arc::new((Rota::default(), Mutex::new(Vec::new())));
+        let flood = (0..100).map(|it| format!("2001:db8::{it}"));
+        let tasks = flood.chain(["10.0.0.1".into()]).enumerate().map(|(number, address)| {
+            let (shared, peer) = (shared.clone(), Peer::at(address.parse().unwrap()));
+            tokio::spawn(async move {
+                shared.0.run(peer, async { shared.1.lock().unwrap().push(number) }).await;
+            })
+        });
+        join_all(tasks).await;
+        let mut order = shared.1.lock().unwrap();
+        assert!(order[..10].contains(&100), "{order:?}");
+        order.retain(|&it| it != 100);
+        assert_eq!(*order, Vec::from_iter(0..100));
+    }
+}
