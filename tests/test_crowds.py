@@ -211,12 +211,12 @@ def test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory(s
 
 @pytest.mark.parametrize("is_shown", [True, False], ids=["a large one", "a small one"])
 def test_bodies_that_unpack_to_nothing_hold_up_no_other_at_a_proxy(start_fleet, images, is_shown):
-    nothing = gzip.compress(b"") * 750_000
+    nothing = gzip.compress(b"") * 2_500_000
     inputs, patient = json_request(images[:1])["inputs"], {"parameters": {"timeout": 60_000_000}}
     body = patient | {"inputs": inputs, "x": " " * 300_000} if is_shown else {"inputs": inputs}
     packed = gzip.compress(json.dumps(body).encode())
     fleet = start_fleet(policy="plain", deadline_ms=60_000)
-    with running_proxy([fleet.http]) as proxy, ExitStack() as stack:
+    with running_proxy([fleet.http], "--max-body-mb=64") as proxy, ExitStack() as stack:
         wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready"), "the frontend")
         for _ in range(3):
             head = post_head(len(nothing), "Content-Encoding: gzip")
