@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::{Bundle, Input};
@@ -380,6 +381,17 @@ async fn a_busy_frontend_takes_a_second_thread_and_gives_it_back() {
         !is_apart().await
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_backlog_of_queries_does_not_keep_the_thread_from_its_sockets() {
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Honest)], None).await;
+    let _backlog = Vec::from_iter((0..4000).map(|_| frontend.ask(1, PATIENCE)));
+    let mut all_were_seen = Box::pin(frontend.dispatcher.catch_up());
+    assert!(all_were_seen.as_mut().now_or_never().is_none());
+    // This ends once the sockets have been polled.
+    tokio::task::yield_now().await;
+    assert!(all_were_seen.now_or_never().is_none());
 }
 
 #[tokio::test]

@@ -12,26 +12,25 @@ use rustix::process::{Resource, getrlimit};
 use tailcut_secure::EdgeTls;
 use tailcut_wire::vital;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
-use crate::glance::Glanced;
+use crate::glance::{self, Glanced};
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
 use crate::line::{Activity, Line, Spare, no_room_for_head};
 use crate::room::Room;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
-use crate::triage::{Triage, in_turn};
+use crate::triage::{Triage, in_turn, pace, wait_turn};
 use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, http, http2};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
 /// Between two new connections while the gate is crowded. Health checks must still get in.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
-const ACCEPTED_AT_ONCE: (u64, u64) = (8, 256);
 /// Longer than load balancers keep theirs, so that it is the client who closes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a closing connection waits for a silent client.
@@ -205,26 +204,40 @@ impl<S: Service> Door<S> {
             return self.turn_away(socket, port);
         };
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
-        let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone());
-        let (line, awaited_by_drain) = (Arc::new(line), self.stop.subscribe());
+        let awaited_by_drain = self.stop.subscribe();
+        tokio::spawn(async move {
+            wait_turn(|| glance::at_new(&socket, protocol, tls.is_some(), &door.gate)).await;
+            Box::pin(door.host(socket, protocol, tls, place)).await;
+            drop(awaited_by_drain);
+        });
+    }
+
+    async fn host(
+        &self,
+        socket: Socket,
+        protocol: Protocol,
+        tls: Option<EdgeTls>,
+        place: OwnedSemaphorePermit,
+    ) {
+        let line = Arc::new(Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone()));
         line.introduce(&HeaderMap::new(), &*self.service);
-        tokio::spawn(self.spare.room.enter(line.clone()).run(async move || {
+        let stay = self.spare.room.enter(line.clone()).run(async move || {
             let mut conversation = pin!(async {
                 match tls {
-                    None => door.converse(socket, &line, protocol).await,
-                    Some(it) => Box::pin(door.converse_in_tls(socket, &line, protocol, it)).await,
+                    None => self.converse(socket, &line, protocol).await,
+                    Some(it) => Box::pin(self.converse_in_tls(socket, &line, protocol, it)).await,
                 }
             });
             let place = if line.is_known() {
                 Some(place)
             } else {
-                Box::pin(door.strangers.watch(conversation.as_mut(), &line, protocol, place)).await
+                Box::pin(self.strangers.watch(conversation.as_mut(), &line, protocol, place)).await
             };
             if place.is_some() {
                 conversation.await;
             }
-            drop((place, awaited_by_drain));
-        }));
+        });
+        stay.await;
     }
 
     /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
@@ -387,19 +400,6 @@ impl<S: Service> Door<S> {
 
 fn is_unread(line: &Line, patience: Duration) -> bool {
     matches!(line.sending(), (true, time) if time >= patience)
-}
-
-/// Many new connections at once would hold up the requests that are under way, and would all be
-/// served as late as the last of them. But in triage they get only a glance, and any may be hasty.
-async fn pace(accepted: u64) {
-    let at_once = if Triage::shared().under_way().is_some() {
-        ACCEPTED_AT_ONCE.1
-    } else {
-        ACCEPTED_AT_ONCE.0
-    };
-    if accepted.is_multiple_of(at_once) {
-        tokio::task::yield_now().await;
-    }
 }
 
 /// Makes room for `wanted` connections, and returns how many the system allows.

@@ -11,15 +11,19 @@
 //! takes, up to three quarters of it. If even that leaves them late, it is better spent on answers,
 //! and they get only an eighth. HTTP/1 clients cannot send more meanwhile, and so slow down to what
 //! we can do.
+//!
+//! A round of large batches can take far longer than it should. So a request whose time is nearly up
+//! does not wait for the next, but goes ahead.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout_at;
 
 use crate::runtime::cpu_time;
-use crate::triage::Triage;
+use crate::triage::{HASTY, Triage};
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
 const ROUND: Duration = Duration::from_millis(2);
@@ -32,6 +36,10 @@ const STALE_ROUNDS: (u32, u32) = (6, 1);
 const LATE_FOR: u32 = 4;
 /// A round's time includes work for earlier rounds, so refusals would look dearer than they are.
 const FEWEST_REFUSALS: f32 = 32.0;
+/// So many may go ahead between two rounds. A flood of hasty requests must queue like any other.
+const AHEAD: u32 = 16;
+/// With more than this waiting, nobody's `timeout` is looked for, since that would slow the refusals.
+const FEW: usize = 256;
 /// With more than this waiting, accepting a connection is a waste of CPU.
 const CROWD: usize = 8192;
 /// After a freeze, the first so many tasks to be woken may be all that there are.
@@ -72,19 +80,28 @@ impl Gate {
         self.queue.lock().unwrap().deadline = deadline;
     }
 
-    pub async fn turn(&self, arrived: Instant) -> Turn {
-        let turn = {
+    /// The request's `timeout`, if it has one, is asked for only if it must wait.
+    pub async fn turn(&self, arrived: Instant, timeout: impl FnOnce() -> Option<Duration>) -> Turn {
+        let (waiter, mut turn) = oneshot::channel();
+        let (place, pressing_at) = {
             let mut queue = self.queue.lock().unwrap();
-            if let (true, Some(polls)) = (queue.waiting.is_empty(), Triage::shared().under_way()) {
+            if let (Round::InOrder, Some(polls)) = (queue.round, Triage::shared().under_way()) {
                 return Turn { is_in_crowd: polls > BACKLOG_CROWD, ..Turn::default() };
             } else if let Some(turn) = queue.pass(arrived, Instant::now()) {
                 return turn;
             }
-            let (waiter, turn) = oneshot::channel();
-            queue.wait(arrived, waiter);
-            turn
+            (queue.wait(arrived, waiter), queue.patience(timeout).map(|it| arrived + it))
         };
         self.has_waiters.notify_one();
+        if let Some(at) = pressing_at {
+            if at > Instant::now()
+                && let Ok(turn) = Box::pin(timeout_at(at.into(), &mut turn)).await
+            {
+                return turn.unwrap_or_default();
+            } else if let Some(turn) = self.queue.lock().unwrap().go_ahead(place, Instant::now()) {
+                return turn;
+            }
+        }
         turn.await.unwrap_or_default()
     }
 
@@ -120,10 +137,12 @@ enum Round {
     Stale,
 }
 
+/// A request's arrival, and a number that tells it from others.
+type Place = (Instant, u64);
+
 struct Queue<W> {
     deadline: Duration,
-    /// By arrival, and then by a number that tells them apart.
-    waiting: BTreeMap<(Instant, u64), W>,
+    waiting: BTreeMap<Place, W>,
     waiters_seen: u64,
     /// Since when some have been waiting, and how long the oldest had then.
     behind: Option<(Instant, Duration)>,
@@ -135,6 +154,7 @@ struct Queue<W> {
     /// The turns in a round, for requests that are served and for stale ones, which cost less.
     sizes: [f32; 2],
     taken: f32,
+    gone_ahead: u32,
 }
 
 impl<W> Queue<W> {
@@ -150,6 +170,7 @@ impl<W> Queue<W> {
             rounds: 0,
             sizes: [4.0 * TURNS.0; 2],
             taken: 0.0,
+            gone_ahead: 0,
         }
     }
 
@@ -163,20 +184,39 @@ impl<W> Queue<W> {
 
     /// Gives a turn, if this round has one for such a request.
     fn pass(&mut self, arrived: Instant, now: Instant) -> Option<Turn> {
-        let (is_its_round, passed_over) = match self.round {
-            Round::InOrder => (true, Duration::ZERO),
-            Round::Fresh => (!self.is_stale(arrived, now), now - arrived),
-            Round::Stale => (self.is_stale(arrived, now), now - arrived),
+        let is_its_round = match self.round {
+            Round::InOrder => true,
+            Round::Fresh => !self.is_stale(arrived, now),
+            Round::Stale => self.is_stale(arrived, now),
         };
         (is_its_round && self.taken < *self.size()).then(|| {
             self.taken += 1.0;
-            Turn { passed_over, is_in_crowd: self.behind.is_some() }
+            self.turn_of(arrived, now)
         })
     }
 
-    fn wait(&mut self, arrived: Instant, waiter: W) {
+    fn turn_of(&self, arrived: Instant, now: Instant) -> Turn {
+        let passed_over = if self.round == Round::InOrder { Duration::ZERO } else { now - arrived };
+        Turn { passed_over, is_in_crowd: self.behind.is_some() }
+    }
+
+    fn wait(&mut self, arrived: Instant, waiter: W) -> Place {
         self.waiters_seen += 1;
         self.waiting.insert((arrived, self.waiters_seen), waiter);
+        (arrived, self.waiters_seen)
+    }
+
+    /// How long a request waits before it tries to go ahead.
+    fn patience(&self, timeout: impl FnOnce() -> Option<Duration>) -> Option<Duration> {
+        let last_moments = HASTY.min(self.deadline / STALE);
+        (self.waiting.len() <= FEW)
+            .then(|| timeout().unwrap_or(self.deadline).saturating_sub(last_moments))
+    }
+
+    fn go_ahead(&mut self, place: Place, now: Instant) -> Option<Turn> {
+        (self.gone_ahead < AHEAD).then(|| self.waiting.remove(&place))??;
+        self.gone_ahead += 1;
+        Some(self.turn_of(place.0, now))
     }
 
     /// `grant` returns whether the waiter was still there.
@@ -202,7 +242,7 @@ impl<W> Queue<W> {
         };
         // A backlog that is all fresh, as a client with a few hundred connections keeps, stays in order.
         let newest_first = self.round == Round::Fresh && (has_stale || had_stale);
-        (self.rounds, self.taken) = ((self.rounds + 1) % 8, 0.0);
+        (self.rounds, self.taken, self.gone_ahead) = ((self.rounds + 1) % 8, 0.0, 0);
         loop {
             let mut keys = self.waiting.keys();
             let Some(&key) = (if newest_first { keys.next_back() } else { keys.next() }) else {
@@ -234,6 +274,8 @@ impl<W> Queue<W> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const DEADLINE: Duration = Duration::from_millis(60);
@@ -326,10 +368,21 @@ mod tests {
     fn a_burst_that_is_draining_is_answered_and_a_larger_one_is_refused_in_time() {
         for (burst, can_be_answered) in [(800, true), (2000, false)] {
             let mut core = Core::new();
-            (0..burst).for_each(|_| core.queue.wait(core.now, core.now));
+            (0..burst).for_each(|_| _ = core.queue.wait(core.now, core.now));
             assert_eq!(core.offer(20_000, DEADLINE).1 == 0, can_be_answered, "{burst}");
             assert_eq!(core.late_refusals, 0, "{burst}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_few_whose_time_is_nearly_up_do_not_wait_for_a_round_to_end() {
+        let gate = Gate::new(Duration::from_secs(600));
+        let turn = |timeout| gate.turn(Instant::now(), move || timeout);
+        while turn(None).now_or_never().is_some() {}
+        let soon = tokio::time::timeout(Duration::from_secs(30), turn(Some(DEADLINE)));
+        assert!(soon.await.is_ok());
+        let hasty = (0..100).filter_map(|_| turn(Some(HASTY / 2)).now_or_never());
+        assert_eq!(hasty.count() as u32, AHEAD - 1);
     }
 
     #[test]

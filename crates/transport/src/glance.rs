@@ -14,16 +14,70 @@ use memchr::memmem;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::arrival::Arrival;
+use crate::gate::Gate;
 use crate::line::Line;
 use crate::sketch::Sketch;
+use crate::socket::Socket;
 use crate::triage::HASTY;
 use crate::{Io, MAX_TIMEOUT, Protocol, grpc};
 
 /// All of a small request in JSON, whose `timeout` may come last.
 const GLANCE_BYTES: usize = 8 << 10;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-/// The name `grpc-timeout`, plain and as far as HPACK's Huffman code of it fills whole bytes.
-const CALL_TIMEOUT: [&[u8]; 2] = [b"grpc-timeout", b"\x9a\xca\xc8\xb2\x4d\x49\x4f\x6a"];
+/// The name `grpc-timeout`, plain and in HPACK's Huffman code.
+const CALL_TIMEOUT: [&[u8]; 2] = [b"grpc-timeout", b"\x9a\xca\xc8\xb2\x4d\x49\x4f\x6a\x7f"];
+/// That code's digits and units (RFC 7541, appendix B): their length in bits, the first code, and what it
+/// and the next ones stand for.
+const HUFFMAN: [(u32, u64, &str); 7] = [
+    (5, 0x00, "012"),
+    (6, 0x19, "3456789"),
+    (6, 0x29, "mn"),
+    (6, 0x2d, "u"),
+    (7, 0x63, "H"),
+    (7, 0x68, "M"),
+    (7, 0x6e, "S"),
+];
+
+/// How long a connection that has just been accepted can wait. Setting it up would cost more than this look.
+pub(crate) fn at_new(socket: &Socket, protocol: Protocol, has_tls: bool, gate: &Gate) -> Duration {
+    if has_tls {
+        // No request comes before the handshake.
+        return 2 * HASTY;
+    }
+    match socket.peek(&mut [MaybeUninit::uninit(); GLANCE_BYTES]) {
+        // Nothing would wake it when they come.
+        [] => Duration::ZERO,
+        bytes => Shown::in_bytes(bytes, protocol, 0).can_wait(gate),
+    }
+}
+
+/// What some bytes say of their requests.
+struct Shown {
+    timeout: Option<Duration>,
+    /// They can hide no shorter one.
+    is_sure: bool,
+    is_long: bool,
+}
+
+impl Shown {
+    fn in_bytes(bytes: &[u8], protocol: Protocol, plain_headers: usize) -> Self {
+        let (timeout, is_sure) = match protocol {
+            Protocol::Http => {
+                let shown = Sketch::of(bytes).and_then(|it| it.timeout());
+                (shown.flatten(), shown.is_some())
+            }
+            Protocol::Grpc => timeout_of_calls(bytes, plain_headers),
+        };
+        Self { timeout, is_sure, is_long: bytes.len() == GLANCE_BYTES }
+    }
+
+    fn can_wait(&self, gate: &Gate) -> Duration {
+        let timeout = self.timeout.unwrap_or_else(|| gate.deadline());
+        // If in doubt it must be read to find out, and short ones are read first.
+        let unknown = HASTY + Duration::from_nanos(self.is_long.into());
+        if self.is_sure { timeout } else { timeout.min(unknown) }
+    }
+}
 
 /// A socket, and what has been read from it for a glance.
 pub(crate) struct Glanced<T> {
@@ -47,20 +101,10 @@ impl<T: Io> Glanced<T> {
         let line = &self.line;
         let owed = line.is_busy().then(|| line.time_left_at(paused).unwrap_or(HASTY));
         let Some(bytes) = self.glance(cx) else { return owed.unwrap_or(MAX_TIMEOUT) };
-        let (timeout, is_sure) = match self.protocol {
-            Protocol::Http => {
-                let shown = Sketch::of(&bytes).and_then(|it| it.timeout());
-                (shown.flatten(), shown.is_some())
-            }
-            Protocol::Grpc => timeout_of_calls(bytes.clone(), line.plain_headers.load(Relaxed)),
-        };
-        let timeout = timeout.unwrap_or_else(|| line.gate.deadline());
-        if is_sure && owed.is_none() && !line.is_shared() {
-            return timeout;
-        }
-        // It must be read to find out, and short ones are read first.
-        let unknown = HASTY + Duration::from_nanos((bytes.len() == GLANCE_BYTES).into());
-        unknown.min(timeout).min(owed.unwrap_or(unknown))
+        let shown = Shown::in_bytes(&bytes, self.protocol, line.plain_headers.load(Relaxed));
+        let is_sure = shown.is_sure && owed.is_none() && !line.is_shared();
+        let time = Shown { is_sure, ..shown }.can_wait(&line.gate);
+        time.min(owed.unwrap_or(time))
     }
 
     fn glance(&self, cx: &mut Context) -> Option<Bytes> {
@@ -80,7 +124,7 @@ impl<T: Io> Glanced<T> {
 
 /// The shortest `timeout` that shows in these frames, and whether they can hide no other. Earlier
 /// calls that had no `grpc-timeout` had `plain_headers`.
-fn timeout_of_calls(mut bytes: Bytes, plain_headers: usize) -> (Option<Duration>, bool) {
+fn timeout_of_calls(mut bytes: &[u8], plain_headers: usize) -> (Option<Duration>, bool) {
     const DATA: u8 = 0;
     const HEADERS: u8 = 1;
 
@@ -90,22 +134,47 @@ fn timeout_of_calls(mut bytes: Bytes, plain_headers: usize) -> (Option<Duration>
     while bytes.len() >= 9 {
         let (length, kind) = (bytes.get_uint(3) as usize, bytes.get_u8());
         bytes.advance(5);
-        let frame = bytes.split_to(length.min(bytes.len()));
+        let frame;
+        (frame, bytes) = bytes.split_at(length.min(bytes.len()));
         match kind {
             HEADERS => heads.push(frame),
-            DATA => timeouts.push(grpc::timeout_in(&frame)),
+            DATA => timeouts.push(grpc::timeout_in(frame)),
             _ => {}
         }
     }
     let is_sure = match (&heads[..], timeouts.first()) {
         ([head], Some(Some(_))) if is_first => {
-            CALL_TIMEOUT.iter().all(|name| memmem::find(head, name).is_none())
+            let after = |name: &&[u8]| Some(&head[memmem::find(head, name)? + name.len()..]);
+            let named = CALL_TIMEOUT.iter().find_map(after).map(call_timeout);
+            timeouts.push(named);
+            named != Some(None)
         }
         // Only hyper remembers what later headers stand for, but we can see that there is one more.
         ([head], Some(Some(_))) => count_headers(head) == Some(plain_headers),
         _ => false,
     };
     (timeouts.into_iter().flatten().flatten().min(), is_sure)
+}
+
+/// The header's value, from the HPACK string that these bytes begin with.
+fn call_timeout(string: &[u8]) -> Option<Duration> {
+    let (&first, rest) = string.split_first()?;
+    let value = rest.get(..usize::from(first & 0x7f))?;
+    if first < 0x80 {
+        return grpc::parse_timeout(str::from_utf8(value).ok()?);
+    }
+    let mut bits = [0xff; 8];
+    bits.get_mut(..value.len())?.copy_from_slice(value);
+    let (mut bits, mut text) = (u64::from_be_bytes(bits), String::new());
+    while text.len() < 9 && !text.ends_with(char::is_alphabetic) {
+        let (length, next) = HUFFMAN.iter().find_map(|&(length, first, meanings)| {
+            let index = (bits >> (u64::BITS - length)).checked_sub(first)?;
+            Some((length, meanings.chars().nth(index as usize)?))
+        })?;
+        text.push(next);
+        bits <<= length;
+    }
+    grpc::parse_timeout(&text)
 }
 
 /// How many headers an HPACK block has (RFC 7541, section 6).
@@ -167,5 +236,38 @@ impl<T: Io> AsyncWrite for &Glanced<T> {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.state.lock().unwrap().socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first_call(head: &[u8]) -> (Option<Duration>, bool) {
+        let frame = |kind, it: &[u8]| [&[0, 0, it.len() as u8, kind, 0, 0, 0, 0, 1], it].concat();
+        let message = b"\0\0\0\0\x03\x0a\x01m";
+        timeout_of_calls(&[HTTP2_PREFACE, &frame(1, head), &frame(0, message)].concat(), 0)
+    }
+
+    #[test]
+    fn the_deadline_of_a_connections_first_call_shows_at_a_glance() {
+        let [plain, coded] = CALL_TIMEOUT;
+        for (name, value, microseconds) in [
+            (plain, &b"\x055000u"[..], 5000),
+            (coded, b"\x84\x6c\x00\x05\xbf", 5000),
+            (coded, b"\x87\x08\x99\x69\xc7\x5e\x7e\xdf", 12_346_789),
+            (coded, b"\x83\x70\x14\xff", 60_000),
+            (coded, b"\x84\x64\x00\x05\x5f", 3),
+            (coded, b"\x82\x16\xef", 2_000_000),
+            (coded, b"\x82\x0e\x8f", 60_000_000),
+            (coded, b"\x82\x0e\x3f", 3_600_000_000),
+        ] {
+            let timeout = Duration::from_micros(microseconds);
+            assert_eq!(first_call(&[name, value].concat()), (Some(timeout), true));
+        }
+        assert_eq!(first_call(b"other headers"), (None, true));
+        for odd in [&b""[..], b"\x85\0", b"\x82\xff\xff", b"\x88\0\0\0\0\0\0\0\0"] {
+            assert_eq!(first_call(&[coded, odd].concat()), (None, false));
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::FutureExt;
 use hyper::body::{Body, Incoming};
@@ -68,7 +69,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
                 Some(b'G') => Turn::default(),
                 Some(_) => {
                     let _waiting = (self.line.busy(), self.line.wait());
-                    self.line.gate.turn(arrival.of_last().earliest).await
+                    self.line.gate.turn(arrival.of_last().earliest, || self.timeout()).await
                 }
             };
             let is_open = match self.refusal_at_sight(arrival, turn) {
@@ -80,6 +81,12 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
                 return;
             }
         }
+    }
+
+    /// The next request's `timeout`, if it has one. For all that we know, one that does not show is short.
+    fn timeout(&self) -> Option<Duration> {
+        let shown = Sketch::of(&self.socket.read_early()).and_then(|it| it.timeout());
+        shown.unwrap_or(Some(Duration::ZERO))
     }
 
     /// In a crowd, a request that is to be refused anyway is spared hyper, and its body is not kept.

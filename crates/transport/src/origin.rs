@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Context;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -54,19 +53,19 @@ impl Origin {
     /// A unary call's wait at the gate. After a pause it lets hastier ones by.
     pub async fn take_turn_for(&mut self, headers: &HeaderMap, framed: &Bytes) {
         let usual = self.line.as_ref().map_or(Duration::ZERO, |line| line.gate.deadline());
-        let can_wait = |_: &mut Context, _| {
+        let can_wait = || {
             let Some(own) = grpc::timeout_in(framed) else { return Duration::ZERO };
             own.into_iter().chain(grpc::call_timeout(headers).ok().flatten()).min().unwrap_or(usual)
         };
-        in_turn(pin!(self.take_turn()), can_wait).await;
+        in_turn(pin!(self.take_turn(|| Some(can_wait()))), |_, _| can_wait()).await;
     }
 
     /// Waits at the [gate](crate::gate). An HTTP request has done so before its service sees it.
     /// A gRPC call must be read first, or its bytes would fill the window that all calls share.
-    pub(crate) async fn take_turn(&mut self) {
+    pub(crate) async fn take_turn(&mut self, can_wait: impl FnOnce() -> Option<Duration>) {
         if let Some(line) = &self.line {
             self.work.get_or_insert_with(|| line.work());
-            self.turn = line.gate.turn(self.arrived).await;
+            self.turn = line.gate.turn(self.arrived, can_wait).await;
         }
     }
 }

@@ -34,7 +34,7 @@ pub fn on_one_thread(name: &str) -> Runtime {
 }
 
 /// How much CPU this thread has used.
-pub(crate) fn cpu_time() -> Duration {
+pub fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -227,6 +228,11 @@ enum Writing {
 impl Socket {
     pub(crate) fn unseen_since(&self) -> Instant {
         self.ledger.unseen_since()
+    }
+
+    /// The start of what has come, which is left unread.
+    pub(crate) fn peek<'a>(&self, buffer: &'a mut [MaybeUninit<u8>]) -> &'a [u8] {
+        rustix::net::recv(&self.fd, buffer, RecvFlags::PEEK).map_or(&[], |((bytes, _), _)| bytes)
     }
 
     pub async fn first_byte(&self) -> io::Result<u8> {

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use tokio::task::yield_now;
 
 use crate::arrival::Pulse;
+use crate::runtime::cpu_time;
 
 /// A shorter pause leaves a small backlog, much of which can still be answered.
 const LONG_PAUSE: Duration = Duration::from_millis(50);
@@ -23,6 +24,7 @@ const LONG_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) const HASTY: Duration = Duration::from_millis(10);
 /// A backlog that takes longer than this is left to the [gate](crate::gate).
 const LONGEST: Duration = Duration::from_millis(50);
+const ACCEPTED_AT_ONCE: (u64, u64) = (8, 256);
 const LET_GO_AT_ONCE: usize = 4;
 /// The next few follow when the last are through, or after this if the thread is never at rest.
 const LET_GO_EVERY: Duration = Duration::from_micros(500);
@@ -65,6 +67,24 @@ pub async fn in_turn<F: Future>(
     .await
 }
 
+/// The same for what comes next in a task.
+pub async fn wait_turn(mut can_wait: impl FnMut() -> Duration) {
+    in_turn(pin!(std::future::ready(())), |_, _| can_wait()).await;
+}
+
+/// Many new connections at once would hold up the requests that are under way, and would all be
+/// served as late as the last of them. But in triage they get only a glance, and any may be hasty.
+pub(crate) async fn pace(accepted: u64) {
+    let at_once = if Triage::shared().under_way().is_some() {
+        ACCEPTED_AT_ONCE.1
+    } else {
+        ACCEPTED_AT_ONCE.0
+    };
+    if accepted.is_multiple_of(at_once) {
+        yield_now().await;
+    }
+}
+
 impl Triage {
     /// This thread's.
     pub fn shared() -> Arc<Self> {
@@ -86,17 +106,18 @@ impl Triage {
         state.polls += 1;
         if now - seen > LONG_PAUSE {
             (state.paused, state.polls_at_waking) = (Some(seen), state.polls);
-            tokio::spawn(tailcut_wire::vital(self.clone().let_go(seen, now)));
+            tokio::spawn(tailcut_wire::vital(self.clone().let_go(seen, cpu_time())));
         }
         state.paused
     }
 
-    async fn let_go(self: Arc<Self>, paused: Instant, woke: Instant) {
+    /// It goes by the thread's CPU time, or a wait for a core would end the sorting before it had begun.
+    async fn let_go(self: Arc<Self>, paused: Instant, woke: Duration) {
         let (mut polls, mut next_by) = (0, woke + HASTY);
         loop {
             // This polls the sockets, and lets the tasks that they wake run first.
             yield_now().await;
-            let (state, now) = (&mut *self.0.lock().unwrap(), Instant::now());
+            let (state, now) = (&mut *self.0.lock().unwrap(), cpu_time());
             let is_at_rest = std::mem::replace(&mut polls, state.polls) == state.polls;
             if state.paused != Some(paused) {
                 return;
@@ -148,5 +169,25 @@ impl Place {
     /// Whether it was still waiting.
     fn leave(&self, key: Key) -> bool {
         self.triage.0.lock().unwrap().waiting.remove(&key).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn waits_for_a_core_do_not_end_the_sorting() {
+        let _pulse = Pulse::shared();
+        std::thread::sleep(2 * LONG_PAUSE);
+        let patient = async || {
+            wait_turn(|| LONGEST).await;
+            std::thread::sleep(LONGEST / 10);
+            Triage::shared().under_way().is_some()
+        };
+        let had_turn = join_all((0..40).map(|_| tokio::spawn(patient()))).await;
+        assert!(had_turn.into_iter().all(Result::unwrap));
     }
 }

@@ -47,7 +47,7 @@ async fn crowd_a_broken_door() {
     let ports = vec![Port { listener, protocol: Protocol::Http, tls: None }];
     let (gate, limits) =
         (Arc::new(Gate::new(Duration::from_secs(60))), Flags::parse_from([""]).limits);
-    let crowd = join_all((0..1000).map(|_| gate.turn(Instant::now())));
+    let crowd = join_all((0..1000).map(|_| gate.turn(Instant::now(), || None)));
     let given_up = async { _ = tokio::time::timeout(Duration::from_secs(10), crowd).await };
     Door::serve(ports, Arc::new(Broken), gate.clone(), limits, given_up).await;
 }

@@ -23,6 +23,7 @@ use super::audit::{Audit, Written};
 use super::encoder::Encoder;
 use super::pacer::{Links, Pacer};
 use super::report::Reporter;
+use super::shift::Shift;
 use super::tracer::{Ticket, Tracer};
 use super::{Delay, Prediction, Reconstructed};
 
@@ -91,6 +92,7 @@ pub struct Driver {
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
     lag: Lag,
+    shift: Shift,
     pub shares: Shares,
     /// The most pressing first.
     over_share: HashMap<Tenant, VecDeque<WaitingRow>>,
@@ -123,6 +125,7 @@ impl Driver {
             dials: JoinSet::new(),
             tracked: Vec::new(),
             lag: Lag::default(),
+            shift: Shift::new(),
             shares: Shares::default(),
             over_share: HashMap::new(),
             encoder: Encoder::default(),
@@ -146,18 +149,23 @@ impl Driver {
         while !self.is_done() && !stop() {
             tokio::select! {
                 ready = readiness.readable() => {
+                    self.shift.resume();
                     ready?.clear_ready();
                     self.links.check()?;
-                    self.hear();
+                    self.hear().await;
                 }
                 count = self.inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if self.is_open => {
+                    self.shift.resume();
                     self.is_open = count > 0;
-                    commands.drain(..).try_for_each(|command| self.execute(command))?;
+                    for command in commands.drain(..) {
+                        self.execute(command).await?;
+                    }
                     if count < COMMANDS_PER_TURN {
                         self.lag.end_round();
                     }
                 }
                 Some(encoded) = self.encoder.release() => {
+                    self.shift.resume();
                     let (link, messages) = encoded?;
                     for message in messages {
                         self.pacer.send(&mut self.links, link, message);
@@ -165,21 +173,24 @@ impl Driver {
                 }
                 // An aborted dial must match too, or those behind it would wait for the next turn.
                 Some(dialled) = self.dials.join_next() => {
+                    self.shift.resume();
                     if let Ok((link, socket)) = dialled {
                         self.connected(link, socket);
                     }
                 }
             }
-            self.end_turn()?;
+            self.end_turn().await?;
+            self.shift.break_if_over().await;
         }
         Ok(())
     }
 
-    fn execute(&mut self, command: Command) -> io::Result<()> {
+    async fn execute(&mut self, command: Command) -> io::Result<()> {
+        self.shift.break_if_over().await;
         match command {
             Command::Query(query, ..) if query.client.reply.is_closed() => {}
             Command::Query(query, opens_batch, submitted) => {
-                let now = self.catch_up()?;
+                let now = self.catch_up().await?;
                 self.lag.record(now - submitted);
                 self.admit(query, opens_batch, now);
             }
@@ -255,14 +266,15 @@ impl Driver {
         self.handle(Event::Query(query), now);
     }
 
-    fn end_turn(&mut self) -> io::Result<()> {
+    async fn end_turn(&mut self) -> io::Result<()> {
         if std::mem::take(&mut self.clients_have_gone) {
             let has_gone = |client: &Client| client.reply.is_closed();
             self.handle(Event::ClientsGone(Box::new(has_gone)), now());
         }
         if self.core.next_tick().is_some_and(|tick| tick <= now()) {
-            let now = self.catch_up()?;
+            let now = self.catch_up().await?;
             self.handle(Event::Tick, now);
+            self.shift.break_if_over().await;
         }
         self.admit_waiting_rows();
         self.pacer.release(&mut self.links);
@@ -278,7 +290,7 @@ impl Driver {
                 return Ok(());
             }
             // A write failed, and that link's jobs must go elsewhere.
-            self.hear();
+            self.hear().await;
         }
     }
 
@@ -294,20 +306,21 @@ impl Driver {
 
     /// The present, with the core told all that the servers have said so far. Without this, a pause
     /// of our own would look like their silence, and we would refuse queries whose answers are here.
-    fn catch_up(&mut self) -> io::Result<Time> {
+    async fn catch_up(&mut self) -> io::Result<Time> {
         for _ in 0..CATCH_UP_ROUNDS {
             let now = now();
             if !self.links.is_stale(now) {
                 return Ok(now);
             }
             self.links.check()?;
-            self.hear();
+            self.hear().await;
         }
         Ok(now())
     }
 
-    fn hear(&mut self) {
+    async fn hear(&mut self) {
         while let Some(heard) = self.links.next_heard() {
+            self.shift.break_if_over().await;
             match heard {
                 // The core learns the version with the server's first message.
                 Heard::Greeted(_) => {}

@@ -12,6 +12,7 @@ mod meter;
 mod pacer;
 mod placement;
 mod report;
+mod shift;
 mod tracer;
 
 use std::io;

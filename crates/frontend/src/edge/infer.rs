@@ -76,17 +76,9 @@ impl Edge {
             }
             self.infer(request, &caller, deadline, write).await
         };
-        // Dispatching ends in time by itself, unless it has another thread and that one is held up.
-        let overdue = async {
-            tokio::time::sleep_until(deadline.into()).await;
-            // If we were both paused, it will know the cause better.
-            tokio::task::yield_now().await;
-        };
-        tokio::select! {
-            biased;
-            response = answering => response,
-            () = overdue => Err(Error::too_late("dispatched")),
-        }
+        // Dispatching ends in time by itself, unless it is behind.
+        let outcome = tokio::time::timeout_at(deadline.into(), answering).await;
+        outcome.unwrap_or_else(|_| Err(Error::too_late("dispatched")))
     }
 
     /// It writes the response on a worker, if that takes long.

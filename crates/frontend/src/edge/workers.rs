@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use tailcut_transport::error::Error;
+use tailcut_transport::triage::wait_turn;
 
 /// An idle thread ends this soon, because a killed process keeps its sockets open until its last
 /// thread has had a core to exit on, and one of low priority may wait long for that.
@@ -93,6 +94,8 @@ impl Workers {
         tenant: Tenant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
+        // After a freeze no thread is left, and starting one costs as much as several refusals.
+        wait_turn(|| start_by.saturating_duration_since(Instant::now())).await;
         let now = Instant::now();
         let (sender, mut result) = oneshot::channel();
         let run = Box::new(move || _ = sender.send(job()));

@@ -107,8 +107,8 @@ pub struct Peeked {
     pub timeout: Option<Duration>,
 }
 
-pub fn peek(message: &Bytes) -> Peeked {
-    let (mut request, mut rest) = (ModelInferRequest::default(), &message[..]);
+pub fn peek(message: &[u8]) -> Peeked {
+    let (mut request, mut rest) = (ModelInferRequest::default(), message);
     // Its fields may come in any order, among unknown ones. The tensors have tags from 5.
     for _ in 0..MAX_PARTS {
         let mut within = rest;
@@ -133,9 +133,9 @@ pub fn peek(message: &Bytes) -> Peeked {
 }
 
 /// The `timeout` of a [`framed`] message, or that it has none, unless it is compressed.
-pub(crate) fn timeout_in(framed: &Bytes) -> Option<Option<Duration>> {
+pub(crate) fn timeout_in(framed: &[u8]) -> Option<Option<Duration>> {
     let is_plain = framed.len() > PREFIX_BYTES && framed[0] == 0;
-    is_plain.then(|| peek(&framed.slice(PREFIX_BYTES..)).timeout)
+    is_plain.then(|| peek(&framed[PREFIX_BYTES..]).timeout)
 }
 
 /// The call's deadline. A very long one is cut short and not refused, since libraries set them
@@ -148,7 +148,7 @@ pub fn call_timeout(headers: &HeaderMap) -> Result<Option<Duration>, Error> {
     Ok(Some(timeout.min(MAX_TIMEOUT)))
 }
 
-fn parse_timeout(text: &str) -> Option<Duration> {
+pub(crate) fn parse_timeout(text: &str) -> Option<Duration> {
     let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
     let unit = match unit {
         "H" => Duration::from_secs(3600),

@@ -12,7 +12,7 @@ use hyper::HeaderMap;
 use tailcut_core::frontend::Refusal;
 use tokio::time::timeout_at;
 
-use super::{PREFIX_BYTES, RequestBody, peek};
+use super::{PREFIX_BYTES, RequestBody, peek, timeout_in};
 use crate::arrival::Arrival;
 use crate::body::{Encoding, too_large};
 use crate::error::{Error, Reason};
@@ -117,7 +117,7 @@ impl<B: RequestBody> Reader<B> {
         let (id, framed) = timeout_at(until.into(), self.message()).await.map_err(|_| {
             Error::new(Reason::Stalled, "a message stopped arriving; send each without pausing")
         })??;
-        origin.take_turn().await;
+        origin.take_turn(|| timeout_in(framed.as_ref().ok()?).flatten()).await;
         Ok(Some((Received { id, framed, origin }, self)))
     }
 
