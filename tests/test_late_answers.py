@@ -1,6 +1,8 @@
 """No answer leaves after its deadline, and each request gets one response, whatever brought it."""
 
 import contextlib
+import hmac
+import itertools
 import json
 import os
 import re
@@ -10,8 +12,10 @@ import socket
 import ssl
 import threading
 import time
+from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
 from clients import connect, is_out_of_time, json_request, post_head, read_response
@@ -115,6 +119,69 @@ def test_a_request_does_not_take_the_stamp_of_bytes_that_tls_hides(tmp_path, ima
             # The start of a record, since Python cannot update its keys.
             os.write(connection.fileno(), b"\x17\3")
         assert read_response(connection)[0] in (429, 504)
+
+
+def record_of(key_log: Path, number: int, contents: bytes) -> bytes:
+    """A TLS 1.3 client's record, of a kind that Python cannot send."""
+    logged = re.search(r"CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)", key_log.read_text())
+    secret = bytes.fromhex(logged[1])
+
+    def derive(label: bytes, length: int) -> bytes:
+        info = length.to_bytes(2) + bytes([6 + len(label)]) + b"tls13 " + label + b"\0\1"
+        return hmac.digest(secret, info, "sha384")[:length]
+
+    nonce = (int.from_bytes(derive(b"iv", 12)) ^ number).to_bytes(12)
+    head = b"\x17\3\3" + (len(contents) + 16).to_bytes(2)
+    return head + AESGCM(derive(b"key", 32)).encrypt(nonce, contents, head)
+
+
+@pytest.mark.parametrize("hidden", [b"\x18\0\0\1\0\x16", b"\x17"], ids=["key update", "no data"])
+def test_a_request_does_not_take_the_stamp_of_a_padded_record(tmp_path, images, hidden):
+    with contextlib.ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
+        context.keylog_filename = key_log = tmp_path / "keys.log"
+        plain = connect(secured.frontend["http"])
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        connection = stack.enter_context(context.wrap_socket(plain, server_hostname="localhost"))
+        assert connection.cipher()[0] == "TLS_AES_256_GCM_SHA384"
+        body = json.dumps(json_request(images[:1], {"timeout": 500_000})).encode()
+        sent = post_head(len(body), f"Authorization: Bearer {secured.tokens['photos']}") + body
+        records = itertools.count()
+
+        def send():
+            connection.sendall(sent)
+            next(records)
+
+        def is_answered() -> bool:
+            send()
+            return read_response(connection)[0] == 200
+
+        wait_until(is_answered, "an answer")
+        with frozen(secured.frontend["process"].pid):
+            time.sleep(0.1)
+            send()
+            time.sleep(0.7)
+            os.write(connection.fileno(), record_of(key_log, next(records), hidden + bytes(99)))
+        assert read_response(connection)[0] in (429, 504)
+
+
+@pytest.mark.parametrize("cipher", [None, "ECDHE+AESGCM", "ECDHE+CHACHA20"])
+def test_a_request_in_tls_that_hides_nothing_keeps_its_own_stamp(tmp_path, images, cipher):
+    with contextlib.ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
+        if cipher:
+            context.maximum_version = ssl.TLSVersion.TLSv1_2
+            context.set_ciphers(cipher)
+        plain = connect(secured.frontend["http"])
+        connection = stack.enter_context(context.wrap_socket(plain, server_hostname="localhost"))
+        token = f"Authorization: Bearer {secured.tokens['photos']}"
+        body = json.dumps(json_request(images[:1], {"timeout": 3_000_000})).encode()
+        with frozen(secured.frontend["process"].pid):
+            time.sleep(3.1)
+            connection.sendall(post_head(len(body), token) + body)
+        assert read_response(connection)[0] == 200
 
 
 def test_a_request_does_not_take_the_stamp_of_its_connections_end(fleet, images):

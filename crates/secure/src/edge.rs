@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rustls::ServerConfig;
+use rustls::SupportedCipherSuite::Tls12;
 use rustls::sign::SingleCertAndKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
@@ -39,5 +40,29 @@ impl EdgeTls {
     ) -> io::Result<TlsStream<S>> {
         let acceptor = TlsAcceptor::from(self.0.get().clone());
         acceptor.accept(socket).await
+    }
+}
+
+/// How much data a connection's records hold.
+#[derive(Clone, Copy)]
+pub struct Framing {
+    /// The bytes of a record's contents that are not data, unless it is padded.
+    pub overhead: usize,
+    /// The data that came with the end of the handshake.
+    pub waiting: usize,
+}
+
+impl Framing {
+    pub fn of<S>(stream: &mut TlsStream<S>) -> Self {
+        const TAG: usize = 16;
+
+        let (_, connection) = stream.get_mut();
+        let overhead = match connection.negotiated_cipher_suite() {
+            // TLS 1.2 sends AES a nonce, and TLS 1.3 encrypts the record's type.
+            Some(Tls12(suite)) => TAG + suite.aead_alg.key_block_shape().explicit_nonce_len,
+            _ => TAG + 1,
+        };
+        let state = connection.process_new_packets();
+        Self { overhead, waiting: state.map_or(0, |it| it.plaintext_bytes_to_read()) }
     }
 }

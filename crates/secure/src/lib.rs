@@ -22,7 +22,7 @@ mod tokens;
 pub use caller::CallerTls;
 pub use certificates::Pems;
 pub use cluster::{Acceptor, Dialer};
-pub use edge::EdgeTls;
+pub use edge::{EdgeTls, Framing};
 pub use exposure::Exposure;
 pub use reload::Reloading;
 pub use strangers::serve_strangers;

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use hyper::body::Incoming;
 use hyper::{HeaderMap, Request};
 use rustix::process::{Resource, getrlimit};
-use tailcut_secure::EdgeTls;
+use tailcut_secure::{EdgeTls, Framing};
 use tailcut_wire::vital;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -219,7 +219,8 @@ impl<S: Service> Door<S> {
         tls: Option<EdgeTls>,
         place: OwnedSemaphorePermit,
     ) {
-        let line = Arc::new(Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone()));
+        let line =
+            Arc::new(Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone()));
         line.introduce(&HeaderMap::new(), &*self.service);
         let stay = self.spare.room.enter(line.clone()).run(async move || {
             let mut conversation = pin!(async {
@@ -277,7 +278,8 @@ impl<S: Service> Door<S> {
         };
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
         let (peer, patience) = (line.intake.peer, self.limits.read_timeout());
-        if let Some(socket) = self.strangers.shake_hands(peer, patience, handshake).await {
+        if let Some(mut socket) = self.strangers.shake_hands(peer, patience, handshake).await {
+            line.intake.with_records(|records| records.begin_data(Framing::of(&mut socket)));
             self.converse(socket, line, protocol).await;
         }
     }

@@ -107,14 +107,19 @@ impl<T: Io> Glanced<T> {
         time.min(owed.unwrap_or(time))
     }
 
+    fn read(&self, socket: &mut T, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (room, read) = (buf.remaining(), Pin::new(socket).poll_read(cx, buf));
+        self.line.intake.with_records(|records| records.gave(room - buf.remaining()));
+        read
+    }
+
     fn glance(&self, cx: &mut Context) -> Option<Bytes> {
         let State { socket, ahead } = &mut *self.state.lock().unwrap();
         if ahead.is_none() {
             let mut bytes = [MaybeUninit::uninit(); GLANCE_BYTES];
             let mut buffer = ReadBuf::uninit(&mut bytes);
             // A connection that has failed will fail again.
-            let arrival =
-                self.line.intake.aside(|| _ = Pin::new(socket).poll_read(cx, &mut buffer));
+            let arrival = self.line.intake.aside(|| _ = self.read(socket, cx, &mut buffer));
             let bytes = Bytes::copy_from_slice(buffer.filled());
             *ahead = (!bytes.is_empty()).then_some((bytes, arrival));
         }
@@ -204,7 +209,7 @@ impl<T: Io> AsyncRead for &Glanced<T> {
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let State { socket, ahead } = &mut *self.state.lock().unwrap();
-        let Some((bytes, arrival)) = ahead else { return Pin::new(socket).poll_read(cx, buf) };
+        let Some((bytes, arrival)) = ahead else { return self.read(socket, cx, buf) };
         buf.put_slice(&bytes.split_to(bytes.len().min(buf.remaining())));
         // Newer bytes must not share a turn with these.
         self.line.intake.note(*arrival, usize::MAX);

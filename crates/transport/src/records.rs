@@ -1,12 +1,10 @@
-//! Follows where a client's TLS records end. The kernel's stamp is that of the newest bytes, and TLS
-//! hides some from us: an update of its keys, or the start of a record that is not whole yet.
+//! Follows a client's TLS records. The kernel's stamp is that of the newest bytes, and TLS hides some
+//! from us: an update of its keys, an empty record, or the start of one that is not whole yet. Any of
+//! them can be padded to look like data, so we count whether all that came was given to us.
 
 use std::time::Instant;
 
-const HEAD_BYTES: usize = 5;
-const APPLICATION_DATA: u8 = 23;
-/// TLS 1.3 disguises its own messages as data, but none that follows the handshake is longer.
-const KEY_UPDATE_BYTES: u16 = 22;
+use tailcut_secure::Framing;
 
 #[derive(Default)]
 pub(crate) struct Records {
@@ -14,31 +12,51 @@ pub(crate) struct Records {
     head: Vec<u8>,
     /// Of that record's contents.
     missing: usize,
-    /// The earliest time at which the last bytes came, if they may have been hidden.
-    pub hidden: Option<Instant>,
+    /// What is not data in each record.
+    overhead: usize,
+    /// The data that the whole records had room for, and that we have not been given.
+    unseen: usize,
+    /// The earliest time at which the last bytes came.
+    came: Option<Instant>,
 }
 
 impl Records {
+    /// The handshake is over.
+    pub fn begin_data(&mut self, framing: Framing) {
+        (self.overhead, self.unseen) = (framing.overhead, framing.waiting);
+    }
+
     pub fn follow(&mut self, mut bytes: &[u8], came: Instant) {
         while let Some(&first) = bytes.first() {
             let taken = self.missing.clamp(1, bytes.len());
             if self.missing > 0 {
                 self.missing -= taken;
-            } else if self.head.len() < HEAD_BYTES {
-                self.head.push(first);
-                self.missing = self.length().unwrap_or(0).into();
             } else {
-                self.head.splice(.., [first]);
+                self.head.push(first);
+                self.missing = self.length().unwrap_or(0);
             }
-            bytes = &bytes[taken..];
+            if let (0, Some(length)) = (self.missing, self.length()) {
+                self.unseen += length.saturating_sub(self.overhead).max(1);
+                self.head.clear();
+            }
+            (bytes, self.came) = (&bytes[taken..], Some(came));
         }
-        let is_data = self.length() > Some(KEY_UPDATE_BYTES) && self.head[0] == APPLICATION_DATA;
-        self.hidden = (self.missing > 0 || !is_data).then_some(came);
     }
 
-    fn length(&self) -> Option<u16> {
+    pub fn gave(&mut self, bytes: usize) {
+        self.unseen = self.unseen.saturating_sub(bytes);
+    }
+
+    /// The earliest time at which the last bytes came, if any since the last call may have been hidden.
+    /// TLS must have no more data to give.
+    pub fn take_hidden(&mut self) -> Option<Instant> {
+        let has_hidden = std::mem::take(&mut self.unseen) > 0 || !self.head.is_empty();
+        self.came.filter(|_| has_hidden)
+    }
+
+    fn length(&self) -> Option<usize> {
         let [_, _, _, high, low] = self.head[..] else { return None };
-        Some(u16::from_be_bytes([high, low]))
+        Some(u16::from_be_bytes([high, low]).into())
     }
 }
 
@@ -47,16 +65,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_whole_record_of_data_hides_nothing_however_it_is_read() {
+    fn only_whole_records_that_are_all_data_hide_nothing_however_they_are_read() {
         let record = |length: u8| [vec![23, 3, 3, 0, length], vec![23; length.into()]].concat();
-        let sent = [record(0), record(100), record(22), record(40)].concat();
-        for at_once in [1, 3, 1000] {
-            let hides_nothing = |&end: &usize| {
+        let request = [record(117), record(18)].concat();
+        for behind in [record(0), record(17), record(22), record(200)] {
+            let sent = [request.clone(), behind].concat();
+            for (at_once, end) in [1, 3, 1000]
+                .into_iter()
+                .flat_map(|at_once| (request.len()..=sent.len()).map(move |end| (at_once, end)))
+            {
                 let mut records = Records::default();
+                records.begin_data(Framing { overhead: 17, waiting: 0 });
                 sent[..end].chunks(at_once).for_each(|it| records.follow(it, Instant::now()));
-                records.hidden.is_none()
-            };
-            assert_eq!(Vec::from_iter((1..=sent.len()).filter(hides_nothing)), [110, sent.len()]);
+                records.gave(101);
+                assert_eq!(records.take_hidden().is_none(), end == request.len());
+            }
         }
     }
 }

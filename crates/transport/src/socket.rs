@@ -188,9 +188,9 @@ impl Intake {
         *self.records.lock().unwrap() = Some(Records::default());
     }
 
-    /// The earliest time at which the last bytes came, if TLS may have kept them from us.
-    pub fn hidden(&self) -> Option<Instant> {
-        self.records.lock().unwrap().as_ref()?.hidden
+    /// Gives `None` if they are not followed.
+    pub fn with_records<T>(&self, work: impl FnOnce(&mut Records) -> T) -> Option<T> {
+        self.records.lock().unwrap().as_mut().map(work)
     }
 
     fn left_in_turn(&self) -> Option<usize> {
@@ -291,9 +291,8 @@ impl AsyncRead for Socket {
             let spent = if room < buf.remaining() && bytes == room { usize::MAX } else { bytes };
             let arrival = this.ledger.take(bytes, stamp);
             this.intake.note(arrival, spent);
-            if let Some(records) = &mut *this.intake.records.lock().unwrap() {
-                records.follow(buf.initialize_unfilled_to(bytes), arrival.earliest);
-            }
+            let read = buf.initialize_unfilled_to(bytes);
+            this.intake.with_records(|records| records.follow(read, arrival.earliest));
             // A short read has emptied the socket. Telling tokio so saves the read that would find
             // nothing.
             if 0 < bytes && bytes < room {
