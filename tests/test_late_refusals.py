@@ -5,8 +5,10 @@ import json
 import os
 import resource
 import selectors
+import ssl
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
@@ -14,7 +16,9 @@ from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import PATIENCE_S, free_ports, frozen, wait_until
 from proxies import counter, running_proxy
+from secured import Secured
 from test_gone_clients import door_to, post  # noqa: F401
+from test_withdrawals import held_up, name_of
 
 TIMEOUT_S, GRACE_S = 0.005, 0.005
 
@@ -150,6 +154,31 @@ def test_a_compressed_body_waits_no_longer_than_its_timeout(start_fleet, is_show
                 connection.sendall(post_head(len(bomb), "Content-Encoding: gzip") + bomb)
         reasons = [read_response(connection)[1]["reason"] for connection in crowd]
     assert {"deadline", "overloaded"} & set(reasons)
+
+
+def test_a_first_request_in_tls_does_not_wait_for_the_thread_of_handshakes(tmp_path, images):
+    with ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        pid = secured.frontend["process"].pid
+        [thread] = (it for it in Path(f"/proc/{pid}/task").iterdir() if name_of(it) == "handshakes")
+        connection = stack.enter_context(connect(secured.frontend["http"]))
+        context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        tls = context.wrap_bio(incoming, outgoing, server_hostname="localhost")
+
+        def until_done(step):
+            while True:
+                with suppress(ssl.SSLWantReadError):
+                    return step()
+                connection.sendall(outgoing.read())
+                incoming.write(connection.recv(1 << 16) or pytest.fail("it was closed"))
+
+        until_done(tls.do_handshake)
+        body = json.dumps(json_request(images[:1], {"timeout": 1})).encode()
+        tls.write(post_head(len(body), f"Authorization: Bearer {secured.tokens['photos']}") + body)
+        wait_until(lambda: ") S " in (thread / "stat").read_text(), "the thread to sleep")
+        with held_up(pid, "handshakes"):
+            assert until_done(tls.read).startswith((b"HTTP/1.1 504", b"HTTP/1.1 429"))
 
 
 def wait_for_responses(connections: list, each: int):

@@ -1,6 +1,5 @@
 //! TLS for clients.
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,8 +8,8 @@ use rustls::ServerConfig;
 use rustls::SupportedCipherSuite::Tls12;
 use rustls::sign::SingleCertAndKey;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_rustls::{Accept, TlsAcceptor};
 
 use crate::certificates::{follow, identity, provider};
 use crate::reload::Reloading;
@@ -34,12 +33,8 @@ impl EdgeTls {
     }
 
     /// Takes as long as the client does, so it needs a time-out around it.
-    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        socket: S,
-    ) -> io::Result<TlsStream<S>> {
-        let acceptor = TlsAcceptor::from(self.0.get().clone());
-        acceptor.accept(socket).await
+    pub fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> Accept<S> {
+        TlsAcceptor::from(self.0.get().clone()).accept(socket)
     }
 }
 

@@ -28,3 +28,4 @@ pub use reload::Reloading;
 pub use strangers::serve_strangers;
 pub use stream::Stream;
 pub use tokens::Tokens;
+pub use tokio_rustls::server::TlsStream;

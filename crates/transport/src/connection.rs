@@ -25,7 +25,7 @@ use crate::room::Room;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
 use crate::triage::{Triage, in_turn, pace, wait_turn};
-use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, http, http2};
+use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, handshake, http, http2};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
@@ -267,18 +267,23 @@ impl<S: Service> Door<S> {
         if protocol == Protocol::Http {
             line.intake.follow_records();
         }
-        let handshake = async move {
+        let start = async move {
             if socket.first_byte().await.ok()? != TLS_HANDSHAKE && protocol == Protocol::Http {
                 let error = Error::bad_input("this port speaks TLS; use https://");
                 send_error(&mut socket, &error).await;
                 linger(socket).await;
                 return None;
             }
-            tls.accept(socket).await.inspect_err(|error| tracing::debug!("no TLS: {error}")).ok()
+            Some(handshake::begin(&tls, socket).await)
         };
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
-        let (peer, patience) = (line.intake.peer, self.limits.read_timeout());
-        if let Some(mut socket) = self.strangers.shake_hands(peer, patience, handshake).await {
+        let (began, peer, patience) =
+            (Instant::now(), line.intake.peer, self.limits.read_timeout());
+        let Some(rest) = self.strangers.shake_hands(peer, patience, start).await else { return };
+        let Ok(ended) = timeout(patience.saturating_sub(began.elapsed()), rest).await else {
+            return;
+        };
+        if let Ok(mut socket) = ended.inspect_err(|error| tracing::debug!("no TLS: {error}")) {
             line.intake.with_records(|records| records.begin_data(Framing::of(&mut socket)));
             self.converse(socket, line, protocol).await;
         }

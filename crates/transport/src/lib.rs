@@ -25,6 +25,7 @@ pub mod error;
 pub mod gate;
 mod glance;
 pub mod grpc;
+mod handshake;
 mod hangup;
 pub mod http;
 mod http1;

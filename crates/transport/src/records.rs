@@ -6,6 +6,9 @@ use std::time::Instant;
 
 use tailcut_secure::Framing;
 
+/// The first byte of a record whose contents are, in TLS 1.3.
+pub(crate) const ENCRYPTED: u8 = 23;
+
 #[derive(Default)]
 pub(crate) struct Records {
     /// Of the latest record, as far as it has come.

@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpSocket;
 
 use crate::arrival::{Arrival, Ledger, Pulse};
-use crate::records::Records;
+use crate::records::{ENCRYPTED, Records};
 use crate::rota::Peer;
 use crate::runtime::register;
 
@@ -133,7 +133,13 @@ impl Listener {
             reads: Mutex::new(Reads { last: Arrival::at(now), turn: None }),
             records: Mutex::default(),
         });
-        Ok(Socket { fd, intake, ledger: Ledger::new(opened), writing: Writing::Free })
+        Ok(Socket {
+            fd,
+            intake,
+            ledger: Ledger::new(opened),
+            writing: Writing::Free,
+            has_encrypted: false,
+        })
     }
 }
 
@@ -214,6 +220,8 @@ pub struct Socket {
     pub(crate) intake: Arc<Intake>,
     ledger: Ledger,
     writing: Writing,
+    /// Its last write looked like it held an encrypted TLS record.
+    has_encrypted: bool,
 }
 
 /// A gRPC client that takes no responses is not read either, or hyper would queue ever more of them.
@@ -228,6 +236,10 @@ enum Writing {
 impl Socket {
     pub(crate) fn unseen_since(&self) -> Instant {
         self.ledger.unseen_since()
+    }
+
+    pub(crate) fn has_encrypted(&self) -> bool {
+        self.has_encrypted
     }
 
     /// The start of what has come, which is left unread.
@@ -330,6 +342,7 @@ impl AsyncWrite for Socket {
                 return Poll::Pending;
             };
             if let Ok(written) = ready.try_io(|fd| Ok(rustix::io::writev(fd, bufs)?)) {
+                this.has_encrypted = bufs.iter().any(|it| it.first() == Some(&ENCRYPTED));
                 if std::mem::replace(&mut this.writing, Writing::Free) == Writing::Stuck {
                     cx.waker().wake_by_ref();
                 }
