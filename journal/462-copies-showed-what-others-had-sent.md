@@ -13,3 +13,4 @@ another's still shares its output, and so may be answered early. SECURITY.md say
 **The test.** `copies_of_an_input_do_not_show_whether_another_tenant_has_sent_it` in `crates/core/tests/frontend/tenants.rs` failed before.
 
 **The attack.** An independent attempt only read this fix. It found no other sign of another tenant's inputs than those in SECURITY.md.
+A second found one in the table itself, which is mended in [765](765-a-forgotten-answer-showed-what-another-had-sent.md).

@@ -13,6 +13,6 @@ With this fix and [the next](553-smaller-jobs-that-could-not-be-used.md), it mis
 
 After both, 2,000 fresh seeds were played with each client. No promise was broken, and three runs failed the check of recovery, all with a 40 ms model on crowded or batching servers.
 6100304 and 6101076 go on to miss as much with no faults: 20% and 8%. So does the fleet of 6100571, over 60 runs through proxies: 20% either way.
-But that seed's own run misses a third for 15 s after its load rises, and then half as much. This fix does not change that, and its cause was not looked for.
+But that seed's own run misses a third for 15 s after its load rises, and then half as much. This fix does not change that, and [its cause is another](760-a-slow-network-kept-a-model-untimed.md).
 
 **The test.** `lab/sim/tests/recovery.rs` failed before, on five of its seeds at least.

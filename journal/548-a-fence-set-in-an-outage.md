@@ -7,3 +7,5 @@
 **The fix.** The part is chosen anew whenever more servers hold the model than it was chosen among. It still does not follow a shrinking fleet.
 
 **The test.** `a_tenant_that_is_blamed_for_an_outage_has_the_servers_as_they_come_back` in `crates/core/tests/frontend/tenants.rs` failed before.
+
+**The attack.** In the core's harness, a hostile tenant ended every server that came back alone. That is mended in [766](766-a-penned-tenant-ended-each-lone-server.md).

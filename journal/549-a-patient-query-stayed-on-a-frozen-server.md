@@ -7,3 +7,5 @@
 **The fix.** It asks again every 100 ms, whatever refused it.
 
 **The test.** `a_patient_query_on_a_frozen_server_moves_once_another_is_back` in `crates/core/tests/frontend/rescue.rs` failed before.
+
+**The attack.** In the core's harness, the other server turned the query away and was never asked again. That is mended in [762](762-a-patient-query-asked-each-server-once.md).

@@ -7,3 +7,5 @@
 **The fix.** Only a check of a query that needed its reconstruction counts for that. It costs at most one inference for eight reconstructions, as before.
 
 **The test.** `nor_do_they_where_the_lost_jobs_never_run` in `crates/core/tests/frontend/evidence.rs` failed before.
+
+**The attack.** The same run, with the checks' own jobs turned away, served every wrong reconstruction. That is mended in [763](763-good-groups-hid-checks-that-failed.md).

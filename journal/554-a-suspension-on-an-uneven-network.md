@@ -7,3 +7,5 @@
 **The fix.** It may also vary by a 32nd of itself. A real backlog shrinks much faster than that, unless it is seconds long and is read little faster than it was sent.
 
 **The test.** `so_is_one_whose_messages_take_uneven_times` in `crates/core/src/clock.rs` failed before. The test before it holds that a backlog is still seen to be late.
+
+**The attack.** A shorter suspension on the same network was not forgiven. That is mended in [764](764-a-short-suspension-on-an-uneven-network.md).

@@ -8,6 +8,8 @@ const DRIFT: u32 = 1000;
 const JITTER: Duration = Duration::from_millis(5);
 /// So are those that differ by one part in this many. A backlog clears far sooner than that.
 const ALIKE: u32 = 32;
+/// An uneven network only ever adds to a delay, so this many that are later still change nothing.
+const STRAGGLERS: u32 = 8;
 /// A backlog clears, so a delay that stays the same for this long is a change in the clocks: a
 /// machine that is suspended or migrated does not count the time that it was away.
 const LASTING: Duration = Duration::from_millis(200);
@@ -23,8 +25,16 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
 pub struct PeerClock {
     /// The peer's time and ours, at the quickest recent delivery.
     anchor: Option<(Time, Time)>,
-    /// How late deliveries seem, and since when they have.
-    lag: Option<(Duration, Time)>,
+    lag: Option<Lag>,
+}
+
+/// How late deliveries seem, and since when they have.
+#[derive(Clone, Copy)]
+struct Lag {
+    delay: Duration,
+    since: Time,
+    /// How many in a row have been later still.
+    stragglers: u32,
 }
 
 impl PeerClock {
@@ -41,13 +51,19 @@ impl PeerClock {
     }
 
     fn has_lasted(&mut self, delay: Duration, now: Time) -> bool {
-        // The drift that has been forgiven meanwhile must not pass for a change.
-        let is_same = |&(lag, since): &(Duration, Time)| {
-            lag.abs_diff(delay) <= JITTER + lag / ALIKE + 2 * (now - since) / DRIFT
-        };
-        let same = self.lag.filter(is_same);
-        self.lag = (delay > JITTER).then_some(same.unwrap_or((delay, now)));
-        self.lag.is_some_and(|(_, since)| now - since >= LASTING)
+        if let Some(lag) = self.lag.as_mut().filter(|_| delay > JITTER) {
+            // The drift that has been forgiven meanwhile must not pass for a change.
+            let leeway = JITTER + lag.delay / ALIKE + 2 * (now - lag.since) / DRIFT;
+            if lag.delay.abs_diff(delay) <= leeway {
+                lag.stragglers = 0;
+                return now - lag.since >= LASTING;
+            } else if (lag.delay..2 * lag.delay).contains(&delay) && lag.stragglers < STRAGGLERS {
+                lag.stragglers += 1;
+                return false;
+            }
+        }
+        self.lag = (delay > JITTER).then_some(Lag { delay, since: now, stragglers: 0 });
+        false
     }
 }
 
@@ -92,6 +108,27 @@ mod tests {
                 "one each {gap_ms} ms was late for {} ms",
                 late * gap_ms
             );
+        }
+    }
+
+    #[test]
+    fn so_is_one_that_lost_little_more_time_than_they_vary_by() {
+        let (mut clock, ms) = (PeerClock::default(), Duration::from_millis);
+        clock.prompt_arrival(Time::ZERO, Time::ZERO);
+        let is_late = |&turn: &u64| {
+            let sent_at = Time::ZERO + ms(20 * turn);
+            let now = sent_at + ms(100 + turn % 2 * 12);
+            clock.prompt_arrival(sent_at, now) + ms(30) < now
+        };
+        assert!((1..1000).filter(is_late).count() < 20);
+    }
+
+    #[test]
+    fn a_backlog_that_keeps_growing_is_not_forgiven() {
+        let (mut clock, ms) = (PeerClock::default(), Duration::from_millis);
+        for turn in 0..2000 {
+            let (sent_at, now) = (Time::ZERO + ms(2 * turn), Time::ZERO + ms(3 * turn));
+            assert!(clock.prompt_arrival(sent_at, now) < sent_at + ms(10));
         }
     }
 

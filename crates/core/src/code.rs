@@ -1,3 +1,5 @@
+use rand::{RngCore, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Role, SizeId};
@@ -107,8 +109,9 @@ impl Fingerprint {
         Self(self.0 ^ u128::from(salt) << 1)
     }
 
-    pub(crate) fn place_among(self, places: usize) -> usize {
-        (self.0 as u64 % places as u64) as usize
+    /// Without the `secret`, nobody can tell which two have the same place.
+    pub(crate) fn place_among(self, places: usize, secret: u64) -> usize {
+        (Pcg64Mcg::seed_from_u64(self.0 as u64 ^ secret).next_u64() % places as u64) as usize
     }
 
     pub(crate) fn is_in_parity(self) -> bool {

@@ -1,10 +1,12 @@
-//! A fleet in which two jobs on one server make each other late, after a spell of overload.
+//! Fleets that once went on missing long after their trouble had begun.
 
 use std::time::Duration;
 
+use clap::Parser;
 use rayon::prelude::*;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::{Config, Policy};
+use tailcut_sim::command::Assumptions;
 use tailcut_sim::{Settings, simulate};
 use tailcut_workload::{Client, Job};
 
@@ -40,4 +42,26 @@ fn a_small_job_that_was_never_timed_is_not_replaced_by_whole_copies_for_long() {
         let missed = seconds[10..].iter().map(|it| it.missed()).sum::<f64>() / 20.0;
         assert!(missed < 0.15, "seed {seed} missed {missed:.2}");
     });
+}
+
+fn plain_settings(round_trip_ms: &str, policy: Policy) -> Settings {
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        assumptions: Assumptions,
+    }
+    let flags = Flags::parse_from(["sim", "--round-trip-ms", round_trip_ms]);
+    flags.assumptions.settings(policy).unwrap()
+}
+
+#[test]
+fn servers_whose_batch_does_not_end_draw_no_queries() {
+    let text = "seed = 1\nduration_s = 8\nwarmup_s = 3\ndeadline_ms = 60
+        fleet = { servers = 21, spare = 0.25, frontends = 2, racks = 2 }
+        service = { lanes = 10, median_ms = 40.0, sigma = 0.1, fixed_share = 0.5, batches = true }
+        traffic = { qps = [[0, 1575.0]] }
+        faults = [{ kind = 'slow', target = 'rack', factor = 1000, at_s = 0.1, for_s = 0.2 }]";
+    let summary = simulate(&text.parse().unwrap(), &plain_settings("0", Policy::Plain)).summary;
+    let missed = summary.seconds.last().unwrap().missed();
+    assert!(missed < 0.1, "it missed {missed:.2}");
 }

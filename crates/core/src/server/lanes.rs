@@ -173,7 +173,15 @@ impl Lanes {
     }
 
     fn free_times(&self, now: Time) -> impl Iterator<Item = Time> {
-        let free_at = |running: &Running| running.expected_end;
+        // One that has taken twice its time is not about to end, and must not look as if it were.
+        let free_at = move |running: &Running| {
+            let expected = running.expected_end - running.started;
+            if now > running.expected_end + expected {
+                now + expected
+            } else {
+                running.expected_end
+            }
+        };
         self.slots.iter().map(move |slot| slot.as_ref().map_or(now, free_at).max(now))
     }
 

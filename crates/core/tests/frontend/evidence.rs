@@ -96,9 +96,20 @@ fn good_groups_do_not_hide_that_the_reconstructions_which_are_served_are_wrong()
 
 #[test]
 fn nor_do_they_where_the_lost_jobs_never_run() {
+    assert_withheld_where_lost_jobs_never_run(false);
+}
+
+#[test]
+fn nor_where_their_checks_are_turned_away_too() {
+    assert_withheld_where_lost_jobs_never_run(true);
+}
+
+fn assert_withheld_where_lost_jobs_never_run(nor_do_checks: bool) {
     let h = &mut Harness::new(Policy::Coded, 12, 6);
     h.warm_up(32);
+    h.shows_checks = nor_do_checks;
     for group in 0..3000 {
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.turn_away(sent));
         let start = h.now_ms();
         (4 * group..4 * group + 4).for_each(|input| h.query(input));
         h.run_until(start + 32, &[]);

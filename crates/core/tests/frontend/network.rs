@@ -6,7 +6,7 @@ use tailcut_core::Code;
 use tailcut_core::frontend::{LinkId, Policy};
 use tailcut_core::protocol::{Load, Opening, Update};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, Sent};
 
 const ROUND_TRIP_MS: u64 = 8;
 
@@ -65,4 +65,22 @@ fn a_job_that_crossed_a_report_still_counts() {
     report(&mut h, links[0], 0);
     h.query(2);
     assert_eq!([h.jobs(1)[0].link, h.jobs(2)[0].link], links[..]);
+}
+
+#[test]
+fn a_new_frontend_times_its_model_though_the_network_is_slower_than_its_first_guess() {
+    let h = &mut Harness::new(Policy::Auto, 4, 4);
+    h.round_trip = Duration::from_millis(4);
+    for input in 0..40 {
+        h.query_with(input, |query| query.exact_only = true);
+        let Sent { link, job, .. } = h.sent[0].clone();
+        // Its server's first word is a heartbeat, which comes a round trip after it was due.
+        let first_word = h.now_ms() + 4 + job.heartbeat.unwrap().as_millis() as u64;
+        h.run_until(first_word, &[link]);
+        h.run_until(first_word + 5, &[]);
+        let sent = std::mem::take(&mut h.sent);
+        h.complete(&sent[0]);
+        sent[1..].iter().for_each(|sent| h.turn_away(sent));
+    }
+    assert!(h.frontend.service_time(h.versions[0].digest()).is_some());
 }

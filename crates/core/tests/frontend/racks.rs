@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
+use tailcut_core::protocol::{DropReason, Update};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, Outcome};
 
 /// The servers of one group after another, each with its parity's last.
 fn groups(h: &mut Harness, inputs: std::ops::Range<i64>) -> Vec<Vec<usize>> {
@@ -75,5 +76,22 @@ fn a_server_that_is_listed_twice_runs_no_two_of_a_group() {
     list(h, (0..10).map(|name| (name.to_string(), name % 5, 0)));
     for group in groups(h, 0..400) {
         assert_eq!(distinct(group.iter().copied()), 5, "{group:?}");
+    }
+}
+
+#[test]
+fn nor_does_it_pass_for_two_that_have_failed_on_an_input() {
+    let h = &mut Harness::new(Policy::Plain, 2, 1);
+    list(h, (0..4).map(|name| (name.to_string(), name % 2, 0)));
+    for input in 0..40 {
+        h.query(input);
+        while let Some(sent) = h.sent.pop() {
+            let why = DropReason::Failed;
+            match sent.server {
+                0 => h.tell(sent.link, Update::Dropped { job: sent.job.id, why }),
+                _ => h.complete(&sent),
+            }
+        }
+        assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
     }
 }

@@ -225,6 +225,22 @@ fn a_patient_query_on_a_frozen_server_moves_once_another_is_back() {
 }
 
 #[test]
+fn so_does_one_that_the_other_has_turned_away_for_a_while() {
+    let h = &mut Harness::new(Policy::Resend, 2, 2);
+    let start = h.warm_up(10);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(10));
+    let frozen = h.sent.remove(0);
+    for ms in (100..=3000).step_by(100) {
+        h.run_until(start + ms, &[frozen.link]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.turn_away(sent));
+    }
+    h.run_until(start + 3200, &[frozen.link]);
+    assert_eq!(h.jobs(1).len(), 1, "it still waits for the frozen one");
+    h.answer(1);
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+}
+
+#[test]
 fn no_policy_drops_a_patient_query_with_a_link_that_the_frontend_itself_has_closed() {
     for policy in [Policy::Plain, Policy::Parm] {
         let mut h = Harness::new(policy, 2, 2);
@@ -240,5 +256,28 @@ fn no_policy_drops_a_patient_query_with_a_link_that_the_frontend_itself_has_clos
         h.run_until(3000, &[frozen]);
         assert_eq!(h.outcome(behind_it), None);
         assert_ne!(h.jobs(behind_it).last().unwrap().link, frozen);
+    }
+}
+
+#[test]
+fn nor_copies_of_it_though_a_second_server_be_frozen() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::new(policy, 3, 3);
+        (1..7).for_each(|input| h.query_with(input, |query| query.exact_only = true));
+        let frozen = Vec::from_iter(h.servers.keys().copied().take(2));
+        for client in 10..40 {
+            h.query_with(client, |query| {
+                (query.input, query.exact_only) = (10 + client % 5, true);
+                query.deadline = query.deadline + Duration::from_secs(10);
+            });
+        }
+        for ms in (10..5000).step_by(10) {
+            let live =
+                std::mem::take(&mut h.sent).into_iter().filter(|it| !frozen.contains(&it.link));
+            live.for_each(|sent| h.complete(&sent));
+            h.run_until(ms, &frozen);
+        }
+        let is_answered = |client| h.outcome(client) == Some(&Outcome::Exact(10 + client % 5));
+        assert!((10..40).all(is_answered), "{policy}: {:?}", h.outcomes);
     }
 }

@@ -237,3 +237,44 @@ fn a_tenant_that_is_blamed_for_an_outage_has_the_servers_as_they_come_back() {
         assert!(left >= 14, "it does nearly all of the work, and has {left} of 16 servers");
     }
 }
+
+/// Anyone can take a fingerprint, and so find an input of their own that is alike in a few bits.
+#[test]
+fn an_answer_that_is_pushed_out_of_memory_does_not_show_what_another_tenant_has_sent() {
+    let place = |input: i64, tenant: i64| (((input << 8 | 1) ^ tenant) << 1) % 4093;
+    let bait = (100..).find(|&it| place(it, 1) == place(7, 0)).unwrap();
+    let jobs_after = |others_input: i64| {
+        let h = &mut Harness::new(Policy::Plain, 16, 4);
+        for (input, tenant) in [(bait, Tenant(1)), (others_input, Tenant(0))] {
+            h.query_with(input, |query| query.tenant = tenant);
+            h.answer(input);
+        }
+        h.sent.clear();
+        for client in -64..0 {
+            h.query_with(client, |query| (query.input, query.tenant) = (bait, Tenant(1)));
+        }
+        h.sent.len()
+    };
+    assert_eq!(jobs_after(7), jobs_after(8));
+}
+
+#[test]
+fn a_penned_tenant_cannot_end_each_server_as_it_comes_back_alone() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    h.warm_up_with(100, 10);
+    ask(h, 1, 100..132);
+    h.dead = Vec::from_iter(0..16);
+    h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
+    h.run_until(h.now_ms() + 51_000, &[]);
+    h.sent.clear();
+    for server in 0..16 {
+        h.dead.retain(|&it| it != server);
+        h.run_until(h.now_ms() + 3000, &[]);
+        ask(h, 1, 200 + server as i64..201 + server as i64);
+        while let Some(sent) = h.sent.pop() {
+            h.dead.push(sent.server);
+            h.handle(Event::LinkDown(sent.link));
+        }
+    }
+    assert!(h.dead.len() <= 12, "it ended {} of 16", h.dead.len());
+}

@@ -51,6 +51,9 @@ pub struct Agreement {
     in_doubt_since: Time,
     /// Those since one of them was checked itself. Complete groups say too little about them.
     unverified: u64,
+    /// Whether the last job that was sent to check one came to nothing. Then complete groups
+    /// do not count as checks at all.
+    is_spurned: bool,
     state: State,
 }
 
@@ -89,6 +92,7 @@ impl Agreement {
             unchecked: 0,
             in_doubt_since: Time::ZERO,
             unverified: 0,
+            is_spurned: false,
             state,
         }
     }
@@ -125,8 +129,13 @@ impl Agreement {
             self.in_doubt_since = now;
         } else if self.unchecked > MOST_UNCHECKED && now - self.in_doubt_since > take {
             (self.state, self.unchecked) = (State::resting(REST.0, now), 0);
+            self.is_spurned = false;
         }
         self.unverified.is_multiple_of(CHECK_EVERY)
+    }
+
+    pub fn check_failed(&mut self) {
+        self.is_spurned = true;
     }
 
     /// Takes a group that has ended, and spends its outputs on checks.
@@ -165,7 +174,7 @@ impl Agreement {
         if self.stance(now) == Stance::Withhold {
             return;
         }
-        self.unverified = 0;
+        (self.unverified, self.is_spurned) = (0, false);
         let agrees = code.same_label(exact, rebuilt);
         let average =
             self.where_needed + (f32::from(u8::from(agrees)) - self.where_needed) / WINDOW;
@@ -201,7 +210,10 @@ impl Agreement {
     }
 
     fn count(&mut self, agrees: bool, now: Time) {
-        (self.checks, self.unchecked) = (self.checks + 1, 0);
+        self.checks += 1;
+        if !self.is_spurned {
+            self.unchecked = 0;
+        }
         let State::Drifted { checks, agreed, .. } = &mut self.state else {
             self.average += (f32::from(u8::from(agrees)) - self.average) / WINDOW;
             if self.average < self.floor {

@@ -45,6 +45,12 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).map(Link::point).collect()
     }
 
+    /// The same, with those that had it when they were lost.
+    pub fn former_points(&self, bundle: Digest) -> Vec<u64> {
+        let had_it = |link: &&Link| link.bundles.contains(&bundle);
+        self.links.iter().filter(had_it).map(Link::point).collect()
+    }
+
     pub fn up(&self) -> usize {
         self.links.iter().filter(|link| link.is_up()).count()
     }

@@ -20,6 +20,8 @@ pub struct Unchecked<C: Code> {
     code: Arc<C>,
     tenant: Tenant,
     rebuilt: C::Output,
+    /// Whether the job was sent for this alone.
+    is_check: bool,
 }
 
 impl<C: Code, T> Tasks<C, T> {
@@ -45,7 +47,8 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let check = if is_due { self.send_check(id, takes, now) } else { None };
         if let Some(job) = check.or(is_running.then_some(id)) {
-            self.unchecked.insert(job, Unchecked { code, tenant, rebuilt });
+            self.unchecked
+                .insert(job, Unchecked { code, tenant, rebuilt, is_check: check.is_some() });
         }
     }
 
@@ -94,11 +97,14 @@ impl<C: Code, T> Tasks<C, T> {
     /// Takes the end of any job, with its output if it gave one.
     pub(super) fn check_with(&mut self, flight: &Flight, exact: Option<&C::Output>, now: Time) {
         if flight.role == Role::Model
-            && let Some(Unchecked { code, tenant, rebuilt }) = self.unchecked.remove(&flight.job)
-            && let Some(exact) = exact
+            && let Some(Unchecked { code, tenant, rebuilt, is_check }) =
+                self.unchecked.remove(&flight.job)
         {
-            let version = self.versions.get_or_add(&code);
-            let news = version.watch(tenant, |it| it.compare_late(&*code, exact, &rebuilt, now));
+            let news = self.versions.get_or_add(&code).watch(tenant, |it| match exact {
+                Some(exact) => it.compare_late(&*code, exact, &rebuilt, now),
+                None if is_check => it.check_failed(),
+                None => {}
+            });
             self.actions.extend(news.map(Action::CrossedFloor));
         }
     }

@@ -117,6 +117,16 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// Those that turned it away may have room by now.
+    pub(super) fn retry(&mut self, id: JobId, now: Time) {
+        if let Some(Task { tried, failed_on, .. }) = self.table.get_mut(&id) {
+            tried.retain(|link| {
+                failed_on.contains(link) || self.servers.flight(*link, id).is_some()
+            });
+        }
+        self.try_again(id, Refusal::Unavailable, now);
+    }
+
     /// The task turns to its cover, or is refused if nothing could answer it.
     pub(super) fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
         self.release(id, now);

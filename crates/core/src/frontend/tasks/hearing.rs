@@ -85,7 +85,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
         self.servers.finished_job(link, is_prompt);
         if flight.role == Role::Model {
-            version.latency.note_run(sample.ran);
+            version.latency.note(sample);
         }
         if flight.stalled || flight.sent_at < self.woke_at {
             return;

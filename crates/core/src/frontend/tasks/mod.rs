@@ -86,7 +86,7 @@ impl<C: Code, T> Tasks<C, T> {
         Self {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(&config),
-            strikes: Strikes::new(),
+            strikes: Strikes::new(config.seed),
             probation: Probation::new(),
             actions: VecDeque::new(),
             rules,
@@ -242,7 +242,7 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Cover(id) => self.cover(id, now),
                 Timer::Spare(id) => self.send_spare(id, now),
                 Timer::Release(id) => self.release(id, now),
-                Timer::Retry(id) => self.try_again(id, Refusal::Unavailable, now),
+                Timer::Retry(id) => self.retry(id, now),
                 Timer::Discard(group) => self.groups.discard_if_deserted(group),
                 Timer::Expire(id) => {
                     self.release(id, now);

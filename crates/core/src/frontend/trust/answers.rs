@@ -8,20 +8,24 @@ use crate::{Fingerprint, Time};
 pub const FRESH_FOR: Duration = Duration::from_secs(10);
 const PLACES: usize = 4093;
 
-/// Each answer takes the place of whichever was there.
-pub struct Answers(Vec<Option<(Fingerprint, Time)>>);
+/// Each answer takes the place of whichever was there. A tenant that could tell which would see, by
+/// its own going, what another had sent.
+pub struct Answers {
+    places: Vec<Option<(Fingerprint, Time)>>,
+    secret: u64,
+}
 
 impl Answers {
-    pub fn new() -> Self {
-        Self(vec![None; PLACES])
+    pub fn new(secret: u64) -> Self {
+        Self { places: vec![None; PLACES], secret }
     }
 
     pub fn add(&mut self, input: Fingerprint, now: Time) {
-        self.0[input.place_among(PLACES)] = Some((input, now));
+        self.places[input.place_among(PLACES, self.secret)] = Some((input, now));
     }
 
     pub fn last(&self, input: Fingerprint) -> Option<Time> {
-        let (answered, then) = self.0[input.place_among(PLACES)]?;
+        let (answered, then) = self.places[input.place_among(PLACES, self.secret)]?;
         (answered == input).then_some(then)
     }
 

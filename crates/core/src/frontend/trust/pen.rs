@@ -171,7 +171,12 @@ impl Pen {
         }
         let (points, kept) = (servers.points(bundle), among / KEPT_FOR_OTHERS);
         let fence = match fenced {
-            Fenced::Penned => Fence::around(self.size_of_pen(among, servers.up(), now), points, 0),
+            Fenced::Penned => {
+                // Else each server that came back alone would be the pen's, and none would last.
+                let points = if among > 1 { points } else { servers.former_points(bundle) };
+                let all = servers.up().max(points.len());
+                Fence::around(self.size_of_pen(points.len(), all, now), points, 0)
+            }
             Fenced::Small(_) => Fence::keeping(kept, points, tenant.0),
             Fenced::Largest(_) => Fence::keeping(kept.div_ceil(2), points, tenant.0),
         }?;

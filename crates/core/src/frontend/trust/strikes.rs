@@ -175,10 +175,10 @@ impl Record {
 }
 
 impl Strikes {
-    pub fn new() -> Self {
+    pub fn new(secret: u64) -> Self {
         Self {
-            answers: Answers::new(),
-            own_answers: Answers::new(),
+            answers: Answers::new(secret),
+            own_answers: Answers::new(secret),
             records: FxHashMap::default(),
             takers: Takers::default(),
             late: Vec::new(),

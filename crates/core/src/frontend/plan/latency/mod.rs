@@ -108,6 +108,7 @@ pub struct Latency {
     timing: Option<Timing>,
     best_median: Option<Duration>,
     quickest_run: Option<Duration>,
+    quickest_trip: Option<Duration>,
     sizes: Vec<Size>,
 }
 
@@ -144,6 +145,7 @@ impl Latency {
             timing: None,
             best_median: None,
             quickest_run: None,
+            quickest_trip: None,
             sizes: sizes
                 .iter()
                 .map(|size| Size { expected: size.time, service: Gauge::default() })
@@ -193,9 +195,11 @@ impl Latency {
         self.best_median
     }
 
-    /// A server's own time for a query holds even if a pause of ours has spoilt the sample.
-    pub fn note_run(&mut self, ran: Duration) {
-        self.quickest_run = Some(self.quickest_run.map_or(ran, |quickest| quickest.min(ran)));
+    /// The quickest run and round trip hold even if a stall or a pause of ours has spoilt the sample.
+    pub fn note(&mut self, sample: Sample) {
+        let trip = sample.service().saturating_sub(sample.ran);
+        self.quickest_run = self.quickest_run.into_iter().chain([sample.ran]).min();
+        self.quickest_trip = self.quickest_trip.into_iter().chain([trip]).min();
     }
 
     pub fn quickest_run(&self) -> Option<Duration> {
@@ -224,9 +228,11 @@ impl Latency {
     }
 
     /// Until there are enough samples, we guess that any job takes half of the time allowed. The
-    /// first few do show how late is too late to start one.
+    /// first few do show how late is too late to start one, and how far away the servers are. Without
+    /// that, every job on a slow network would seem to stall, and so none would ever be timed.
     pub fn timing(&self, role: Role, allowed: Duration) -> Timing {
         let quickest = || self.service.window.0.iter().copied().reduce(f32::min);
+        let round_trip = self.quickest_trip.unwrap_or_default().min(allowed / 8);
         self.measured(role).unwrap_or_else(|| Timing {
             measured: false,
             quick: quickest().map_or(allowed.mul_f32(0.41), |it| Duration::from_secs_f32(0.9 * it)),
@@ -234,7 +240,7 @@ impl Latency {
             nearly_all: allowed.mul_f32(0.74),
             overdue: allowed.mul_f32(0.83),
             turn: GUESSED_TURN,
-            round_trip: Duration::ZERO,
+            round_trip,
             grace: LEAST_GRACE,
         })
     }
