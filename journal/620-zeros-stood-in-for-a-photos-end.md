@@ -17,9 +17,22 @@ As it stands, none of 5,368 sound files is refused. They were sample photos and 
 | Lossy WebP | 0 of 17 | 17 of 17 |
 | Lossless WebP | 0 of 21 | 15 of 21 |
 
-**What is left.** Where zeros mean a flat area, the damaged file is a valid one of a picture with such an area, and nothing in it says that another picture was meant. Only a checksum from the sender could.
+A later rule closed most of the rest. Zeros within a file make more pixels than the bytes that they replace, so the decoder ends early. A file with a run that may be a flat area is therefore first decoded without the last 16 bytes
+of that data, and refused if that works. Sound files with such a run, like a picture on a plain ground, pay for that second decoding. None of 2,376 was refused, of which 1,575 had 64 zeros in a row.
+
+| Answered, with 512 or 4,096 zeros within | Before | After |
+|---|--:|--:|
+| Lossy WebP | 136 of 144 | 0 |
+| Lossless WebP | 38 of 72 | 5, all with 512 |
+| Optimised JPEG | 28 of 96 | 0 |
+| Progressive JPEG | 11 of 96 | 6 |
+
+Each scan of a progressive JPEG is now followed by ones too, where only the last was, since the decoder took an early end of any scan for blank blocks. `test_each_scan_of_a_progressive_jpeg_must_be_whole` failed without that.
+
+**What is left.** Zeros that mean a flat area and last to the end of a JPEG are byte for byte a sound file of a picture that ends in one, with padding. So is a file whose zeros make just as many pixels as were lost. Only a checksum from the sender could tell.
+The holes that still passed in progressive JPEGs were all in scans that refine the last bits. Those bits are not coded, so ones there make no decoder fail.
 
 **The test.** `test_a_jpeg_that_was_cut_off_and_made_up_with_zeros_is_refused` and `test_zeros_do_not_stand_in_for_the_end_of_a_photo` in `tests/test_hostile_photos.py` failed without the fix.
-`test_a_photo_may_have_zeros_for_a_flat_area_or_as_padding` guards the other side, and the last test there shows what is left, and is expected to fail.
+So did the two tests of zeros in the middle, until the later rule. `test_a_photo_may_have_zeros_for_a_flat_area_or_as_padding` guards the other side, and the last test there shows what is left, and is expected to fail.
 
 **The attack.** An independent attempt sent a real frontend 4,123 sound files: stripes, grids, dots, ramps and screens of text, with and without noise, as JPEGs and WebPs of many settings. None was refused.

@@ -242,9 +242,35 @@ def test_a_photo_may_have_zeros_for_a_flat_area_or_as_padding(fleet, kind, optio
             assert request(fleet, PATIENT, padded)[0] == 200
 
 
-@pytest.mark.xfail(strict=True, reason="a flat area is zeros too, and a WebP has no checksum")
 def test_zeros_do_not_stand_in_for_the_middle_of_a_webp(fleet):
     noise = np.random.default_rng(0).integers(0, 256, (300, 400, 3), np.uint8)
     holed = bytearray(saved("WEBP", Image.fromarray(noise)))
     holed[20_000:24_096] = bytes(4096)
     assert request(fleet, PATIENT, bytes(holed))[0] == 400
+
+
+def smooth_jpeg() -> bytes:
+    """Most of its blocks end early, so its own tables make zeros mean a flat area."""
+    patches = np.random.default_rng(0).integers(0, 256, (30, 40, 3), np.uint8)
+    return saved("JPEG", Image.fromarray(patches).resize((1600, 1200)), quality=30, optimize=True)
+
+
+def test_zeros_that_mean_a_flat_area_do_not_stand_in_for_the_middle_of_a_jpeg(fleet):
+    whole = smooth_jpeg()
+    for at in range(4096, len(whole) - 8192, 4096):
+        assert request(fleet, PATIENT, whole[:at] + bytes(4096) + whole[at + 4096 :])[0] == 400, at
+
+
+def test_each_scan_of_a_progressive_jpeg_must_be_whole(fleet):
+    noise = np.random.default_rng(0).integers(0, 256, (300, 400, 3), np.uint8)
+    whole = saved("JPEG", Image.fromarray(noise), progressive=True)
+    second = whole.index(b"\xff\xda", whole.index(b"\xff\xda") + 2)
+    end = whole.index(b"\xff\xc4", second)
+    assert request(fleet, PATIENT, whole[: end - 500] + whole[end:])[0] == 400
+    for padding in [b"\xff" * 3, bytes(300)]:
+        assert request(fleet, PATIENT, whole[:end] + padding + whole[end:])[0] == 200
+
+
+@pytest.mark.xfail(strict=True, reason="it is a sound file of a picture that ends in a flat area")
+def test_zeros_that_mean_a_flat_area_do_not_stand_in_for_the_end_of_a_jpeg(fleet):
+    assert request(fleet, PATIENT, smooth_jpeg()[:-8192] + bytes(8190) + b"\xff\xd9")[0] == 400

@@ -155,10 +155,22 @@ impl<'a> Photo<'a> {
     fn decode_jpeg(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
         let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
-        let Some(file) = scans::with_tripwires(self.file).filter(|_| !is_too_short) else {
+        let Some(scans) = scans::walk(self.file).filter(|_| !is_too_short) else {
             return Err(damaged(CUT_OFF));
         };
-        let (Header { width, height, .. }, reduction) = (self.header, self.reduction());
+        if scans.with_fewer().is_some_and(|fewer| self.decode_scans(&fewer, 8, allowance).is_ok()) {
+            return Err(damaged("zeros stand in for a part of it"));
+        }
+        self.decode_scans(&scans.with_tripwires(), self.reduction(), allowance)
+    }
+
+    fn decode_scans(
+        &self,
+        file: &[u8],
+        reduction: u32,
+        allowance: Allowance,
+    ) -> Result<DynamicImage, PhotoError> {
+        let Header { width, height, .. } = self.header;
         let options = DecoderOptions::default()
             .set_strict_mode(false)
             .jpeg_set_max_metadata_size(0)
@@ -169,7 +181,7 @@ impl<'a> Photo<'a> {
                 8 => Some(JpegScale::Eighth),
                 _ => None,
             });
-        let mut decoder = JpegDecoder::new_with_options(ZCursor::new(&*file), options);
+        let mut decoder = JpegDecoder::new_with_options(ZCursor::new(file), options);
         decoder.set_cancel(move || allowance.is_spent());
         let failed = |error| match error {
             DecodeErrors::Cancelled => PhotoError::Bomb,

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use super::file::{END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
-use super::zeros::{self, Tables};
+use super::zeros::{self, Flat, Tables};
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
 const HUFFMAN_TABLES: u8 = 0xC4;
@@ -13,35 +13,50 @@ const START_OF_IMAGE: u8 = 0xD8;
 const RESTART_INTERVAL: u8 = 0xDD;
 /// In a block of 8x8.
 const COEFFICIENTS: usize = 64;
+/// The decoder takes no more.
+const MOST_SCANS: usize = 100;
 /// Eight ones, as a scan has them. No code consists of ones alone.
 const ONES: [u8; 2] = [0xFF, 0];
 
-/// The file with ones wherever a whole image has no need to read, so that the decoder fails there.
-/// `None` if it plainly is not whole.
-pub fn with_tripwires(file: &[u8]) -> Option<Cow<'_, [u8]>> {
-    let Walk { end, is_progressive, unlikely_zeros } = walk(file)?;
-    let mut file = if is_progressive {
-        // The decoder takes an early end of a progressive scan for blank blocks.
-        Cow::Owned([&file[..end], [ONES; 1024].as_flattened(), &[0xFF, END_OF_IMAGE]].concat())
-    } else {
-        Cow::Borrowed(file)
-    };
-    for zeros in unlikely_zeros {
-        file.to_mut()[zeros].as_chunks_mut().0.fill(ONES);
-    }
-    Some(file)
-}
-
-struct Walk {
-    /// Where the marker is that ends the image.
-    end: usize,
-    is_progressive: bool,
+/// Where a file's scans are, and what in them may be damage.
+pub struct Scans<'a> {
+    file: &'a [u8],
+    /// Where each scan ends, if it is progressive.
+    ends: Vec<usize>,
     /// Each is either padding or damage.
     unlikely_zeros: Vec<Range<usize>>,
+    /// The longest run of the others.
+    flat: Option<Flat>,
+}
+
+impl<'a> Scans<'a> {
+    /// The file with ones wherever a whole image has no need to read, so that the decoder fails there.
+    pub fn with_tripwires(&self) -> Cow<'a, [u8]> {
+        self.with_ones(None)
+    }
+
+    /// If it has zeros that may be [`Flat`], a copy that fails to decode if they are.
+    pub fn with_fewer(&self) -> Option<Cow<'a, [u8]>> {
+        Some(self.with_ones(Some(&self.flat.as_ref()?.end)))
+    }
+
+    fn with_ones(&self, more: Option<&Range<usize>>) -> Cow<'a, [u8]> {
+        let mut file = Cow::Borrowed(self.file);
+        for stretch in self.unlikely_zeros.iter().chain(more) {
+            file.to_mut()[stretch.clone()].as_chunks_mut().0.fill(ONES);
+        }
+        let Some(&last) = self.ends.last() else { return file };
+        // The decoder takes an early end of a progressive scan for blank blocks.
+        let starts = [0].into_iter().chain(self.ends.iter().copied());
+        let mut parts =
+            Vec::from_iter(starts.zip(&self.ends).map(|(start, &end)| &file[start..end]));
+        parts.push(&file[last..]);
+        Cow::Owned(parts.join([ONES; 1024].as_flattened()))
+    }
 }
 
 /// `None` if the image ends too soon, or another begins first.
-fn walk(file: &[u8]) -> Option<Walk> {
+pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
     let (mut frame, mut tables, mut interval, mut rest) = (None, Tables::default(), 0, &[][..]);
     // Look only after the segments before the scan: a thumbnail in one has an end marker of its own.
     for (marker, segment) in jpeg_segments(file) {
@@ -56,6 +71,9 @@ fn walk(file: &[u8]) -> Option<Walk> {
     let frame @ Frame { is_progressive, .. } = frame?;
     let (mut unfinished, mut restarts_due) = (COEFFICIENTS * frame.components.len(), 0_usize);
     let (mut most_zeros, mut unlikely_zeros) = (None, Vec::new());
+    // Where the data began, if it is all codes and zeros may be sound ones.
+    let (mut codes_from, mut flat) = (None, None);
+    let (mut ends, mut is_in_scan) = (Vec::new(), false);
     loop {
         let start = file.len() - rest.len();
         let end = start + memchr::memchr(0xFF, rest)?;
@@ -63,6 +81,17 @@ fn walk(file: &[u8]) -> Option<Walk> {
             unlikely_zeros.extend(zeros::beyond(most, file, start..end));
         }
         rest = &file[end..];
+        if let (Some(from), 0xC0..=0xFE) = (codes_from, rest.get(1)?) {
+            flat = flat
+                .into_iter()
+                .chain(Flat::longest_in(file, from..end))
+                .max_by_key(|it| it.length);
+            codes_from = matches!(rest[1], 0xD0..=0xD7).then_some(end + 2);
+        }
+        if let marker @ (0xC0..=0xCF | 0xD8..=0xFE) = *rest.get(1)? {
+            ends.extend((is_progressive && is_in_scan).then_some(end));
+            is_in_scan = marker == START_OF_SCAN;
+        }
         let length = match *rest.get(1)? {
             // Data, or padding.
             ..0xC0 | 0xFF => 1,
@@ -71,9 +100,10 @@ fn walk(file: &[u8]) -> Option<Walk> {
                 1
             }
             START_OF_IMAGE => return None,
+            _ if ends.len() > MOST_SCANS => return None,
             _ if restarts_due > 0 => return None,
             END_OF_IMAGE if unfinished > 0 => return None,
-            END_OF_IMAGE => return Some(Walk { end, is_progressive, unlikely_zeros }),
+            END_OF_IMAGE => return Some(Scans { file, ends, unlikely_zeros, flat }),
             marker => {
                 let length = 2 + number_at(rest, 2)?;
                 let segment = rest.get(4..length)?;
@@ -85,6 +115,8 @@ fn walk(file: &[u8]) -> Option<Walk> {
                         restarts_due = units.saturating_sub(1).checked_div(interval).unwrap_or(0);
                         unfinished = unfinished.saturating_sub(finished);
                         most_zeros = tables.most_in(segment, is_progressive);
+                        let refines = is_progressive && segment.last()? >> 4 != 0;
+                        codes_from = (most_zeros.is_none() && !refines).then_some(end + length);
                     }
                     _ => {}
                 }

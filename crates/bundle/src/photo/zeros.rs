@@ -11,6 +11,8 @@ const MOST_AS_CODES: usize = 32;
 const MOST_AS_BITS: usize = 256;
 /// In a narrower band, a gradient or a pattern does have equal coefficients.
 const FEWEST_COEFFICIENTS: usize = 48;
+/// So many bytes are more than an encoder writes to close its stream.
+const END: usize = 16;
 
 /// For each of a JPEG's four tables of coefficients, whether zeros are its code for "no more".
 #[derive(Default)]
@@ -51,12 +53,28 @@ pub fn beyond(most: usize, file: &[u8], stretch: Range<usize>) -> Vec<Range<usiz
     found
 }
 
-/// If a WebP's pixels end in many zeros, as those of a flat area may, the file without some of them.
-/// No encoder adds bytes that it does not need, so that cannot be decoded if the file is whole.
+/// A run of zeros that may be a flat area. No encoder adds bytes that it does not need, but zeros in
+/// place of other bytes make more pixels than those did, and leave the end unread.
+pub struct Flat {
+    pub length: usize,
+    /// Of the data that it is in. A whole file cannot be decoded without this.
+    pub end: Range<usize>,
+}
+
+impl Flat {
+    /// The longest in this data of a JPEG's, which may be padded.
+    pub fn longest_in(file: &[u8], data: Range<usize>) -> Option<Self> {
+        let end = data.start + file[data.clone()].iter().rposition(|it| !matches!(it, 0 | 0xFF))?;
+        let length = beyond(MOST_AS_BITS, file, data.start..end).iter().map(Range::len).max()?;
+        Some(Self { length, end: end - END..end })
+    }
+}
+
+/// If a WebP's pixels have a run of zeros that may be [`Flat`], the file without their end.
 pub fn webp_with_fewer(file: &[u8]) -> Option<&[u8]> {
     const MANY: usize = 64;
 
     let (_, pixels) = webp_chunks(file).find(|(name, _)| matches!(*name, b"VP8 " | b"VP8L"))?;
     let end = pixels.as_ptr_range().end.addr() - file.as_ptr().addr();
-    pixels.ends_with(&[0; MANY]).then(|| &file[..end - MANY])
+    memchr::memmem::find(pixels, &[0; MANY]).map(|_| &file[..end - END])
 }
