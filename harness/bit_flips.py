@@ -15,14 +15,15 @@ def flip_a_bias(pid: int, bundle: Path, bit: int) -> int:
     return flip(pid, bias, bit)
 
 
-def flip(pid: int, values: bytes, bit: int) -> int:
-    """Flips a bit of the first of these floats, wherever the process holds them."""
+def flip(pid: int, values: bytes, bit: int, library: str | None = None) -> int:
+    """Flips a bit of the first of these floats, wherever the process holds them: in its data, or
+    else in the code and constants of that library."""
     flipped = (int.from_bytes(values[:4], "little") ^ 1 << bit).to_bytes(4, "little")
     places = []
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
             span, mode = line.split()[:2]
-            if mode != "rw-p":
+            if not (mode.startswith("r-") and library in line if library else mode == "rw-p"):
                 continue
             start, end = (int(address, 16) for address in span.split("-"))
             # A mapping may go while it is read.

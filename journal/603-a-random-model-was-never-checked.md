@@ -9,8 +9,10 @@ A sound backend passes in a few draws. It adds 224 inferences on the CPU to the 
 
 A model that could draw, and repeats itself on its probes, now has its real answers compared too. If one differs, the server runs that input up to eight more times, and sends its own output only if that never varies. Such an answer takes no server out of service, since it may be a rare draw.
 
-**What is left.** An error of under about three times the noise passes, and so did another version of a model that gives only a sampled label. No check can hold a random model to 1e-4: for noise of 0.1 that takes millions of draws.
+An error of under about three times the noise still passed, and so did another version of a model that gives only a sampled label. No check can hold a random model to 1e-4: for noise of 0.1 that takes millions of draws.
+So a model that is seen to draw now runs on the server's own CPU, where it is sealed, and the server warns. Only if `--trust-draws` names it does a backend or an accelerator get it, with the check above.
+The cost is that such a model has the CPU's speed, and a copy in memory for each lane, until its operator chooses otherwise.
 
-**The test.** `test_a_random_model_hides_no_other_weights` and `test_a_model_that_seldom_draws_is_compared_on_queries` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` is expected to fail.
+**The test.** `test_a_random_model_hides_no_other_weights` and `test_a_model_that_seldom_draws_is_compared_on_queries` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` failed until such models ran on the CPU.
 
 **The attack.** An independent attempt served seven honest random models from a real Triton and a real MLServer. [One was refused](645-an-honest-dropout-was-taken-for-wrong.md).

@@ -9,3 +9,5 @@
 **The test.** `test_a_server_that_ends_does_not_take_the_runtime_apart` in `tests/test_self_checks.py`. Its second case failed without the fix.
 
 **The attack.** An independent attempt on 705 found the same fault, and wrote that test.
+
+A second attempt ended servers under eight clients, three times by a hung operator and five times by [a flipped bit in the code](841-the-runtimes-code-was-outside-the-seal.md). No query was refused as `model_failed`, and no answer was wrong.

@@ -8,4 +8,4 @@
 
 **The test.** `test_a_dropout_that_first_draws_for_a_query_is_no_damage` in `tests/test_seals.py` failed without the fix.
 
-**The attack.** An independent attempt only read it. Such a model's operators are outside the seal, and PROMISES.md now says so.
+**The attack.** An independent attempt served dropouts and draws in branches, with no false alarm. But a flipped bit in such a model's other operators gave a wrong answer, so [840](840-a-change-that-a-model-makes-itself.md) replaced this rule.

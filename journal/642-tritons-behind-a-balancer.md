@@ -8,4 +8,5 @@
 
 **The test.** `test_two_tritons_behind_a_balancer_serve` in `tests/test_backends.py` failed without the fix. `every_load_is_seen_however_soon_it_follows_the_last` guards the other side.
 
-**The attack.** Two real servers shared one real Triton, whose weights were replaced under queries. None of 650 answers was wrong. Three loads in 3 s were not tried.
+**The attack.** Two real servers shared one real Triton, whose weights were replaced under queries. None of 650 answers was wrong. A second attempt made four loads in a row, the last with other weights, and none of 2,227 answers was wrong. Each load took 2 s, so three did not fit into 3 s.
+Behind a balancer, a count may be another Triton's than the one that answered, so nothing is left but [the checks that MLServer has](602-weights-that-change-in-a-running-backend.md).

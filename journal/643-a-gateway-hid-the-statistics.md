@@ -7,3 +7,5 @@
 **The fix.** Before its first probes, and after a check that failed, the server asks for the statistics of a model that is ready. If it is refused five times, in whatever way, it warns and does without them.
 
 **The test.** `test_a_gateway_need_not_let_tritons_statistics_through` in `tests/test_backends.py` failed without the fix.
+
+**The attack.** An independent attempt broke it with [a gateway that hangs up](843-a-gateway-hung-up-on-the-statistics.md).

@@ -6,6 +6,6 @@
 
 **The fix.** For such a model, most values must stay to one side. The cost is that an error in fewer of them passes. A dropout over so few units that one of them decides most outputs could still be taken for wrong. None was, of 24 with 8 to 256 hidden units on a real MLServer.
 
-**The test.** `test_a_dropout_layer_that_is_left_on_is_served_by_a_sound_backend` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_other_weights` has a new case for the other side. `test_a_dropout_layer_hides_no_error_in_a_few_values` shows the cost, and is expected to fail.
+**The test.** `test_a_dropout_layer_that_is_left_on_is_served_by_a_sound_backend` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_other_weights` has a new case for the other side. `test_a_dropout_layer_hides_no_error_in_a_few_values` showed the cost, and passes now that [such a model runs on the CPU](603-a-random-model-was-never-checked.md) by default.
 
 **The attack.** Six models with a dropout were put behind a stand-in that had another version's weights. They ended in the dropout itself, in logits, a softmax, a sigmoid or a ReLU. All six were refused.

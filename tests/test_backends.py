@@ -14,7 +14,7 @@ import pytest
 import clients
 import variants
 from backends import MlServer, Triton
-from backends.gateway import Gateway
+from backends.gateway import HANG_UP, Gateway
 from bit_flips import flip_a_bias
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, Oracle, wait_until
@@ -201,7 +201,7 @@ def test_two_tritons_behind_a_balancer_serve(nodes, triton, images, deals):
     assert "the backend failed" not in server.log.read_text()
 
 
-@pytest.mark.parametrize("refusal", [400, 503])
+@pytest.mark.parametrize("refusal", [400, 503, HANG_UP])
 def test_a_gateway_need_not_let_tritons_statistics_through(nodes, triton, images, refusal):
     triton.start()
     nodes.run("deploy", DEMO_BUNDLE)

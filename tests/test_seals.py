@@ -9,10 +9,10 @@ import pytest
 
 from bit_flips import flip
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, wait_until
+from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
 from nodes import ANY_PORT
 from test_self_checks import A_FEW_CHECKS_S, deploy
-from variants import UNIT_VECTOR, constant, ending_in, node, run
+from variants import SLOW, UNIT_VECTOR, constant, ending_in, node, run
 
 BLACK = np.zeros((1, 1, 28, 28), np.uint8)
 LIGHT = [
@@ -21,8 +21,9 @@ LIGHT = [
 ]
 
 
-def if_black(*steps) -> list:
-    """The steps make `dark` of `raw`, in a branch that no warm-up and no probe takes."""
+def if_black(*steps, is_bright=False) -> list:
+    """The steps make `dark` of `raw`, in a branch that no warm-up and no probe takes. If it is for
+    bright images instead, the probes do."""
 
     def branch(steps, name):
         port = onnx.helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, ["N", 10])
@@ -31,6 +32,8 @@ def if_black(*steps) -> list:
     dark, lit = branch(steps, "dark"), branch([node("Neg", ["raw"], ["lit"])], "lit")
     choice = node("If", ["is_black"], ["scores"], then_branch=dark, else_branch=lit)
     test = [constant("half", np.float32(0.5)), node("Less", ["light", "half"], ["is_black"])]
+    if is_bright:
+        test = [constant("two", np.float32(2)), node("Greater", ["light", "two"], ["is_black"])]
     return [*LIGHT, *test, choice]
 
 
@@ -143,8 +146,8 @@ def test_a_server_runs_with_a_preloaded_allocator(nodes, images, oracle, source)
     assert not any(it in server.log.read_text() for it in ["out of service", "only probes"])
 
 
-def serve_unsealed(nodes):
-    """A pattern changes as it is used, so no operator beside it is sealed."""
+def serve_beside_a_pattern(nodes):
+    """A pattern changes as it is used."""
     slope = np.float32(0.1234567)
     steps = [
         node("Cast", ["raw"], ["text"], to=onnx.TensorProto.STRING),
@@ -160,31 +163,81 @@ def serve_unsealed(nodes):
     return path, server, lambda: flip(server.process.pid, slope.tobytes(), bit=22)
 
 
-def test_a_fault_outside_the_seal_is_found_by_running_a_query_again(nodes):
-    _, server, flip_it = serve_unsealed(nodes)
-    assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
-    assert flip_it()
-    server.wait_for_log("its output for a known input is off")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes running each query twice")
-def test_no_answer_leaves_with_a_fault_outside_the_seal(nodes):
-    path, _, flip_it = serve_unsealed(nodes)
+def test_no_answer_leaves_with_a_fault_beside_an_operator_that_changes_itself(nodes):
+    path, server, flip_it = serve_beside_a_pattern(nodes)
     fleet = nodes.frontend()
-    flip_it()
+    assert flip_it()
     code, body = request(fleet, INFER, json_request(BLACK))
     assert code != 200 or body["outputs"][0]["data"] == pytest.approx(run(path, BLACK)["scores"][0])
+    server.wait_for_log("have changed in memory")
 
 
-def test_a_model_that_writes_to_its_own_weights_costs_one_reload(nodes):
+def flip_the_sigmoid(server):
+    """It is the first coefficient of the polynomial that ONNX Runtime computes that with."""
+    coefficient = np.float32(2.48287947061529e-01).tobytes()
+    if not flip(server.process.pid, coefficient, bit=22, library="libonnxruntime"):
+        pytest.fail("this ONNX Runtime has no such constant")
+
+
+def is_wrong_after_a_flip_in_the_code(nodes, bundle) -> bool:
+    (server := nodes.server(lanes=1)).ready()
+    fleet = nodes.frontend()
+    flip_the_sigmoid(server)
+    code, body = request(fleet, INFER, json_request(BLACK, {"timeout": 5_000_000}))
+    server.process.kill()
+    right = run(bundle / "model.onnx", BLACK)["scores"][0]
+    return code == 200 and body["outputs"][0]["data"] != pytest.approx(right, abs=1e-4)
+
+
+def test_a_fault_outside_the_seal_is_found_by_running_a_query_again(nodes):
+    test = [constant("half", np.float32(0.5)), node("Less", ["light", "half"], ["is_black"])]
+    choice = [
+        node("Sigmoid", ["raw"], ["dark"]),
+        node("Where", ["is_black", "dark", "raw"], ["scores"]),
+    ]
+    deploy(nodes, [*LIGHT, *test, *choice])
+
+    def is_found_so() -> bool:
+        (server := nodes.server()).ready()
+        assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
+        flip_the_sigmoid(server)
+        server.process.wait(PATIENCE_S)
+        return "its output for a known input is off" in server.log.read_text()
+
+    # The flip may come just as the code is being read, so it has a few tries.
+    assert any(is_found_so() for _ in range(5))
+
+
+def test_a_fault_in_code_that_nothing_has_run_is_found(nodes):
+    deploy(nodes, if_black(node("Sigmoid", ["raw"], ["dark"])))
+    (server := nodes.server()).ready()
+    flip_the_sigmoid(server)
+    server.wait_for_log("code has changed in memory")
+
+
+def test_no_answer_of_a_slow_model_leaves_with_a_fault_in_the_code(nodes):
+    slow = [constant("size", [2500, 2500]), *SLOW[1:-1], node("Min", ["raw", "high"], ["same"])]
+    bundle = deploy(nodes, [*slow, *if_black(node("Sigmoid", ["same"], ["dark"]))])
+    assert not is_wrong_after_a_flip_in_the_code(nodes, bundle)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the code takes too long to read")
+def test_no_answer_of_a_quick_model_leaves_with_a_fault_in_the_code(nodes):
+    bundle = deploy(nodes, if_black(node("Sigmoid", ["raw"], ["dark"])))
+    # A check may come between the flip and the query, so it has a few tries.
+    assert not any(is_wrong_after_a_flip_in_the_code(nodes, bundle) for _ in range(5))
+
+
+@pytest.mark.parametrize("is_probed", [False, True], ids=["for a query", "for the probes too"])
+def test_a_model_that_writes_to_its_own_weights_is_no_damage(nodes, images, is_probed):
     """In training, this layer keeps its running means where it found them."""
     names = ["scale", "bias", "mean", "variance"]
     weights = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
     layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
-    deploy(nodes, if_black(*weights, layer))
+    deploy(nodes, if_black(*weights, layer, is_bright=is_probed))
     (server := nodes.server()).ready()
-    fleet = nodes.frontend()
-    wait_until(lambda: request(fleet, INFER, json_request(BLACK))[0] == 200, "an answer")
+    fleet, query = nodes.frontend(), json_request(images[:1] if is_probed else BLACK)
+    assert request(fleet, INFER, query)[0] == 200
     time.sleep(A_FEW_CHECKS_S)
-    assert request(fleet, INFER, json_request(BLACK))[0] == 200
-    assert server.log.read_text().count("out of service") <= 1
+    assert request(fleet, INFER, query)[0] == 200
+    assert "out of service" not in server.log.read_text()

@@ -257,7 +257,8 @@ def test_a_model_that_draws_random_numbers_is_left_alone(nodes):
         node("RandomNormalLike", ["raw"], ["noise"]),
         node("Add", ["raw", "noise"], ["scores"]),
     ]
-    start_behind(nodes, [StandIn(deploy(nodes, noisy))])
+    backend = nodes.enter_context(StandIn(deploy(nodes, noisy)))
+    nodes.server(*backend.flags, "--trust-draws=fashion").ready()
     nodes.server().ready()
     time.sleep(A_FEW_CHECKS_S)
     in_service, warnings = status(nodes)

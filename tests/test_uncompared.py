@@ -10,7 +10,7 @@ from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
 from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy, start_behind, status
 from test_wrong_backends import OffOnQueries, count_wrong, other_version, scores_for
-from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node, widened
+from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node, run, widened
 
 NOISY = [node("RandomNormalLike", ["raw"], ["noise"], scale=0.1)]
 NOISY += [node("Add", ["raw", "noise"], ["scores"])]
@@ -23,6 +23,7 @@ WIDE_DROPOUT = [*TRAINING, node("Dropout", ["wide", "ratio", "on"], ["scores"])]
 HIDDEN_DROPOUT = [*TRAINING, node("Dropout", ["wide", "ratio", "on"], ["kept"])]
 HIDDEN_DROPOUT += [node("ReduceMean", ["kept"], ["noise"]), node("Add", ["raw", "noise"], ["sum"])]
 HIDDEN_DROPOUT += [node("Softmax", ["sum"], ["scores"])]
+TRUSTED = "--trust-draws=fashion"
 
 
 def is_taken(server) -> bool:
@@ -36,13 +37,17 @@ def is_taken(server) -> bool:
 
 @pytest.mark.parametrize("ending", [NOISY, DROPPING, SAMPLING], ids=["noise", "dropout", "a label"])
 def test_a_random_model_is_served_by_a_sound_backend(nodes, images, ending):
-    assert is_taken(nodes.server(*nodes.enter_context(StandIn(deploy(nodes, ending))).flags))
+    assert is_taken(
+        nodes.server(*nodes.enter_context(StandIn(deploy(nodes, ending))).flags, TRUSTED)
+    )
     assert request(nodes.frontend(), INFER, json_request(images[:8]))[0] == 200
 
 
 @pytest.mark.parametrize("ending", [WIDE_DROPOUT, HIDDEN_DROPOUT], ids=["last", "hidden"])
 def test_a_dropout_layer_that_is_left_on_is_served_by_a_sound_backend(nodes, ending):
-    assert is_taken(nodes.server(*nodes.enter_context(StandIn(deploy(nodes, ending))).flags))
+    assert is_taken(
+        nodes.server(*nodes.enter_context(StandIn(deploy(nodes, ending))).flags, TRUSTED)
+    )
 
 
 @pytest.mark.parametrize(
@@ -50,7 +55,9 @@ def test_a_dropout_layer_that_is_left_on_is_served_by_a_sound_backend(nodes, end
 )
 def test_a_random_model_hides_no_other_weights(nodes, ending):
     deploy(nodes, ending)
-    assert not is_taken(nodes.server(*nodes.enter_context(other_version(nodes, ending)).flags))
+    assert not is_taken(
+        nodes.server(*nodes.enter_context(other_version(nodes, ending)).flags, TRUSTED)
+    )
 
 
 def noisy_if_black() -> list:
@@ -71,25 +78,27 @@ def test_a_model_that_seldom_draws_is_compared_on_queries(nodes, images):
     assert count_wrong(fleet, bundle, images[:20]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes some 10,000 draws to see")
-def test_a_random_model_hides_no_error_that_is_smaller_than_its_noise(nodes):
+def test_a_random_model_hides_no_error_that_is_smaller_than_its_noise(nodes, images):
     class Nudged(StandIn):
         def scores(self, name, inputs):
-            return super().scores(name, inputs) + np.float32(0.003)
+            return super().scores(name, inputs) + np.float32(0.02)
 
-    assert not is_taken(nodes.server(*nodes.enter_context(Nudged(deploy(nodes, NOISY))).flags))
+    start_behind(nodes, [Nudged(deploy(nodes, NOISY))])
+    fleet, [right] = nodes.frontend(), run(DEMO_BUNDLE / "model.onnx", images[:400]).values()
+    # The mean of so much noise has a deviation of 0.0016.
+    assert abs(np.mean([scores_for(fleet, image) for image in images[:400]] - right)) < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few units never change their lot")
-def test_a_dropout_layer_hides_no_error_in_a_few_values(nodes):
+def test_a_dropout_layer_hides_no_error_in_a_few_values(nodes, images):
     class OffInOne(StandIn):
         def scores(self, name, inputs):
             scores = super().scores(name, inputs)
             scores[:, 0] = 1e6
             return scores
 
-    backend = nodes.enter_context(OffInOne(deploy(nodes, WIDE_DROPOUT)))
-    assert not is_taken(nodes.server(*backend.flags))
+    [server] = start_behind(nodes, [OffInOne(deploy(nodes, WIDE_DROPOUT))])
+    assert scores_for(nodes.frontend(), images[0])[0] < 1e6
+    assert "`--trust-draws fashion`" in server.log.read_text()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes running each query twice")

@@ -7,6 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from . import Backend
 
+HANG_UP = 444
+"""As in nginx, this refusal closes the connection with no response."""
+
 
 class Gateway(ThreadingHTTPServer):
     """It deals out `requests` or `connections`. It refuses statistics with `refusal`, if any."""
@@ -43,6 +46,9 @@ class Handler(BaseHTTPRequestHandler):
             link.close()
 
     def do_GET(self):
+        if self.server.refusal == HANG_UP and self.path.endswith("/stats"):
+            self.close_connection = True
+            return None
         if self.server.refusal and self.path.endswith("/stats"):
             return self.reply(self.server.refusal, {}, b"<html>")
         if self.server.deals == "requests" and self.path.endswith("/infer"):

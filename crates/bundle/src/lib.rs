@@ -37,7 +37,7 @@ pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
 pub use photo::{Metered, Photo, PhotoError};
-pub use runtime::{Damaged, Device, Endless, Interrupter, Provider, Runtime};
+pub use runtime::{CodeSeal, Damaged, Device, Endless, Interrupter, Provider, Runtime};
 pub use scores::top_class;
 pub use tailcut_core::Output;
 pub use tensor::{InputError, Size, floats};

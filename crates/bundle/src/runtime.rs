@@ -4,8 +4,8 @@ mod device;
 mod outputs;
 mod seal;
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use tailcut_core::Role;
 
 pub use self::device::{Device, Provider};
 pub(crate) use self::outputs::element;
-pub use self::seal::Damaged;
 use self::seal::Seal;
+pub use self::seal::{CodeSeal, Damaged};
 pub(crate) use self::seal::{hear, register_allocator};
 use crate::tensor::floats;
 use crate::{Bundle, BundleError, Datatype, InputTensor, MODEL_FILE, Output, PARITY_FILE, library};
@@ -38,6 +38,9 @@ pub struct Endless(Duration);
 /// A bundle's models, loaded and warm. Load one for each thread that runs.
 pub struct Runtime {
     bundle: Bundle,
+    device: Device,
+    /// For each run that is no query.
+    limit: Duration,
     /// The model, and then the parity model if there is one.
     sessions: Vec<(Session, Seal)>,
     interrupter: Interrupter,
@@ -61,34 +64,34 @@ impl Interrupter {
 impl Runtime {
     pub fn load(bundle: &Bundle) -> Result<Self> {
         let environment = library::environment()?;
-        let open =
-            |_, onnx: &[u8]| Ok((Device::ONE_CORE.open(environment, onnx)?, Seal::default()));
-        Self::load_by(open, bundle, LONGEST_WARM_UP)
+        let open = |onnx: &[u8]| Ok((Device::ONE_CORE.open(environment, onnx)?, Seal::default()));
+        Self::load_by(open, bundle, Device::ONE_CORE, LONGEST_WARM_UP)
     }
 
     /// For serving: on the CPU its weights can be [verified](Self::verify).
     pub fn load_on(bundle: &Bundle, device: Device, limit: Duration) -> Result<Self> {
         let environment = library::environment()?;
-        let open = |role, onnx: &[u8]| device.open_sealed(environment, bundle.graph(role), onnx);
-        Self::load_by(open, bundle, limit)
+        let open = |onnx: &[u8]| device.open_sealed(environment, onnx);
+        Self::load_by(open, bundle, device, limit)
     }
 
     /// Loads both models and runs each kind of job. That shows that they fit the manifest, and
     /// spares the first query their first allocations.
     fn load_by(
-        open: impl Fn(Role, &[u8]) -> Result<(Session, Seal)>,
+        open: impl Fn(&[u8]) -> Result<(Session, Seal)>,
         bundle: &Bundle,
+        device: Device,
         limit: Duration,
     ) -> Result<Self> {
-        let open = |(role, file)| {
+        let open = |(_, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
-            let session = open(role, &bundle.read_verified(file)?);
+            let session = open(&bundle.read_verified(file)?);
             let path = bundle.dir().join(file);
             session.map_err(|error| BundleError::Invalid { path, problem: error.to_string() })
         };
         let sessions = bundle.roles().zip(FILES).map(open).collect::<Result<_, _>>()?;
         let interrupter = Interrupter(Arc::new(RunOptions::new()?));
-        let mut runtime = Self { bundle: bundle.clone(), sessions, interrupter };
+        let mut runtime = Self { bundle: bundle.clone(), device, limit, sessions, interrupter };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run_within(limit, role, &vec![1; bundle.input_bytes(role)]).map_err(
@@ -102,16 +105,32 @@ impl Runtime {
         Ok(runtime)
     }
 
-    /// Reads the weights and operators of the model in `role`, to see that they are as they were loaded.
-    pub fn verify(&self, role: Role) -> Result<(), Damaged> {
-        self.sessions[usize::from(role.is_parity())].1.verify()
+    /// Reads the model's weights and operators after a run on `input`, to see that they are as they
+    /// were loaded.
+    ///
+    /// Some operators change themselves, and the warm-up may not have reached them. So a change is
+    /// damage unless that input makes it in a fresh copy too. Then those blocks are sealed no more.
+    pub fn verify(&mut self, role: Role, input: &[u8]) -> Result<(), Damaged> {
+        /// Or every lane could need the memory for a copy at once.
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+        let mut changes = self.seal(role).changes();
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let _turn = ONE_AT_A_TIME.lock().unwrap();
+        let mut fresh = Self::load_on(&self.bundle, self.device, self.limit).or(Err(Damaged))?;
+        _ = fresh.run_within(self.limit, role, input);
+        for size in fresh.seal(role).changes() {
+            if let Some(place) = changes.iter().position(|&it| it == size) {
+                changes.swap_remove(place);
+            }
+        }
+        changes.is_empty().then(|| self.seal(role).forget_changed()).ok_or(Damaged)
     }
 
-    /// For a fresh copy, after another was found damaged by this input. What that changes here too
-    /// is the model's own doing, in a branch that the warm-up did not take, and is sealed no more.
-    pub fn rehearse(&mut self, limit: Duration, role: Role, input: &[u8]) {
-        _ = self.run_within(limit, role, input);
-        self.sessions[usize::from(role.is_parity())].1.forget_changed();
+    fn seal(&mut self, role: Role) -> &mut Seal {
+        &mut self.sessions[usize::from(role.is_parity())].1
     }
 
     /// How much [`verify`](Self::verify) reads.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
-use tailcut_bundle::{Bundle, Damaged, Device, Provider, Runtime};
+use tailcut_bundle::{Bundle, CodeSeal, Damaged, Device, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
@@ -23,7 +23,8 @@ const TIMED_RUNS: usize = 5;
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
-const MOST_REHEARSALS: usize = 16;
+/// A model that takes this many times as long as reading the runtime's code has it read after each run.
+const SLOW_IN_READINGS: u32 = 10;
 
 impl Settings {
     /// How far an output may be from an earlier one.
@@ -50,12 +51,11 @@ pub struct Embedded {
     samples: Mutex<VecDeque<Arc<Probe>>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
-    /// The latest jobs after which a copy was damaged. Each fresh copy runs them first.
-    rehearsals: Mutex<VecDeque<(Role, Vec<u8>)>>,
     watchdog: Watchdog,
     /// Of the slowest kind of job.
     cost: Duration,
     is_inline: bool,
+    verifies_code: bool,
 }
 
 impl Embedded {
@@ -84,7 +84,8 @@ impl Embedded {
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
-        tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, "loaded");
+        let reading = CodeSeal::get().cost;
+        tracing::debug!(bundle = %bundle.dir().display(), ?cost, ?reading, is_inline, "loaded");
 
         let threads = if is_inline { 1 } else { settings.workers() };
         let mut runtimes = vec![Mutex::new(first)];
@@ -105,10 +106,10 @@ impl Embedded {
             samples: Mutex::default(),
             takes_samples,
             wants_sample: takes_samples.into(),
-            rehearsals: Mutex::default(),
             watchdog,
             cost,
             is_inline,
+            verifies_code: cost >= SLOW_IN_READINGS * reading,
         })
     }
 
@@ -123,7 +124,7 @@ impl Embedded {
         let checked = priority.run_or_hurry(|| {
             probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
                 probe.check(&self.bundle, tolerance, || runtime.run_within(limit, *role, input))?;
-                Ok(runtime.verify(*role)?)
+                Ok(runtime.verify(*role, input)?)
             })
         });
         checked.map_err(|error| match error.is::<Wrong>() || error.is::<Damaged>() {
@@ -151,13 +152,11 @@ impl Engine for Embedded {
         let mut runtime = self.runtimes[thread].lock().unwrap();
         let began = Instant::now();
         let ran = self.watchdog.over(thread, &mut runtime, |it| it.run(role, input));
-        // After the run, since only that shows that the weights were whole all through it.
-        if let Err(damaged) = runtime.verify(role) {
-            let rehearsals = &mut self.rehearsals.lock().unwrap();
-            rehearsals.truncate(MOST_REHEARSALS - 1);
-            ran.iter().for_each(|_| rehearsals.push_front((role, input.into())));
-            return Err(Mishap::Wrong(damaged.into()));
+        // After the run, since only that shows that they were whole all through it.
+        if self.verifies_code && role == Role::Model {
+            verify_code();
         }
+        runtime.verify(role, input).map_err(|damaged| Mishap::Wrong(damaged.into()))?;
         let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
@@ -204,10 +203,6 @@ impl Engine for Embedded {
         for runtime in self.runtimes.iter().chain([&self.spare]) {
             let mut fresh = priority
                 .run(|| Runtime::load_on(&self.bundle, self.settings.device, self.limit()))?;
-            let rehearsals = self.rehearsals.lock().unwrap().clone();
-            for (role, input) in rehearsals {
-                priority.run(|| fresh.rehearse(self.limit(), role, &input));
-            }
             let hand = hands.next().unwrap_or_default();
             self.check_copy(&mut fresh, hand, priority)?;
             std::mem::swap(&mut fresh, &mut runtime.lock().unwrap());
@@ -222,6 +217,13 @@ impl Engine for Embedded {
     }
 }
 
+/// No reload could mend it.
+pub fn verify_code() {
+    if !CodeSeal::get().is_whole() {
+        watchdog::give_up("ONNX Runtime's code has changed in memory");
+    }
+}
+
 /// The fastest run counts, because the others also measure cold caches and a busy machine.
 pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Duration> {
     let input = vec![1; bundle.input_bytes(role)];
@@ -230,7 +232,7 @@ pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Durati
         let start = Instant::now();
         runtime.run(role, &input)?;
         // For a large table or forest, this is most of a job.
-        runtime.verify(role)?;
+        runtime.verify(role, &input)?;
         fastest = fastest.min(start.elapsed());
     }
     Ok(fastest)

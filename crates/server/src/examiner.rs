@@ -15,6 +15,7 @@ use anyhow::{Error, Result};
 use tailcut_bundle::{Bundle, Damaged};
 use tailcut_wire::Vital;
 
+use crate::embedded::verify_code;
 use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
@@ -161,6 +162,7 @@ impl Exam {
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
             due = began + self.period;
             self.judge(result, probes);
+            verify_code_if_due();
             self.audit(&all);
             if self.shared.is_doubted.swap(false, Relaxed) && self.is_in_service() {
                 self.reload_in_service(probes);
@@ -256,6 +258,16 @@ impl Exam {
             Err(error) => tracing::warn!("cannot reload {name}: {error:#}"),
         }
         return_freed_memory();
+    }
+}
+
+/// Probes run only a little of it. One examiner does this for all.
+fn verify_code_if_due() {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST.lock().unwrap();
+    if last.is_none_or(|at| at.elapsed() >= LONGEST_PERIOD) {
+        *last = Some(Instant::now());
+        verify_code();
     }
 }
 

@@ -21,6 +21,7 @@ use crate::gate::Gate;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;
 use crate::priority::Priority;
+use crate::probes::{Probe, was_seen_to_draw};
 use crate::reference::Reference;
 use crate::settings::Settings;
 use crate::workers;
@@ -59,19 +60,41 @@ impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
     pub fn load(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
         let (bundle, settings) = (&Arc::new(bundle.held_open()), &self.settings);
-        let is_ours = self.backend.is_none() && settings.device.execution_provider == Provider::Cpu;
-        let reference = (!is_ours).then(|| Reference::load(bundle, settings, priority));
-        let (reference, known) = reference.transpose()?.unzip();
+        let (reference, known) = self.reference_for(bundle, priority)?.unzip();
         let (reference, known) = (reference.map(Arc::new), known.unwrap_or_default());
-        let engine: Arc<dyn Engine> = match &self.backend {
-            Some(backend) => Arc::new(backend.load(bundle, known)?),
-            None => Arc::new(Embedded::load(bundle, settings.clone(), &known, priority)?),
+        let engine: Arc<dyn Engine> = match (&self.backend, &reference) {
+            (Some(backend), Some(_)) => Arc::new(backend.load(bundle, known)?),
+            (None, Some(_)) => {
+                Arc::new(Embedded::load(bundle, settings.clone(), &known, priority)?)
+            }
+            (_, None) => Arc::new(Embedded::load(bundle, settings.on_cpu().into(), &[], priority)?),
         };
         let mailbox = self.mailbox.clone();
         let tell = move |news| mailbox.post(Command::Examined(news));
         let examiner = Examiner::start(bundle, engine.clone(), reference.clone(), tell)?;
         let (bundle, tolerance) = (bundle.clone(), settings.tolerance());
         Ok(Arc::new(Model { bundle, used: false.into(), tolerance, engine, reference, examiner }))
+    }
+
+    /// `None` if the model is to run on our own CPU, and so needs none.
+    fn reference_for(
+        &self,
+        bundle: &Arc<Bundle>,
+        priority: Priority,
+    ) -> anyhow::Result<Option<(Reference, Vec<Probe>)>> {
+        let (settings, name) = (&self.settings, &bundle.manifest().model);
+        if self.backend.is_none() && settings.device.execution_provider == Provider::Cpu {
+            return Ok(None);
+        }
+        let (reference, known) = Reference::load(bundle, settings, priority)?;
+        if was_seen_to_draw(&known) && !settings.trust_draws.contains(name) {
+            tracing::warn!(
+                "{name} runs on this server's CPU, since it draws random numbers, and its answers \
+                 from elsewhere could not be checked; to do without that, pass `--trust-draws {name}`"
+            );
+            return Ok(None);
+        }
+        Ok(Some((reference, known)))
     }
 
     /// Replaces the bundles served. Jobs already held keep their own.

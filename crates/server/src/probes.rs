@@ -49,9 +49,7 @@ pub fn record(
 ) -> Vec<Probe> {
     let sizes: Vec<_> = bundle.roles().filter(|role| role.is_parity()).collect();
     let of_parity = Vec::from_iter(sizes.into_iter().cycle().take(COUNT));
-    let mut run = |role, input: &[u8]| {
-        runtime.run_within(limit, role, input).ok().filter(|it| bundle.is_plausible(role, it))
-    };
+    let mut run = |role, input: &[u8]| sound_output(bundle, runtime, limit, role, input);
     let mut all = Vec::new();
     for roles in [&[Role::Model; COUNT][..], &of_parity] {
         // Stripes may be just what the model cannot bear.
@@ -76,10 +74,20 @@ pub fn record(
 /// Learns what to expect of the probes that have no one output.
 pub fn record_draws(bundle: &Bundle, runtime: &mut Runtime, probes: &mut [Probe], limit: Duration) {
     for Probe { role, input, middle, .. } in probes.iter_mut().filter(|it| it.expected.is_none()) {
-        let is_sound = |output: &Output| bundle.is_plausible(*role, output);
-        *middle =
-            Middle::of(bundle, || runtime.run_within(limit, *role, input).ok().filter(is_sound));
+        *middle = Middle::of(bundle, || sound_output(bundle, runtime, limit, *role, input));
     }
+}
+
+fn sound_output(
+    bundle: &Bundle,
+    runtime: &mut Runtime,
+    limit: Duration,
+    role: Role,
+    input: &[u8],
+) -> Option<Output> {
+    let output = runtime.run_within(limit, role, input);
+    runtime.verify(role, input).ok()?;
+    output.ok().filter(|it| bundle.is_plausible(role, it))
 }
 
 /// Whether the model gives one output for one input, every time.

@@ -20,7 +20,7 @@ use crate::engine::Mishap;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
 use crate::settings::Settings;
-use crate::spare_time::SpareTime;
+use crate::spare_time::{Check, SpareTime};
 use crate::tolerance::{Off, Tolerance};
 use crate::watchdog::Watchdog;
 
@@ -38,9 +38,6 @@ const KEPT: usize = 16;
 /// The examiner's comparisons are this many times as far apart as they take.
 const REST_IN_AUDITS: u32 = 20;
 const LONGEST_AUDIT: Duration = Duration::from_millis(5);
-
-/// All models and versions share it.
-static SPARE_TIME: Mutex<SpareTime> = Mutex::new(SpareTime::UNUSED);
 
 pub struct Reference {
     bundle: Arc<Bundle>,
@@ -127,10 +124,11 @@ impl Reference {
         if let Some(mut runtime) = turn.filter(|_| must_compare()) {
             return self.compare(&mut runtime, input, output);
         }
-        if SPARE_TIME.lock().unwrap().begin(self.cost, Instant::now()) {
-            let (turn, began) = (self.spare_turn(), Instant::now());
-            let compared = turn.map(|mut it| self.compare(&mut it, input, output.clone()));
-            SPARE_TIME.lock().unwrap().end(self.cost, began, began.elapsed());
+        if SpareTime::get().begin(self.cost, Instant::now()) {
+            let compared = SpareTime::spend(Check::Comparison, || {
+                self.spare_turn().map(|mut it| self.compare(&mut it, input, output.clone()))
+            });
+            SpareTime::get().end(self.cost);
             if let Some(compared) = compared {
                 return compared;
             }
@@ -154,13 +152,14 @@ impl Reference {
     /// Compares the latest answers, for as long as that is cheap.
     pub fn audit(&self) -> Result<()> {
         let (began, mut record) = (Instant::now(), self.record.lock().unwrap());
-        if record.next_audit.is_some_and(|due| began < due) {
+        if record.next_audit > Some(began) || !SpareTime::get().allows(Check::Audit, began) {
             return Ok(());
         }
         let latest = std::mem::take(&mut record.latest);
         drop(record);
         for (input, output) in latest {
-            let compared = self.compare(&mut self.runtime.lock().unwrap(), &input, output);
+            let compare = || self.compare(&mut self.runtime.lock().unwrap(), &input, output);
+            let compared = SpareTime::spend(Check::Audit, compare);
             if let Err(Mishap::Wrong(error)) = compared {
                 return Err(error);
             } else if began.elapsed() > LONGEST_AUDIT {
@@ -237,13 +236,12 @@ impl Reference {
 
     fn run(&self, runtime: &mut Runtime, input: &[u8]) -> Result<Output, DropReason> {
         let ran = self.watchdog.over(0, runtime, |it| it.run(Role::Model, input));
-        if let Err(damaged) = runtime.verify(Role::Model) {
+        if let Err(damaged) = runtime.verify(Role::Model, input) {
             tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {damaged}");
             match Runtime::load_on(&self.bundle, Device::ONE_CORE, self.limit) {
                 Ok(fresh) => *runtime = fresh,
                 Err(error) => crate::watchdog::give_up(&format!("{damaged}: {error:#}")),
             }
-            ran.iter().for_each(|_| runtime.rehearse(self.limit, Role::Model, input));
             return Err(DropReason::NotServing);
         }
         match ran {

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tailcut_bundle::Device;
+use tailcut_bundle::{Device, Provider};
 
 use crate::tolerance::Tolerance;
 
@@ -39,6 +39,10 @@ pub struct Settings {
     #[arg(long, aliases = ["backend-tolerance", "provider-tolerance"], value_name = "SHARE")]
     #[arg(value_parser = tolerance)]
     pub tolerance: Option<f32>,
+    /// Let the backend or the execution provider run these models, though they draw random numbers.
+    /// An error that is smaller than their noise then goes unseen [default: they run on the CPU]
+    #[arg(long, value_name = "MODEL,...", value_delimiter = ',')]
+    pub trust_draws: Vec<String>,
     #[command(flatten)]
     pub backend: BackendArgs,
 }
@@ -87,6 +91,10 @@ impl Settings {
 
     pub(crate) fn tolerance(&self) -> Tolerance {
         self.tolerance.map_or(Tolerance::Promised, Tolerance::Share)
+    }
+
+    pub(crate) fn on_cpu(&self) -> Self {
+        Self { device: Device { execution_provider: Provider::Cpu, ..self.device }, ..self.clone() }
     }
 
     pub fn lanes(&self) -> u16 {

@@ -27,6 +27,7 @@ fn one_lane() -> Settings {
         inline_below_us: 500,
         device: tailcut_bundle::Device::ONE_CORE,
         tolerance: Some(0.0),
+        trust_draws: Vec::new(),
         inference_timeout_ms: 60_000.try_into().ok(),
         max_queued_bytes: 1 << 20,
         batches: false,

@@ -17,9 +17,6 @@ const RANDOM: &[&str] = &[
     "RandomUniformLike",
 ];
 
-/// They build more of their automaton as they meet new texts.
-const LEARNING: &[&str] = &["RegexFullMatch", "Tokenizer"];
-
 /// They can make a tensor of any size, and then one operator of any duration.
 const SIZING: &[&str] =
     &["ConstantOfShape", "Expand", "OneHot", "Pad", "Range", "Resize", "Tile", "Upsample"];
@@ -36,8 +33,6 @@ pub struct Graph {
     pub may_hang: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
-    /// An operator changes itself as it runs, and a warm-up may not show that.
-    pub has_state: bool,
 }
 
 impl Graph {
@@ -61,14 +56,9 @@ impl Graph {
         // Where the rows can be followed, every size is shown to be the same for any input too.
         let proof = rows::follow(model);
         let has_open_size = |node: &&Node| proof.is_err() && SIZING.contains(&&*node.operator);
-        let is_random = nodes.iter().any(draws);
-        // A draw changes its generator, and a branch, an empty tensor or a dropout may put that off.
-        let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));
         Self {
-            is_random,
-            drops_out,
-            has_state: is_random && (drops_out || proof.is_err() || nodes.iter().any(is_opaque))
-                || nodes.iter().any(|node| LEARNING.contains(&&*node.operator)),
+            is_random: nodes.iter().any(draws),
+            drops_out: nodes.iter().any(|node| node.operator == "Dropout" && draws(node)),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             rounds_coarsely: nodes.iter().any(is_quantised)
                 || weights.any(|it| onnx::HALVES.contains(&it.element)),

@@ -13,7 +13,7 @@ use ort::session::builder::{GraphOptimizationLevel, SessionBuilder};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::seal::Seal;
-use crate::{Graph, library};
+use crate::library;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
 pub struct Device {
@@ -63,11 +63,10 @@ impl Device {
     pub(super) fn open_sealed(
         self,
         environment: &Environment,
-        graph: &Graph,
         onnx: &[u8],
     ) -> Result<(Session, Seal)> {
         if self.execution_provider == Provider::Cpu {
-            match self.seal(environment, graph, onnx) {
+            match self.seal(environment, onnx) {
                 Ok(sealed) => return Ok(sealed),
                 Err(error) => {
                     tracing::warn!("only probes will check this model's weights: {error}")
@@ -79,12 +78,7 @@ impl Device {
 
     /// ONNX Runtime takes every weight from our allocator only when it reads its own format. So we
     /// have it write the optimised model in that, and read it back.
-    fn seal(
-        self,
-        environment: &Environment,
-        graph: &Graph,
-        onnx: &[u8],
-    ) -> Result<(Session, Seal)> {
+    fn seal(self, environment: &Environment, onnx: &[u8]) -> Result<(Session, Seal)> {
         let file = memfd_create("model", MemfdFlags::CLOEXEC)?;
         let path = format!("/proc/self/fd/{}", file.as_raw_fd());
         let write = || -> ort::Result<_> {
@@ -96,17 +90,16 @@ impl Device {
         write()?;
         let optimised = fs::read(&path)?;
         drop(file);
-        // The seal learns from the log when the operators are being built.
-        let level = if graph.has_state { LogLevel::Error } else { LogLevel::Info };
         let (session, seal) = Seal::over(|| -> ort::Result<_> {
             self.builder(environment)?
                 .with_optimization_level(GraphOptimizationLevel::Disable)?
                 .with_env_allocators()?
-                .with_log_level(level)?
+                // The seal learns from the log when the operators are being built.
+                .with_log_level(LogLevel::Info)?
                 .commit_from_memory(&optimised)
         });
         let session = session?;
-        if !graph.has_state && !seal.has_operators() {
+        if !seal.has_operators() {
             tracing::warn!("only probes will check this model's operators, on this ONNX Runtime");
         }
         Ok((session, seal))

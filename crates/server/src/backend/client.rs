@@ -166,12 +166,9 @@ impl Client {
         Ok(latest.and_then(|it| it["inference_count"].as_u64()))
     }
 
-    /// False if it gives no answer at all.
-    pub fn hides_statistics(&self, name: &str) -> bool {
-        match self.read(self.agent.get(format!("{}/v2/models/{name}/stats", self.url)).call()) {
-            Ok((answer, _)) => !answer["model_stats"].is_array(),
-            Err(error) => !error.is::<Unreachable>(),
-        }
+    pub fn has_statistics(&self, name: &str) -> bool {
+        let response = self.agent.get(format!("{}/v2/models/{name}/stats", self.url)).call();
+        self.read(response).is_ok_and(|(answer, _)| answer["model_stats"].is_array())
     }
 
     /// Like [`read`](Self::read), and notes what the response says of the lane's connection.

@@ -20,6 +20,7 @@ use super::tensors::Job;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
+use crate::spare_time::{Check, SpareTime};
 
 /// A backend that fails now and then is of more use in service than out, so a probe has this many.
 const TRIES: usize = 5;
@@ -225,7 +226,8 @@ impl Remote {
         if !self.extensions.lock().unwrap().statistics {
             return Ok(false);
         }
-        let count = client.inferences(lane, &model.name).inspect_err(|_| lane.count_doubt());
+        let count = SpareTime::spend(Check::Count, || client.inferences(lane, &model.name));
+        let count = count.inspect_err(|_| lane.count_doubt());
         let Some(count) = count.context(Uncounted)? else { return Ok(false) };
         Ok(model.loads.note(before, count, || client.connections.count_break())?)
     }
@@ -233,7 +235,7 @@ impl Remote {
     /// A gateway in front of Triton may let nothing but inferences through, and refuse in any way.
     fn hides_statistics(&self) -> bool {
         let (client, name) = (&self.backend.client, &self.model(Role::Model).name);
-        let is_hidden = client.is_ready(name) && (0..TRIES).all(|_| client.hides_statistics(name));
+        let is_hidden = (0..TRIES).all(|_| !client.has_statistics(name) && client.is_ready(name));
         if is_hidden {
             tracing::warn!(
                 "cannot read the statistics of `{name}`, so if it is replaced in the backend, that \

@@ -7,6 +7,7 @@
 
 #![expect(unsafe_code, reason = "there is no safe way to give ONNX Runtime an allocator")]
 
+mod code;
 mod objects;
 mod tensors;
 
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 use ort::sys::OrtAllocator;
 
+pub use self::code::CodeSeal;
 pub use self::tensors::register_allocator;
 
 /// What a session logs before and after it builds its operators. It gives no other sign of that.
@@ -76,11 +78,11 @@ impl Seal {
         self.0.retain(|(block, checksum)| is_in_use(block) && block.checksum() == *checksum);
     }
 
-    /// The session must not be running.
-    pub fn verify(&self) -> Result<(), Damaged> {
-        let is_whole =
-            |(block, sum): &(Arc<Block>, _)| block.checksum() == *sum || !is_in_use(block);
-        if self.0.iter().all(is_whole) { Ok(()) } else { Err(Damaged) }
+    /// The size of each block that has changed. The session must not be running.
+    pub fn changes(&self) -> Vec<usize> {
+        let has_changed =
+            |(block, sum): &&(Arc<Block>, _)| block.checksum() != *sum && is_in_use(block);
+        self.0.iter().filter(has_changed).map(|(block, _)| block.len).collect()
     }
 
     pub fn has_operators(&self) -> bool {
