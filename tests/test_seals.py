@@ -216,7 +216,7 @@ def test_a_fault_in_code_that_nothing_has_run_is_found(nodes):
 
 
 def test_no_answer_of_a_slow_model_leaves_with_a_fault_in_the_code(nodes):
-    slow = [constant("size", [2500, 2500]), *SLOW[1:-1], node("Min", ["raw", "high"], ["same"])]
+    slow = [constant("size", [2000, 2000]), *SLOW[1:-1], node("Min", ["raw", "high"], ["same"])]
     bundle = deploy(nodes, [*slow, *if_black(node("Sigmoid", ["same"], ["dark"]))])
     assert not is_wrong_after_a_flip_in_the_code(nodes, bundle)
 
