@@ -8,8 +8,8 @@
 
 Our first try fell to two floods on real processes. One had its input quarantined, so a suspect input is now retried as a blank one. The other left the old version no room either. A slow canary can do that too, so such a miss counts if it had twice the old version's best time, and otherwise not. And the audit found retried rows in clients' groups, so they are now exact only.
 
-The costs: up to six inferences for a miss, shared among misses that are alike, and 32 once to time the old version. An input that hangs both versions can reach the servers of each. A canary that fills the servers was excused where the old version needs over half of the time allowed, until [journal 683](683-a-canary-whose-misses-were-all-excused.md). Versions with different inputs cannot be retried, and their misses count as before. An input that is slow on the canary alone still counts, as it should.
+The costs: up to six inferences for a miss, shared among misses that are alike, and 32 once to time the old version. An input that hangs both versions can reach the servers of each. A canary that fills the servers was excused where the old version needs over half of the time allowed, until [journal 683](683-a-canary-whose-misses-were-all-excused.md). Where the versions take different inputs, the old one is asked blank rows of its own, and the miss counts if it fails on those. An input that is slow on the canary alone still counts, as it should.
 
 **The test.** `tests/test_canaries.py`. Eight of its cases failed before. Four more show that a canary which is too slow still goes, at a share of 1 too.
 
-**The attack.** On real processes, a sound canary was promoted though 1.6% of 5,000 requests ran out of time. A bad one was promoted too, which is journal 683. The four tests of a slow canary never reached a retrial, since a bare model's input differs from a bundle's, so they now also run with inputs that are alike. Hopeless timeouts still count where the inputs differ, and a test of that is expected to fail. Retrials of harmful inputs, and among tenants, were only read.
+**The attack.** On real processes, a sound canary was promoted though 1.6% of 5,000 requests ran out of time. A bad one was promoted too, which is journal 683. The four tests of a slow canary never reached a retrial, since a bare model's input differs from a bundle's, so they now also run with inputs that are alike. Hopeless timeouts still counted where the inputs differ, which the blank rows have since mended: `test_hopeless_requests_do_not_condemn_a_canary_with_another_input` failed before them. They have not been attacked. Retrials of harmful inputs, and among tenants, were only read.

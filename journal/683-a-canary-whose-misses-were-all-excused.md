@@ -9,3 +9,5 @@
 **The test.** `test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare` in `tests/test_canaries.py`. It failed before.
 
 **The attack.** On real processes, it costs more than is said above. A sound canary with all the traffic can be rolled back though no server is full ([755](755-timeouts-that-are-seldom-met.md)).
+
+So can one whose clients fill the servers, with timeouts of once to twice the old version's best time. That looks just like this bug, so it stays, and `test_a_sound_canary_stays_though_its_clients_fill_the_servers` is expected to fail.

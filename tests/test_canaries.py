@@ -112,7 +112,7 @@ def slow_model(path):
 
 
 def deploy_a_quick_and_a_slow_version(nodes, folder, is_alike):
-    """A miss has a retrial only if the inputs are alike. A bundle's and a bare model's differ."""
+    """A bundle's input differs from a bare model's, and a retrial is then of blanks."""
     model = folder / "fashion.onnx"
     if is_alike:
         nodes.run(
@@ -151,7 +151,6 @@ def test_a_canary_that_is_too_slow_for_its_clients_rolls_back(
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old version cannot be asked")
 def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, images, tmp_path):
     model = onnx.load(DEMO_BUNDLE / "model.onnx")
     old_name, model.graph.input[0].name = model.graph.input[0].name, "renamed"
@@ -165,6 +164,27 @@ def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, ima
     for _ in range(150):
         too_short(fleet, images)
     assert nodes.run("rollout", "promote", check=False).returncode == 0
+
+
+def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
+    """The old version's best time would do, but both now run on a slower server."""
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    (quick := nodes.server("--inject-median-ms=200", lanes=64)).ready()
+    fleet = nodes.frontend()
+
+    def send(count, **parameters):
+        bodies = [json_request(image[None], parameters) for image in images[:count]]
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(lambda body: request(fleet, INFER, body), bodies))
+
+    send(200)
+    quick.process.terminate()
+    quick.process.wait()
+    nodes.server("--inject-median-ms=500", "--inject-sigma=0.5", lanes=64).ready()
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    send(400, timeout=340_000)
+    nodes.run("rollout", "promote")
 
 
 def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare(
@@ -189,6 +209,31 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
         has_ended.set()
     nodes.run("rollout", "promote", check=False)
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be the canary that fills them"
+)
+def test_a_sound_canary_stays_though_its_clients_fill_the_servers(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server("--inject-median-ms=300", lanes=1).ready()
+    fleet, has_ended = nodes.frontend(), threading.Event()
+    for row in range(20):
+        answer(fleet, images[row : row + 1])
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+
+    def fill(image):
+        while not has_ended.is_set():
+            request(fleet, "/v2/models/fashion/versions/2/infer", json_request(image[None]))
+
+    with ThreadPoolExecutor() as pool:
+        pool.map(fill, images[:4])
+        time.sleep(1)
+        for image in images[:40]:
+            request(fleet, INFER, json_request(image[None], {"timeout": 570_000}))
+        has_ended.set()
+    nodes.run("rollout", "promote")
 
 
 def test_an_answer_that_is_refused_as_it_leaves_does_not_speak_for_the_canary(nodes, images):

@@ -176,10 +176,10 @@ impl<C: Code, T> Frontend<C, T> {
         self.tasks.versions.get(bundle)?.least_times(self.tasks.config.policy)
     }
 
-    /// The same, or until that is known, the quickest that a server has run it.
+    /// The same, or until that is known, the median of the times that servers report.
     pub fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        let quickest = self.tasks.versions.get(bundle)?.latency.quickest_run();
-        self.least_times(bundle).or(quickest.map(|exact| LeastTimes { exact, any: exact }))
+        let median = self.tasks.versions.get(bundle)?.latency.median_run();
+        self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
     }
 
     /// `None` if no healthy server holds this bundle.

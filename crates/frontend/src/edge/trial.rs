@@ -127,7 +127,7 @@ impl Edge {
         due: Instant,
     ) {
         ballot.is_sent = true;
-        if ballot.is_canary && ballot.old.manifest().input == ballot.new.manifest().input {
+        if ballot.is_canary {
             let (defaults, sent_at) = (self.defaults(&ballot.old), Instant::now());
             let case = Case {
                 trial: ballot.trial.clone(),
@@ -136,6 +136,7 @@ impl Edge {
                 tenant,
                 allowed: due - sent_at,
                 may_be_rebuilt: !batch.options.exact_only && defaults.most_rebuilt() > 0.5,
+                is_stand_in: ballot.old.manifest().input != ballot.new.manifest().input,
             };
             ballot.retry = Some(Retry { retrials: self.retrials.clone(), case, sent_at });
         }
@@ -150,6 +151,9 @@ impl Edge {
         allowed: Duration,
     ) {
         ballot.outcome = Some(rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal)));
+        if let Some(Retry { retrials, case, .. }) = &ballot.retry {
+            retrials.note(case, ballot.outcome == Some(None));
+        }
         // If the answer is late all the same, that is the canary's doing only if the old version is
         // clearly quicker. It may have waited behind another, or for its client.
         if let (Some(retry), Some(None)) = (&mut ballot.retry, ballot.outcome) {

@@ -107,7 +107,8 @@ pub struct Latency {
     network: Window,
     timing: Option<Timing>,
     best_median: Option<Duration>,
-    quickest_run: Option<Duration>,
+    /// Servers' own times for queries, in seconds.
+    runs: Window,
     quickest_trip: Option<Duration>,
     sizes: Vec<Size>,
 }
@@ -144,7 +145,7 @@ impl Latency {
             network: Window::default(),
             timing: None,
             best_median: None,
-            quickest_run: None,
+            runs: Window::default(),
             quickest_trip: None,
             sizes: sizes
                 .iter()
@@ -195,15 +196,15 @@ impl Latency {
         self.best_median
     }
 
-    /// The quickest run and round trip hold even if a stall or a pause of ours has spoilt the sample.
+    /// The run and the quickest trip hold even if a stall or a pause of ours has spoilt the sample.
     pub fn note(&mut self, sample: Sample) {
         let trip = sample.service().saturating_sub(sample.ran);
-        self.quickest_run = self.quickest_run.into_iter().chain([sample.ran]).min();
+        self.runs.push(sample.ran.as_secs_f32());
         self.quickest_trip = self.quickest_trip.into_iter().chain([trip]).min();
     }
 
-    pub fn quickest_run(&self) -> Option<Duration> {
-        self.quickest_run
+    pub fn median_run(&self) -> Option<Duration> {
+        (!self.runs.0.is_empty()).then(|| Duration::from_secs_f32(self.runs.quantile(0.5)))
     }
 
     /// Whether enough has been seen to tell one plan's odds from another's.
@@ -335,5 +336,15 @@ mod tests {
         assert_eq!(median_ms(&latency, SMALL), 6);
         record(&mut latency, SMALL, [30.0]);
         assert_eq!(median_ms(&latency, Role::Parity(SizeId(1))), 30);
+    }
+
+    #[test]
+    fn one_lucky_run_does_not_pass_for_a_versions_pace() {
+        let mut latency = Latency::new(&[]);
+        for ms in [500, 60, 900, 500] {
+            let ran = Duration::from_millis(ms);
+            latency.note(Sample { total: ran, queued: Duration::ZERO, ran });
+        }
+        assert_eq!(latency.median_run(), Some(Duration::from_millis(500)));
     }
 }
