@@ -12,4 +12,4 @@ loads one, nor hands it to a backend. A bundle that was stored in that state mus
 **The test.** `test_weights_are_taken_in_wherever_they_are` in `tests/test_whole_models.py`. It failed without the fix, and the review's
 reproduction no longer shows the bug.
 
-**The attack.** An independent attempt read the walk for fields that it might miss, and reran the reproduction. It found no fault.
+**The attack.** One independent attempt read the walk and reran the reproduction. Another put the weights in a function's default attribute, in a branch within a branch, in a branch within a function, in a sparse constant and at an offset. After each `deploy` the file was zeroed, and a real server ran in its folder. All five gave the original model's scores.

@@ -13,3 +13,5 @@ Each write now costs three reads where it cost one.
 `crates/fleet/tests/fleet/races.rs` runs each of ten commands whole at every step of each other one, on both stores, and compares the end with both orders.
 
 **The attack.** On real processes, 50 rounds of five or six `deploy`, `undeploy` and `configure` commands ran at once, half on a folder and half on etcd. No confirmed version was lost.
+
+A second attempt killed each command at every step, and ran commands at once while members of etcd failed ([journal 783](783-commands-killed-raced-and-starved-of-etcd.md)). No confirmed version was lost.

@@ -8,4 +8,4 @@
 
 **The test.** `test_nothing_is_confirmed_on_an_etcd_that_loses_writes`, in `tests/test_stores.py`, failed before the fix. The review's reproduction no longer shows it.
 
-**The attack.** On real processes, `deploy`, `undeploy`, `configure` and `rollout start` were all refused on 3.5.1, also with a dead member listed beside it. A cluster of mixed releases was not tried. Killing all of etcd, an earlier attempt saw 3.5.1 lose a confirmed model in 1 of 48 runs, and Debian's release in none of 48.
+**The attack.** On real processes, `deploy`, `undeploy`, `configure` and `rollout start` were all refused on 3.5.1, also with a dead member listed beside it. A cluster of mixed releases got past it ([journal 781](781-a-member-that-the-address-did-not-name.md)). Killing all of etcd, an earlier attempt saw 3.5.1 lose a confirmed model in 1 of 48 runs, and Debian's release in none of 48.

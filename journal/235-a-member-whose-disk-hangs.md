@@ -8,4 +8,4 @@
 
 **The test.** `a_watch_leaves_a_member_that_answers_pings_and_has_no_news`, in `crates/fleet/tests/fleet`, failed before the fix. In the review's reproduction, the frontend followed within 7 s.
 
-**The attack.** On real processes, a secured etcd of three had its members paused and killed in turn, under rollouts. See [journal 529](529-three-members-and-three-releases.md). No disk was made to hang.
+**The attack.** On real processes, a secured etcd of three had its members paused and killed in turn, under rollouts. See [journal 529](529-three-members-and-three-releases.md). Later, the disks of one or two members were made to hang for 9 s at a time ([journal 783](783-commands-killed-raced-and-starved-of-etcd.md)). The frontend answered with the right version after each of 45 rollouts.

@@ -8,4 +8,4 @@
 
 **The test.** `test_no_deploy_is_confirmed_into_an_empty_mount_point` and `..._an_old_copy_of_the_bundle_store` in `tests/test_commands.py`, and `..._another_bucket_of_the_same_name` in `tests/test_stores.py`. All failed before. The older test's refill now passes the flag.
 
-**The attack.** Folders that 0.2 and `8b21706` had filled were deployed to, also by a link, and then lost and refilled. Only the deploys into the emptied folder were refused, until it was whole again. S3 was not tried again.
+**The attack.** Folders that 0.2 and `8b21706` had filled were deployed to, also by a link, and then lost and refilled. Only the deploys into the emptied folder were refused, until it was whole again. With two stand-ins for S3 that had a bucket of one name, the wrong one was refused for a new version, for a recorded one, and with a slash added to the prefix.

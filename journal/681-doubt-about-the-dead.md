@@ -8,4 +8,4 @@
 
 **The test.** `test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors` and `test_the_doubt_about_machines_that_have_died_names_a_way_out` in `tests/test_cut_off.py`. Both failed before.
 
-**The attack.** An independent attempt only read it.
+**The attack.** A real etcd held the traces of 1,200 silent nodes and 400 whose ports refused, beside a server and a frontend that were cut off. With 1,024 descriptors, `undeploy` stopped those two, and failed after 18 s for the silent ones. To delete a key for each is no way out at that size, so there is now `--forget-absent` ([journal 782](782-nodes-were-forgotten-after-a-day.md)).

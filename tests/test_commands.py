@@ -10,7 +10,18 @@ from pathlib import Path
 import pytest
 
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, SECOND, copy_of, digest_of, frozen, wait_until
+from etcd import Etcd
+from fleets import (
+    DEMO_BUNDLE,
+    PATIENCE_S,
+    ROOT,
+    SECOND,
+    TAILCUT,
+    copy_of,
+    digest_of,
+    frozen,
+    wait_until,
+)
 from test_upgrade import previous  # noqa: F401
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
@@ -155,12 +166,61 @@ def test_one_older_release_cannot_drop_what_another_has_set(nodes, previous, has
     assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
 
 
-def test_the_previous_release_can_undeploy_a_model_that_had_come_back(nodes, previous):  # noqa: F811
+def test_a_server_keeps_what_an_older_release_has_set_in_a_folder(nodes, previous):  # noqa: F811
+    nodes.run("deploy", OLD_BUNDLE)
+    nodes.server().ready()
+    set_most_rebuilt_to_0_with_no_copy(nodes)
+    copy = nodes.folder / "store/lasting/models"
+    wait_until(lambda: '"most_rebuilt":0.0' in copy.read_text(), "the server to copy it")
+    nodes.run("configure", "fashion", "--default-min-confidence=0.5", program=previous)
+    assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
+
+
+def test_what_one_older_release_dropped_of_anothers_is_found_in_etcds_history(nodes, previous):  # noqa: F811
+    with Etcd(nodes.folder) as etcd:
+        bundles, key = str(nodes.folder / "bundles"), "/tailcut/settings/fashion"
+        nodes.environment |= {"TAILCUT_STORE": etcd.address, "TAILCUT_BUNDLE_STORE": bundles}
+        nodes.run("deploy", OLD_BUNDLE)
+        etcd.control("put", key, json.dumps({"epoch": 1, "defaults": {"most_rebuilt": 0}}))
+        for share in [0.4, 0.5]:
+            nodes.run("configure", "fashion", f"--default-min-confidence={share}", program=previous)
+        assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
+
+        # It goes with the model all the same, and a history that has been cut short is no error.
+        nodes.run("undeploy", "fashion", "--force")
+        nodes.run("deploy", OLD_BUNDLE)
+        assert "no settings of its own" in nodes.run("configure", "fashion").stdout
+        header = json.loads(etcd.control("get", key, "-wjson").stdout)["header"]
+        etcd.control("compact", str(header["revision"]))
+        assert "no settings of its own" in nodes.run("configure", "fashion").stdout
+
+
+FLAG_STAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its flag is set already")
+
+
+@pytest.mark.parametrize("by_us", [True, pytest.param(False, marks=FLAG_STAYS)])
+def test_the_previous_release_can_undeploy_a_model_that_had_come_back(nodes, previous, by_us):  # noqa: F811
     nodes.run("deploy", OLD_BUNDLE)
     nodes.run("undeploy", "fashion", "--force")
-    nodes.run("deploy", OLD_BUNDLE)
+    nodes.run("deploy", OLD_BUNDLE, program=TAILCUT if by_us else previous)
     nodes.run("configure", "fashion", "--most-rebuilt=0.9")
     nodes.run("undeploy", "fashion", "--force", program=previous)
+    nodes.run("deploy", OLD_BUNDLE, program=previous)
+    assert "no settings of its own" in nodes.run("configure", "fashion").stdout
+
+
+def test_a_node_notices_an_older_releases_second_undeploy(nodes, previous):  # noqa: F811
+    for order in [
+        ["deploy", OLD_BUNDLE],
+        ["undeploy", "fashion", "--force"],
+        ["deploy", OLD_BUNDLE],
+    ]:
+        nodes.run(*order, program=previous)
+    nodes.run("configure", "fashion", "--most-rebuilt=0.9")
+    nodes.server().ready()
+    nodes.run("undeploy", "fashion", "--force", program=previous)
+    copy = nodes.folder / "store/lasting/models"
+    wait_until(lambda: "fashion" not in copy.read_text(), "the server to drop the copy")
     nodes.run("deploy", OLD_BUNDLE, program=previous)
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 

@@ -6,11 +6,15 @@ import re
 import shutil
 import signal
 import time
+from base64 import b64decode
+from contextlib import ExitStack
 
 import pytest
+from tritonclient.utils import InferenceServerException
 
 from etcd import own_host
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, frozen, wait_until
+from secured import Secured
 from test_commands import OLD_BUNDLE, models
 from test_upgrade import previous  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
@@ -102,6 +106,25 @@ def test_the_doubt_about_machines_that_have_died_names_a_way_out(nodes):
         nodes.run("undeploy", "fashion", "--force")
 
 
+def test_an_operator_can_forget_the_absent_and_they_count_again_if_they_come_back(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server, fleet = island(nodes)
+
+    def traces():
+        return len(list(nodes.folder.glob("store/reports/[fs]*seen*")))
+
+    with frozen(server.pid, *fleet.pids("frontends")):
+        wait_for_leases_to_end(nodes)
+        nodes.run("undeploy", "fashion", "--force", "--forget-absent")
+        assert traces() == 0
+    wait_until(lambda: traces() == 2, "the traces to be back")
+    # One whose port refuses needs nobody's word.
+    server.kill()
+    wait_until(lambda: "servers 0," in nodes.run("status").stdout, "its lease to end")
+    nodes.run("undeploy", "fashion", "--force")
+    assert traces() == 1
+
+
 def test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors(nodes):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
@@ -129,7 +152,17 @@ def test_nodes_that_nobody_reaches_do_not_serve_what_was_undeployed(nodes, image
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like dead machines")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left that names them")
+def test_nodes_that_are_cut_off_from_a_store_that_is_wiped_are_not_forgotten(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    with cut_off(nodes):
+        shutil.rmtree(nodes.folder / "store")
+        nodes.run("deploy", DEMO_BUNDLE)
+        undeploy = nodes.run("undeploy", "fashion", "--force", check=False)
+        assert undeploy.returncode or answer(fleet, images[:1]) != "1"
+
+
 def test_nodes_that_are_cut_off_for_over_a_day_are_not_forgotten(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     server, fleet = island(nodes)
@@ -177,12 +210,56 @@ def test_a_move_does_not_strand_a_quiet_frontend_that_is_cut_off(nodes, images):
             assert answer(fleet, images[:1]) == "1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store could gainsay it")
 def test_a_recall_from_elsewhere_takes_nothing_out_while_the_store_is_down(nodes, images):
+    """The stranger has all but the key. A whole copy would be the store itself."""
     nodes.run("deploy", DEMO_BUNDLE)
     _, fleet = island(nodes)
     other = nodes.folder / "other"
-    shutil.copytree(nodes.folder / "store", other, ignore=shutil.ignore_patterns(".*"))
+    shutil.copytree(nodes.folder / "store", other, ignore=shutil.ignore_patterns(".*", "recalls"))
     with cut_off(nodes):
         nodes.run("undeploy", "fashion", "--force", f"--store={other}", check=False)
         assert answer(fleet, images[:1]) == "1"
+
+
+def test_only_the_admin_token_recalls_a_version_in_a_secured_fleet(tmp_path, images):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        # A member copies all that it can read into a store of its own.
+        read = json.loads(
+            fleet.etcdctl("frontend", "get", "--prefix", "/tailcut/", "-wjson").stdout
+        )
+        for pair in read["kvs"]:
+            key = tmp_path / b64decode(pair["key"]).decode().lstrip("/")
+            key.parent.mkdir(parents=True, exist_ok=True)
+            key.write_bytes(b"\n" + b64decode(pair["value"]))
+        with frozen(fleet.etcd.pid):
+            recall = ["undeploy", "fashion", "--force", "--store=tailcut", "--cluster-tls=frontend"]
+            done = fleet.run(TAILCUT, *recall)
+            fleet.infer("http", images[:1], fleet.tokens["photos"])
+            assert "may go on answering" in done.stderr
+
+        # Now etcd is back, but not for the nodes.
+        for user in ["tailcut-server", "tailcut-frontend"]:
+            wait_until(
+                lambda it=user: not fleet.etcdctl("root", "user", "delete", it).returncode, "etcd"
+            )
+        fleet.etcd.kill()
+        fleet.etcd.wait()
+        fleet.start_etcd()
+        fleet.admin("undeploy", "fashion", "--force")
+        with pytest.raises(InferenceServerException, match="unavailable"):
+            fleet.infer("http", images[:1], fleet.tokens["photos"])
+
+
+def test_a_server_heeds_a_recall_from_a_store_that_was_restored(nodes, images):
+    store, backup = nodes.folder / "store", nodes.folder / "backup"
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    shutil.copytree(store, backup, ignore=shutil.ignore_patterns(".*"))
+    for ms in range(10_000, 10_005):
+        nodes.run("configure", "fashion", f"--default-deadline-ms={ms}")
+    with cut_off(nodes):
+        shutil.rmtree(store)
+        backup.rename(store)
+        nodes.run("undeploy", "fashion", "--force")
+        assert answer(fleet, images[:1]) == "unavailable"

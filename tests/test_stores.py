@@ -12,8 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from etcd import Etcd
-from fleets import DEMO_BUNDLE, ROOT, SECOND, TAILCUT, copy_of, digest_of, running_fleet
+import debian
+from etcd import ETCD_PROGRAMS, Etcd, own_host
+from fleets import DEMO_BUNDLE, ROOT, SECOND, TAILCUT, copy_of, digest_of, running_fleet, wait_until
 from secured import Secured
 
 LOGS_SYNCS = r"""
@@ -95,6 +96,27 @@ def test_nothing_is_confirmed_on_an_etcd_that_loses_writes(nodes):
         nodes.run(*deploy, f"--allow-etcd={release}")
         # Nodes confirm nothing, so a fleet that runs on it can still be upgraded.
         nodes.server().ready()
+
+
+def test_nor_if_the_member_that_loses_writes_is_not_one_that_the_address_names(nodes):
+    members = {own_host(): debian.etcd(), own_host(): ETCD_PROGRAMS / "etcd"}
+    cluster = ",".join(f"{host}=http://{host}:23800" for host in members)
+    for host, program in members.items():
+        flags = [
+            f"--name={host}",
+            f"--data-dir={nodes.folder / host}",
+            f"--initial-cluster={cluster}",
+        ]
+        flags += [f"--{it}-client-urls=http://{host}:23790" for it in ["listen", "advertise"]]
+        flags += [f"--{it}-peer-urls=http://{host}:23800" for it in ["listen", "initial-advertise"]]
+        nodes.start(*flags, program=program)
+    for host in reversed(members):
+        nodes.environment["TAILCUT_STORE"] = f"etcd://{host}:23790"
+        wait_until(lambda: nodes.run("status", check=False).returncode == 0, "etcd")
+    release = nodes.environment.pop("TAILCUT_ALLOW_ETCD")
+    configure = ["configure", "m", "--before-deploy", "--most-rebuilt=0.1"]
+    wait_until(lambda: "which can lose" in nodes.run(*configure, check=False).stderr, "a refusal")
+    nodes.run(*configure, f"--allow-etcd={release}")
 
 
 def test_a_secured_fleet_refuses_an_etcd_whose_roles_can_be_bypassed(tmp_path):

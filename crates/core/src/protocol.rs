@@ -178,7 +178,23 @@ pub enum ToServer<I> {
     Disputed(Dispute),
     /// The store has ended this bundle's version, and the server seems not to have heard. It lets go
     /// of it until it has read the store itself.
-    Recall(Digest),
+    Recall(Recall),
+}
+
+/// A bundle whose version has ended, and proof of it that a server can check without the store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Recall {
+    pub bundle: Digest,
+    /// The number of the store's latest order, of which a server that has heard a later one knows better.
+    pub order: u64,
+    pub signature: [u8; 64],
+}
+
+impl Recall {
+    /// For a store to which only older releases have written, and which so has no key to sign with.
+    pub fn unsigned(bundle: Digest) -> Self {
+        Self { bundle, order: 0, signature: [0; 64] }
+    }
 }
 
 /// Another server's output for some input differed from this one's.

@@ -1,7 +1,8 @@
 //! The nodes that have dropped out of the store without a goodbye.
 //!
 //! A lease ends alike for a node that is dead and for one that is cut off and serves on. So each
-//! node also leaves a trace, which outlasts its lease, and by which the others can look for it.
+//! node also leaves a trace, which outlasts its lease, and by which the others can look for it. No
+//! length of silence tells the two apart, so it stays until the node is shown or said to be dead.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -20,19 +21,21 @@ use crate::{Member, Report};
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each takes a descriptor, and a call that finds none would leave a dead node in doubt.
 const CALLS_AT_ONCE: usize = 512;
+/// etcd takes 128 steps in a transaction.
+const REMOVALS_AT_ONCE: usize = 64;
 
 /// It lies among the reports, where nodes may write, and older releases pass it over.
 #[derive(Serialize, Deserialize)]
 pub struct Trace {
     pub last_seen: Member,
+    /// Differs each time, so that a node which has just come back is not forgotten.
+    #[serde(default)]
+    pub nonce: u32,
 }
 
 impl Trace {
-    /// How long a node that has vanished is remembered.
-    pub const LIFE: Duration = Duration::from_secs(24 * 3600);
-
-    pub fn key(&self) -> String {
-        format!("{}[seen]", self.last_seen.key())
+    pub fn key_of(node: &Member) -> String {
+        format!("{}[seen]", node.key())
     }
 }
 
@@ -40,6 +43,8 @@ impl Trace {
 pub struct RollCall {
     pub present: Vec<Report>,
     pub absent: Vec<Member>,
+    /// The traces of all but the present, as they are stored.
+    traces: Entries,
 }
 
 impl RollCall {
@@ -55,13 +60,34 @@ impl RollCall {
         let mut known = BTreeSet::from_iter(present.iter().map(|it| it.member.key()));
         present.retain(|node| !node.member.leaving);
 
-        let traces = entries.values().filter_map(|json| serde_json::from_str::<Trace>(json).ok());
-        let seen = traces.map(|it| it.last_seen).chain(before.iter().map(|it| it.member.clone()));
+        let (mut seen, mut traces) = (Vec::new(), Entries::new());
+        for (key, json) in entries {
+            if let Ok(Trace { last_seen, .. }) = serde_json::from_str(json)
+                && !known.contains(&last_seen.key())
+                && !last_seen.leaving
+            {
+                traces.insert(key.clone(), json.clone());
+                seen.push(last_seen);
+            }
+        }
+        let seen = seen.into_iter().chain(before.iter().map(|it| it.member.clone()));
         let taken = BTreeSet::from_iter(present.iter().map(|it| &it.member.address));
         let has_heir = |node: &Member| has_own_address(node) && taken.contains(&node.address);
         let absent = seen.filter(|it| known.insert(it.key()) && !it.leaving && !has_heir(it));
         let absent = absent.collect();
-        Self { present, absent }
+        Self { present, absent, traces }
+    }
+
+    /// Removes the traces of the nodes that have gone, but for those that `may_run`.
+    pub async fn forget_all_but(&self, store: &dyn Store, may_run: &[Member]) -> Result<()> {
+        let kept = BTreeSet::from_iter(may_run.iter().map(Trace::key_of));
+        let dead = self.traces.iter().filter(|(key, _)| !kept.contains(*key));
+        let dead = dead.map(|(key, json)| (Section::Reports, key.as_str(), Some(json.as_str())));
+        for read in Vec::from_iter(dead).chunks(REMOVALS_AT_ONCE) {
+            let removals = read.iter().map(|&(section, key, _)| (section, key, None));
+            store.write_if(read, &Vec::from_iter(removals)).await?;
+        }
+        Ok(())
     }
 }
 

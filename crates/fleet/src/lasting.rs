@@ -78,6 +78,10 @@ impl Lasting {
         self.0.get(model)?.most_rebuilt
     }
 
+    pub fn has_deployment(&self, model: &str) -> bool {
+        self.0.get(model).is_some_and(|kept| kept.rank.is_some())
+    }
+
     /// For a model that has been undeployed. What was set for its next deployment stays.
     pub fn forget_deployment(&mut self, model: &str) {
         self.0.retain(|name, kept| name != model || kept.rank.is_none());

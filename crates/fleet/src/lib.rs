@@ -17,6 +17,7 @@ mod model;
 mod node;
 mod reading;
 mod recall;
+mod recall_key;
 pub mod rollout;
 mod settings;
 mod status;

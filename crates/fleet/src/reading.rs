@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 
 use crate::lasting::Lasting;
+use crate::recall_key::RecallKey;
 use crate::store::{Entries, Entry, Section, Store};
 use crate::{Model, Settings};
 
@@ -17,6 +18,7 @@ pub(crate) struct Reading<'a> {
     stored_model: Option<String>,
     stored_settings: Option<String>,
     stored_lasting: Option<String>,
+    stored_recall_key: Option<String>,
     /// Each is `None` if it is absent or cannot be read.
     model: Option<Model>,
     settings: Option<Settings>,
@@ -29,6 +31,20 @@ pub(crate) fn parse_all<T>(
     parse: impl Fn(&str, &str) -> Result<T>,
 ) -> BTreeMap<String, T> {
     entries.iter().filter_map(|(key, json)| Some((key.clone(), parse(key, json).ok()?))).collect()
+}
+
+/// One older release may have set it, and a still older one dropped it, before we could make a copy.
+async fn dropped_most_rebuilt(
+    store: &dyn Store,
+    name: &str,
+    now: &Settings,
+) -> Result<Option<f32>> {
+    let history = store.history(Section::Settings, name).await?;
+    let history = history.iter().map_while(|json| Settings::parse(name, json).ok());
+    // What came before an `undeploy` went with the model.
+    let is_cleared = |then: &Settings| then.undeployed && then.summary().is_none();
+    let mut ours = history.take_while(|then| !is_cleared(then) && then.epoch <= now.epoch);
+    Ok(ours.find_map(|then| then.defaults.most_rebuilt))
 }
 
 impl<'a> Reading<'a> {
@@ -45,6 +61,9 @@ impl<'a> Reading<'a> {
         if !stored_models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
             lasting.forget_deployment(name);
         }
+        if let Some(own) = settings.get_mut(name).filter(|it| it.defaults.most_rebuilt.is_none()) {
+            own.defaults.most_rebuilt = dropped_most_rebuilt(store, name, own).await?;
+        }
         lasting.reconcile(&mut models, &mut settings);
         Ok(Self {
             store,
@@ -52,6 +71,7 @@ impl<'a> Reading<'a> {
             stored_model: stored_models.remove(name),
             stored_settings: stored_settings.remove(name),
             stored_lasting: stored_lasting.remove(Lasting::KEY),
+            stored_recall_key: stored_lasting.remove(RecallKey::KEY),
             model: models.remove(name),
             settings: settings.remove(name),
             lasting,
@@ -75,6 +95,10 @@ impl<'a> Reading<'a> {
             (None, Some(unreadable)) => Settings::parse(self.name, unreadable),
             (settings, _) => Ok(settings.clone().unwrap_or_default()),
         }
+    }
+
+    pub fn recall_key(&self) -> Option<RecallKey> {
+        RecallKey::parse(self.stored_recall_key.as_ref())
     }
 
     /// Returns the model as it was stored, or `None` if anyone else wrote first.
@@ -110,12 +134,17 @@ impl<'a> Reading<'a> {
     }
 
     /// Copies a setting that an older release has made to where a still older one cannot drop it.
-    /// False if anyone else wrote first.
+    /// Or drops the copy, if such a release has undeployed the model. False if anyone else wrote first.
     pub async fn make_lasting(self) -> Result<bool> {
         let stored = self.stored_lasting.iter().map(|json| (Lasting::KEY.into(), json.clone()));
-        let kept = Lasting::parse(&stored.collect()).most_rebuilt(self.name);
+        let kept = Lasting::parse(&stored.collect());
         let set = self.settings.as_ref().and_then(|it| it.defaults.most_rebuilt);
-        Ok(!self.exists() || set.is_none() || set == kept || self.write(&[]).await?)
+        let is_current = if self.exists() {
+            set.is_none() || set == kept.most_rebuilt(self.name)
+        } else {
+            self.lasting.has_deployment(self.name) || !kept.has_deployment(self.name)
+        };
+        Ok(is_current || self.write(&[]).await?)
     }
 
     fn revise(&mut self, settings: &mut Settings) -> Result<String> {
@@ -129,9 +158,17 @@ impl<'a> Reading<'a> {
             (Section::Models, self.name, self.stored_model.as_deref()),
             (Section::Settings, self.name, self.stored_settings.as_deref()),
             (Section::Lasting, Lasting::KEY, self.stored_lasting.as_deref()),
+            (Section::Lasting, RecallKey::KEY, self.stored_recall_key.as_deref()),
         ];
         let json = serde_json::to_string(&self.lasting)?;
+        let key = RecallKey::for_next_order(self.recall_key(), self.store.admin_token())?;
+        let key = serde_json::to_string(&key)?;
+        // A model's rank changes only once it has come or gone, in case this is killed on a folder.
         let lasting = [(Section::Lasting, Lasting::KEY, Some(&*json))];
-        self.store.write_if(&read, &[&lasting, writes].concat()).await
+        let has_record = writes.iter().any(|(section, ..)| *section == Section::Models);
+        let mut writes = if has_record { [writes, &lasting] } else { [&lasting, writes] }.concat();
+        // This changes every time, so no reading that began before the last write still holds.
+        writes.push((Section::Lasting, RecallKey::KEY, Some(&key)));
+        self.store.write_if(&read, &writes).await
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tailcut_core::protocol::{ToFrontend, ToServer, Update};
+use tailcut_core::protocol::{Recall, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Output};
 use tailcut_secure::Dialer;
 use tailcut_wire::Link;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::absent::{RollCall, Trace, may_be_running, those_that};
 use crate::reading::Reading;
+use crate::recall_key::RecallKey;
 use crate::status::warnings;
 use crate::store::Store;
 use crate::{Kind, Member, Report};
@@ -39,19 +40,20 @@ impl Holdouts {
         if let (Some(frontends), Some(servers)) =
             (warnings::names_of(self.frontends.iter()), warnings::names_of(self.servers.iter()))
         {
-            let trace = Trace { last_seen: self.frontends[0].clone() }.key();
+            let trace = Trace::key_of(&self.frontends[0]);
             bail!(
                 "the order is stored and the rest of the fleet follows it, but {frontends} may go \
                  on answering from what was withdrawn, with {servers}: they have not confirmed it, \
                  and may be cut off or frozen\n\
                  hint: stop them, or let them reach the store. If they are down for good, the work is \
-                 done, and they are forgotten in a day, or once you delete the store's key for each, \
+                 done: run this again with `--forget-absent`, or delete the store's key for each, \
                  such as `reports/{trace}`"
             );
         }
         eprintln!(
             "warning: for all we know it still runs on {names}, which cannot answer from it alone; \
-             a node lets go once it reaches the store"
+             a node lets go once it reaches the store, and `--forget-absent` forgets one that is \
+             down for good"
         );
         Ok(())
     }
@@ -63,6 +65,7 @@ struct Ended<'a> {
     /// `None` if the whole model has gone.
     epoch: Option<u64>,
     digests: BTreeSet<String>,
+    key: Option<RecallKey>,
 }
 
 impl<'a> Ended<'a> {
@@ -75,7 +78,15 @@ impl<'a> Ended<'a> {
             digests.extend(model.versions.values().map(|version| version.digest.clone()));
             digests.retain(|digest| model.live().all(|version| version.digest != *digest));
         }
-        Ok(Self { name, epoch: model.map(|it| it.epoch), digests })
+        Ok(Self { name, epoch: model.map(|it| it.epoch), digests, key: reading.recall_key() })
+    }
+
+    fn recalls(&self, store: &dyn Store) -> Result<Vec<Recall>> {
+        let digests = Vec::from_iter(self.digests.iter().filter_map(|hex| parse_digest(hex)));
+        match &self.key {
+            Some(key) => key.sign(&digests, store.admin_token()),
+            None => Ok(digests.into_iter().map(Recall::unsigned).collect()),
+        }
     }
 
     fn is_known_to(&self, node: &Report) -> bool {
@@ -87,18 +98,20 @@ impl<'a> Ended<'a> {
 }
 
 /// Waits for the nodes to hear which of the model's versions have ended, and tells the servers that
-/// do not. `before` are the nodes that were there when the order was given.
+/// do not. `before` are the nodes that were there when the order was given. The absent that do not
+/// confirm are forgotten if the operator says that they `are_dead`.
 pub async fn recall(
     store: &dyn Store,
     dialer: &Dialer,
     model: &str,
     before: &[Report],
+    are_dead: bool,
 ) -> Result<Holdouts> {
     let (first, began) = (Ended::read(store, model).await?, Instant::now());
-    if first.digests.is_empty() && first.epoch.is_some() {
+    if first.digests.is_empty() && first.epoch.is_some() && !are_dead {
         return Ok(Holdouts::default());
     }
-    let RollCall { present, absent } = loop {
+    let roll = loop {
         let nodes = RollCall::take(store, "", before).await?;
         if nodes.present.iter().all(|it| first.is_known_to(it)) || began.elapsed() >= PATIENCE {
             break nodes;
@@ -108,42 +121,53 @@ pub async fn recall(
     // A later order may have brought a version back.
     let now = Ended::read(store, model).await?;
     let has_heard = |node: &Report| first.is_known_to(node) || now.is_known_to(node);
-    let (heard, behind): (Vec<_>, Vec<_>) = present.into_iter().partition(has_heard);
-    let unheard = behind.into_iter().map(|node| node.member).chain(absent);
-    let (mut servers, frontends): (Vec<_>, _) = unheard.partition(|it| it.kind == Kind::Server);
-
-    let frontends = those_that(frontends, may_be_running).await;
+    let (heard, behind): (Vec<_>, Vec<_>) = roll.present.iter().cloned().partition(has_heard);
+    let unheard = behind.into_iter().map(|node| node.member).chain(roll.absent.iter().cloned());
+    let mut may_run = those_that(unheard.collect(), may_be_running).await;
+    let (mut servers, mut frontends): (Vec<_>, Vec<_>) =
+        may_run.iter().cloned().partition(|it| it.kind == Kind::Server);
     if !frontends.is_empty() {
         // A server of an older release keeps a version for as long as such a frontend uses it.
         let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
-        servers.extend(older.map(|node| node.member));
+        servers.extend(those_that(older.map(|node| node.member).collect(), may_be_running).await);
     }
-    let digests = Vec::from_iter(now.digests.iter().filter_map(|hex| parse_digest(hex)));
-    let servers = those_that(servers, |server| holds_out(dialer, server, &digests)).await;
+    let recalls = now.recalls(store)?;
+    let mut servers = those_that(servers, |server| holds_out(dialer, server, &recalls)).await;
+
+    if are_dead {
+        may_run.retain(|it| !servers.contains(it) && !frontends.contains(it));
+        servers.retain(|it| !roll.absent.contains(it));
+        frontends.retain(|it| !roll.absent.contains(it));
+    }
+    match roll.forget_all_but(store, &may_run).await {
+        Err(error) if are_dead => return Err(error),
+        // A frontend may lack the right, and then a command will do it.
+        Err(error) => tracing::debug!("cannot forget the nodes that are dead: {error:#}"),
+        Ok(()) => {}
+    }
     Ok(Holdouts { frontends, servers })
 }
 
-/// There are no `digests` to recall if the store had lost the model.
-async fn holds_out(dialer: &Dialer, server: Member, digests: &[Digest]) -> bool {
-    let told = async { timeout(PATIENCE, tell(dialer, &server.address, digests)).await };
-    may_be_running(server.clone()).await
-        && (digests.is_empty() || !matches!(told.await, Ok(Ok(()))))
+/// There are no `recalls` if the store had lost the model.
+async fn holds_out(dialer: &Dialer, server: Member, recalls: &[Recall]) -> bool {
+    let told = async { timeout(PATIENCE, tell(dialer, &server.address, recalls)).await };
+    recalls.is_empty() || !matches!(told.await, Ok(Ok(())))
 }
 
 /// Ends once the server has been told, and offers none of these bundles.
-async fn tell(dialer: &Dialer, address: &str, digests: &[Digest]) -> Result<()> {
+async fn tell(dialer: &Dialer, address: &str, recalls: &[Recall]) -> Result<()> {
     let mut link = Link::dialled(dialer.dial(address).await?);
-    let (mut untold, mut has_let_go, mut scratch) = (digests, false, vec![0; 1 << 16]);
+    let (mut untold, mut has_let_go, mut scratch) = (recalls, false, vec![0; 1 << 16]);
     while !(has_let_go && link.is_flushed()) {
         sleep(LOOK_EVERY).await;
         link.receive(&mut scratch, |message: ToFrontend<Output>| {
             if let Update::Serving { bundles, .. } = message.update {
-                has_let_go = !bundles.iter().any(|bundle| digests.contains(bundle));
+                has_let_go = !recalls.iter().any(|it| bundles.contains(&it.bundle));
             }
         })?;
         if link.version().is_some() {
-            for &digest in std::mem::take(&mut untold) {
-                link.send(&ToServer::<&[u8]>::Recall(digest))?;
+            for &recall in std::mem::take(&mut untold) {
+                link.send(&ToServer::<&[u8]>::Recall(recall))?;
             }
         }
         link.flush()?;

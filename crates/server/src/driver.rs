@@ -135,9 +135,9 @@ impl Driver {
                     }
                     Event::Outvoted(dispute.bundle)
                 }
-                Heard::Message(_, ToServer::Recall(bundle)) => {
-                    if self.models.iter().any(|it| it.bundle.digest() == bundle) {
-                        self.recalled.send_modify(|all| _ = all.insert(bundle.to_string()));
+                Heard::Message(_, ToServer::Recall(recall)) => {
+                    if self.models.iter().any(|it| it.bundle.digest() == recall.bundle) {
+                        self.recalled.pass_on(recall);
                     }
                     continue;
                 }
@@ -207,7 +207,7 @@ impl Driver {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
             ToServer::Reload => ToServer::Reload,
-            ToServer::Recall(bundle) => ToServer::Recall(bundle),
+            ToServer::Recall(recall) => ToServer::Recall(recall),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {

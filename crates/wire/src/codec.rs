@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Dispute, DropReason, Job, JobId, Keep, Load, Opening, Tag, ToFrontend, ToServer, Update,
-    Version,
+    Dispute, DropReason, Job, JobId, Keep, Load, Opening, Recall, Tag, ToFrontend, ToServer,
+    Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, SizeId, Time};
 
@@ -100,9 +100,11 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.0);
             }
             Self::Reload => out.put_u8(RELOAD),
-            Self::Recall(bundle) => {
+            Self::Recall(Recall { bundle, order, signature }) => {
                 out.put_u8(RECALL);
                 out.put_slice(&bundle.0);
+                out.put_u64_le(*order);
+                out.put_slice(signature);
             }
             Self::Disputed(Dispute { bundle, by, is_outvoted }) => {
                 out.put_u8(DISPUTED);
@@ -146,7 +148,12 @@ impl Decode for ToServer<Bytes> {
             }),
             COLLECT => Self::Collect(get_tag(rest)?),
             RELOAD => Self::Reload,
-            RECALL if version >= Version::V4 => Self::Recall(get_digest(rest)?),
+            RECALL if version >= Version::V4 => {
+                let mut recall = Recall::unsigned(get_digest(rest)?);
+                recall.order = rest.try_get_u64_le()?;
+                rest.try_copy_to_slice(&mut recall.signature)?;
+                Self::Recall(recall)
+            }
             DISPUTED if version >= Version::V4 => Self::Disputed(Dispute {
                 bundle: get_digest(rest)?,
                 by: rest.try_get_f32_le()?,

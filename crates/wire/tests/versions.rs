@@ -4,7 +4,9 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use tailcut_core::protocol::{Dispute, DropReason, JobId, ToFrontend, ToServer, Update, Version};
+use tailcut_core::protocol::{
+    Dispute, DropReason, JobId, Recall, ToFrontend, ToServer, Update, Version,
+};
 use tailcut_core::{Digest, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
 
@@ -151,7 +153,8 @@ fn a_frontend_speaks_version_3_to_a_server_of_release_0_2() {
 #[test]
 fn a_server_of_release_0_2_hears_of_no_dispute_as_it_would_leave_for_good() {
     let dispute = Dispute { bundle: Digest([0xab; 32]), by: 1.0, is_outvoted: true };
-    for message in [Request::Reload, Request::Disputed(dispute), Request::Recall(dispute.bundle)] {
+    let recall = Recall::unsigned(dispute.bundle);
+    for message in [Request::Reload, Request::Disputed(dispute), Request::Recall(recall)] {
         let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER]), message).unwrap();
         assert_eq!(wrote, said(3, &[]));
     }

@@ -34,15 +34,24 @@ async fn wait_for_nodes(
     }
 }
 
+#[derive(Debug, clap::Args)]
+struct RecallArgs {
+    /// The nodes that have vanished and do not answer are down for good, so stop counting them
+    /// among those that may still serve a withdrawn version
+    #[arg(long)]
+    forget_absent: bool,
+}
+
 /// For an order that has ended versions of `model`, when the fleet had the nodes `before`.
 async fn recall(
     store: &dyn Store,
     args: &StoreArgs,
+    &RecallArgs { forget_absent }: &RecallArgs,
     model: &str,
     before: &[Report],
 ) -> Result<Holdouts> {
     let dialer = Dialer::new(args.credentials.cluster_tls.as_deref())?;
-    let holdouts = crate::recall::recall(store, &dialer, model, before).await;
+    let holdouts = crate::recall::recall(store, &dialer, model, before, forget_absent).await;
     holdouts.context("the order is stored, but we cannot tell which nodes have heard of it")
 }
 

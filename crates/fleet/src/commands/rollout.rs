@@ -100,8 +100,10 @@ struct Target {
     #[command(flatten)]
     store: StoreArgs,
     /// Return once the order is stored. The fleet carries it out whether or not this waits
-    #[arg(long)]
+    #[arg(long, conflicts_with = "forget_absent")]
     detach: bool,
+    #[command(flatten)]
+    recall: super::RecallArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -229,7 +231,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     // Another command's rollout may be under way by now, which says nothing of ours.
     let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
     if !target.detach && !is_under_way {
-        let told = super::recall(store, &target.store, &name, &fleet).await;
+        let told = super::recall(store, &target.store, &target.recall, &name, &fleet).await;
         match told.and_then(|holdouts| holdouts.tell_operator()) {
             // To move on from a version is not to say that it must not answer.
             Err(doubt) if !matches!(order, Order::Rollback(_)) => eprintln!("warning: {doubt:#}"),

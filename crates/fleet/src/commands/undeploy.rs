@@ -19,6 +19,8 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
+    recall: super::RecallArgs,
+    #[command(flatten)]
     store: StoreArgs,
 }
 
@@ -28,7 +30,7 @@ pub fn run(args: Args) -> Result<()> {
         let before = Report::list(&*store).await?;
         args.apply(&*store).await?;
         let model = args.target.split('/').next().unwrap_or_default();
-        super::recall(&*store, &args.store, model, &before).await?.tell_operator()
+        super::recall(&*store, &args.store, &args.recall, model, &before).await?.tell_operator()
     })?;
     println!("undeployed {}", args.target);
     Ok(())

@@ -92,17 +92,18 @@ fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
 }
 
 /// No command of ours may run between one older release's `configure` and another's rewriting it.
-async fn keep_settings(
+pub async fn keep_settings(
     store: Arc<dyn Store>,
     mut on_duty: watch::Receiver<bool>,
     mut states: watch::Receiver<State>,
 ) {
     let mut kept = BTreeMap::new();
     loop {
-        let epochs = states.borrow_and_update().report.settings.clone();
+        let report = states.borrow_and_update().report.clone();
         if *on_duty.borrow_and_update() {
-            for (model, epoch) in epochs {
-                if kept.insert(model.clone(), epoch) != Some(epoch) {
+            for (model, epoch) in report.settings {
+                let state = (epoch, report.epochs.contains_key(&model));
+                if kept.insert(model.clone(), state) != Some(state) {
                     // It fails on a frontend that may not write, and then a command must do it.
                     while let Ok(reading) = Reading::of(&*store, &model).await
                         && let Ok(false) = reading.make_lasting().await
@@ -131,7 +132,9 @@ async fn drive_rollouts(
             // No command may be there to see the end through.
             for model in driven.difference(&rolling_out) {
                 let (store, dialer, model) = (store.clone(), dialer.clone(), model.clone());
-                tokio::spawn(async move { recall(&*store, &dialer, &model, &[]).await.is_ok() });
+                tokio::spawn(
+                    async move { recall(&*store, &dialer, &model, &[], false).await.is_ok() },
+                );
             }
             driven = rolling_out;
             if driven.is_empty() {

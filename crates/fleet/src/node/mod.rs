@@ -25,12 +25,13 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Ring, Suspect};
+use tailcut_core::protocol::Recall;
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, broadcast, oneshot, watch};
 
 use crate::rollout::Trial;
-use crate::store::StoreArgs;
+use crate::store::{Address, StoreArgs};
 use crate::{Defaults, Findings, Kind, Member};
 use cache::Cache;
 use contact::{Contact, Standing};
@@ -41,6 +42,7 @@ use registration::News;
 
 /// How long a node that is leaving tries to say so. Peers also find out from its connections.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const RECALLS_WAITING: usize = 256;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArgs {
@@ -62,8 +64,21 @@ impl NodeArgs {
     }
 }
 
-/// The digests that a server was told have ended, since it last read the store. Its node empties it.
-pub type Recalled = watch::Sender<BTreeSet<String>>;
+/// Takes the recalls that a server gets to its node, which judges them.
+#[derive(Clone)]
+pub struct Recalled(broadcast::Sender<Recall>);
+
+impl Default for Recalled {
+    fn default() -> Self {
+        Self(broadcast::Sender::new(RECALLS_WAITING))
+    }
+}
+
+impl Recalled {
+    pub fn pass_on(&self, recall: Recall) {
+        let _ = self.0.send(recall);
+    }
+}
 
 /// The server or frontend that a [`Node`] keeps up to date. A server needs the methods up to
 /// `findings`, and a frontend that one and the rest.
@@ -154,6 +169,7 @@ impl Node {
         crate::check_name(&me.name)?;
         let address = args.store.address().confirming_nothing();
         let store = address.open()?;
+        let is_folder = matches!(address, Address::Folder(_));
         let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
         let host: Arc<dyn Host> = Arc::new(host);
         let (cache, tried) = (Cache(args.cache()), Notify::new());
@@ -193,6 +209,12 @@ impl Node {
                     states,
                 )));
             } else {
+                // On etcd that is left to a few frontends, and its history has what they miss.
+                if is_folder {
+                    let on_duty = watch::channel(true).1;
+                    let states = states.clone();
+                    tokio::spawn(vital(membership::keep_settings(store.clone(), on_duty, states)));
+                }
                 tokio::spawn(vital(lingering::follow(store.clone(), host, states)));
             }
             let (tell_records, records) = watch::channel(Default::default());

@@ -8,12 +8,15 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tailcut_wire::vital;
+use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Recalled;
 use crate::lasting::Lasting;
 use crate::reading::parse_all;
+use crate::recall_key::RecallKey;
 use crate::store::{Entries, Section, Store, View};
 use crate::{Model, Settings, Version};
 
@@ -28,18 +31,25 @@ pub struct Records {
     pub settings: BTreeMap<String, Settings>,
     /// When the models were read afresh, as they are on every reconnection.
     pub read_at: Option<Instant>,
-    /// As in [`Recalled`]. These are not served, whatever `models` says.
+    /// As in [`Ended`]. These are not served, whatever `models` says.
     pub recalled: BTreeSet<String>,
+    /// A store has none until a command of this release has written to it.
+    recall_key: Option<RecallKey>,
 }
+
+/// The digests that a server was shown have ended, since it last read the store.
+type Ended = watch::Sender<BTreeSet<String>>;
 
 /// Sends nothing until it has read them all, so no model is loaded or served without its settings.
 ///
 /// A recall is believed only until the store has been read afresh, which it prompts.
 pub async fn follow(
     store: Arc<dyn Store>,
-    recalled: Recalled,
+    recalls: Recalled,
     sender: watch::Sender<Records>,
 ) -> Option<()> {
+    let recalled = Ended::default();
+    tokio::spawn(vital(check_recalls(recalls, sender.subscribe(), recalled.clone())));
     loop {
         tokio::select! {
             ended = follow_store(&*store, &recalled, &sender) => return ended,
@@ -51,11 +61,25 @@ pub async fn follow(
     }
 }
 
-/// Waits for one that the store does not contradict. It may be late, or meant for another fleet's
-/// server that had our address, and to load a version again takes time.
+async fn check_recalls(recalls: Recalled, records: watch::Receiver<Records>, ended: Ended) {
+    let mut waiting = recalls.0.subscribe();
+    loop {
+        let recall = match waiting.recv().await {
+            Ok(recall) => recall,
+            Err(RecvError::Lagged(_)) => continue,
+            Err(RecvError::Closed) => return,
+        };
+        if records.borrow().recall_key.as_ref().is_none_or(|key| key.vouches_for(&recall)) {
+            ended.send_modify(|all| _ = all.insert(recall.bundle.to_string()));
+        }
+    }
+}
+
+/// Waits for one that the store does not contradict. It may be late, or come from a copy of the
+/// store, and to load a version again takes time.
 async fn next_recall(
     store: &dyn Store,
-    recalled: &Recalled,
+    recalled: &Ended,
     sender: &watch::Sender<Records>,
 ) -> Option<BTreeSet<String>> {
     // Only news starts the reading again, or a stream of recalls would keep it from ending.
@@ -77,7 +101,7 @@ async fn next_recall(
 
 async fn follow_store(
     store: &dyn Store,
-    recalled: &Recalled,
+    recalled: &Ended,
     sender: &watch::Sender<Records>,
 ) -> Option<()> {
     let mut models = Watch::open(store, Section::Models).await?;
@@ -126,6 +150,8 @@ impl Records {
         let mut fresh_models = parse_all(models, warning(Model::parse));
         let mut fresh_settings = parse_all(settings, warning(Settings::parse));
         Lasting::parse(lasting).reconcile(&mut fresh_models, &mut fresh_settings);
+
+        self.recall_key = RecallKey::parse(lasting.get(RecallKey::KEY)).or(self.recall_key.take());
 
         let is_orphan =
             |name: &String| self.models.contains_key(name) && !models.contains_key(name);

@@ -1,4 +1,4 @@
-//! Keeps a node's keys in the store, under one lease, and its trace under a longer one.
+//! Keeps a node's keys in the store, under one lease, and its trace under none.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +26,6 @@ struct Registration {
     lease: Lease,
     renew_at: Instant,
     written: BTreeMap<Section, String>,
-    trace_lease: Option<Lease>,
     /// When the [`Trace`] is next to be written.
     trace_at: Instant,
 }
@@ -38,13 +37,11 @@ impl Registration {
 
     /// A node that says goodbye takes its trace with it.
     async fn leave_trace(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
-        let lease = match self.trace_lease {
-            _ if me.leaving => self.lease,
-            Some(lease) if store.renew(lease).await? => lease,
-            _ => *self.trace_lease.insert(store.grant(Trace::LIFE).await?),
-        };
-        let trace = Trace { last_seen: me.clone() };
-        store.put(Section::Reports, &trace.key(), &serde_json::to_string(&trace)?, lease).await?;
+        let lease = if me.leaving { self.lease } else { Lease::NONE };
+        let trace = Trace { last_seen: me.clone(), nonce: rand::random() };
+        store
+            .put(Section::Reports, &Trace::key_of(me), &serde_json::to_string(&trace)?, lease)
+            .await?;
         self.trace_at = Instant::now() + jittered(RETRACE_EVERY);
         Ok(())
     }
@@ -158,13 +155,7 @@ async fn write(
         None => {
             let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
             let (renew_at, trace_at) = (next_renewal(), Instant::now());
-            registration.insert(Registration {
-                lease,
-                renew_at,
-                written,
-                trace_lease: None,
-                trace_at,
-            })
+            registration.insert(Registration { lease, renew_at, written, trace_at })
         }
     };
 

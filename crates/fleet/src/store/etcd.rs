@@ -32,6 +32,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const PROVE_EVERY: Duration = Duration::from_secs(5);
 /// A section of ten thousand nodes is over gRPC's default of 4 MB.
 const LARGEST_REPLY: usize = 64 << 20;
+const LONGEST_HISTORY: usize = 32;
 
 #[derive(Clone)]
 pub struct Etcd(Arc<Shared>);
@@ -120,19 +121,34 @@ impl Etcd {
         etcd_release::check(endpoint, release, needs, &self.0.credentials.allow_etcd)
     }
 
-    /// Asks every member, since nodes follow them all. One that is down is passed over.
+    /// Where the members say that they are. The address may name only some, or a balancer.
+    async fn members(&self) -> Vec<String> {
+        let reply = self.call(|mut client| async move { client.member_list().await }).await;
+        let members = reply.iter().flat_map(|reply| reply.members());
+        let urls = members.filter_map(|member| member.client_urls().first()?.split_once("://"));
+        urls.map(|(_, endpoint)| endpoint.to_owned()).collect()
+    }
+
+    /// Asks every member, since nodes may follow any. One that is down is passed over.
     async fn check_that_writes_last(&self) -> Result<()> {
         let ask = async |endpoint: &String| {
             let release = async { self.release_of(endpoint, self.connect(endpoint).await?).await };
             let release = timeout(CALL_TIMEOUT, release).await.ok()?.ok()?;
             Some(self.check(endpoint, &release, true))
         };
-        let verdicts = join_all(self.0.endpoints.iter().map(ask)).await;
+        let others = async {
+            let mut others = self.members().await;
+            others.retain(|it| !self.0.endpoints.contains(it));
+            join_all(others.iter().map(ask)).await
+        };
+        let (mut verdicts, others) =
+            tokio::join!(join_all(self.0.endpoints.iter().map(ask)), others);
         if verdicts.iter().all(Option::is_none) {
             // The usual way says best what is wrong.
             let ask = |client| self.release_of(self.endpoint_in_use(), client);
             return self.check(self.endpoint_in_use(), &self.call(ask).await?, true);
         }
+        verdicts.extend(others);
         verdicts.into_iter().flatten().collect()
     }
 
@@ -287,6 +303,31 @@ impl Store for Etcd {
         let write = &Txn::new().when(Vec::from_iter(unchanged)).and_then(Vec::from_iter(writes));
         let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
         Ok(reply.await?.succeeded())
+    }
+
+    async fn history(&self, section: Section, key: &str) -> Result<Vec<String>> {
+        let (key, mut values, mut revision) = (&*(self.prefix(section) + key), Vec::new(), 0);
+        let read_at = |revision| {
+            self.call(move |mut client| async move {
+                match client.get(key, Some(GetOptions::new().with_revision(revision))).await {
+                    // It has been compacted away.
+                    Err(Error::GRpcStatus(it)) if it.code() == Code::OutOfRange => Ok(None),
+                    reply => Ok(reply?.take_kvs().pop()),
+                }
+            })
+        };
+        while let Some(pair) = read_at(revision).await? {
+            values.push(String::from_utf8_lossy(pair.value()).into_owned());
+            if pair.version() == 1 || values.len() == LONGEST_HISTORY {
+                break;
+            }
+            revision = pair.mod_revision() - 1;
+        }
+        Ok(values)
+    }
+
+    fn admin_token(&self) -> Option<&str> {
+        self.0.credentials.admin_token.as_deref()
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {

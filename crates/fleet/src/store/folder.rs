@@ -263,6 +263,9 @@ impl Store for Folder {
 
     async fn put(&self, section: Section, key: &str, value: &str, lease: Lease) -> Result<()> {
         let path = self.path(section, key)?;
+        if lease == Lease::NONE {
+            return replace_file(&path, |file| write!(file, "\n{value}"));
+        }
         let mut leases = self.leases.lock().unwrap();
         let held = leases.get_mut(&lease).context("the lease has expired")?;
         let text = format!("{} {}\n{value}", lease.0, held.ttl.as_millis());

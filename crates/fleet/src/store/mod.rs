@@ -80,6 +80,11 @@ impl View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lease(i64);
 
+impl Lease {
+    /// For a key that lasts until it is removed. To etcd, this number is no lease.
+    pub const NONE: Self = Self(0);
+}
+
 /// Every call but [`Store::watch`] ends within seconds. A write that fails may still have happened.
 #[async_trait]
 pub trait Store: Send + Sync {
@@ -105,6 +110,16 @@ pub trait Store: Send + Sync {
         new: &str,
     ) -> Result<bool> {
         self.write_if(&[(section, key, old)], &[(section, key, Some(new))]).await
+    }
+
+    /// Some of what a durable key has held since it was made, latest first, if the store keeps that.
+    async fn history(&self, _section: Section, _key: &str) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    /// What gives us the right to write, if nodes that can read lack it.
+    fn admin_token(&self) -> Option<&str> {
+        None
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease>;

@@ -238,3 +238,65 @@ async fn an_undeploy_whose_confirmation_is_lost_leaves_later_settings() {
     let settings = Settings::of(&*fleet.store, "fashion").await.unwrap();
     assert_eq!(settings.defaults.deadline_us, Some(150_000));
 }
+
+/// Makes only so many of a command's writes, as a folder does if the command is killed.
+struct Killed<'a> {
+    store: &'a dyn Store,
+    writes_left: AtomicUsize,
+}
+
+#[async_trait]
+impl Store for Killed<'_> {
+    async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
+        self.store.list_some(section, start, most).await
+    }
+
+    async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        let made = writes.len().min(self.writes_left.load(Relaxed));
+        self.writes_left.fetch_sub(made, Relaxed);
+        let is_written = self.store.write_if(read, &writes[..made]).await?;
+        anyhow::ensure!(made == writes.len(), "killed");
+        Ok(is_written)
+    }
+
+    async fn grant(&self, _: Duration) -> Result<Lease> {
+        unreachable!("commands take no lease")
+    }
+
+    async fn put(&self, _: Section, _: &str, _: &str, _: Lease) -> Result<()> {
+        unreachable!("commands take no lease")
+    }
+
+    async fn renew(&self, _: Lease) -> Result<bool> {
+        unreachable!("commands take no lease")
+    }
+
+    fn watch(&self, section: Section) -> watch::Receiver<View> {
+        self.store.watch(section)
+    }
+}
+
+#[tokio::test]
+async fn a_command_that_is_killed_leaves_the_models_in_the_order_in_which_they_came() {
+    let [fashion, shoes] = ["deploy 1 fashion 1", "deploy 1 shoes 1"];
+    for (first, killed) in [(&[][..], fashion), (&[fashion, shoes][..], "undeploy fashion --force")]
+    {
+        for writes in 0.. {
+            let fleet = &Harness::folder();
+            let bundle = |name| (format!("1 {name} 1"), fleet.renamed("1", name, "1"));
+            let operator = Operator { fleet, bundles: ["fashion", "shoes"].map(bundle).into() };
+            let store = &*fleet.store;
+            for line in first {
+                assert!(operator.run(line, store).await);
+            }
+            if operator.run(killed, &Killed { store, writes_left: writes.into() }).await {
+                break;
+            }
+            let is_there = Model::exists(store, "fashion").await.unwrap();
+            assert!(operator.run(shoes, store).await && operator.run(fashion, store).await);
+            let models = Model::list(store).await.unwrap();
+            let oldest = &Model::oldest(models.iter()).unwrap().name;
+            assert_eq!(oldest == "fashion", is_there, "`{killed}` after {writes} writes");
+        }
+    }
+}
