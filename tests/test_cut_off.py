@@ -119,10 +119,12 @@ def test_an_operator_can_forget_the_absent_and_they_count_again_if_they_come_bac
         assert traces() == 0
     wait_until(lambda: traces() == 2, "the traces to be back")
     # One whose port refuses needs nobody's word.
-    server.kill()
-    wait_until(lambda: "servers 0," in nodes.run("status").stdout, "its lease to end")
+    (dead := nodes.start("server", f"--listen={own_host()}:7000")).ready()
+    wait_until(lambda: traces() == 3, "its trace")
+    dead.process.kill()
+    wait_until(lambda: "servers 1," in nodes.run("status").stdout, "its lease to end")
     nodes.run("undeploy", "fashion", "--force")
-    assert traces() == 1
+    assert traces() == 2
 
 
 def test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors(nodes):
