@@ -361,3 +361,20 @@ def test_made_up_tokens_leave_a_proxys_calls_to_a_tenant(start_fleet, tokens, im
                 burst = [tenant.call(path, message, token=ANN) for _ in range(8)]
                 tenant.ending(tenant.call(WATCH))
             assert {tenant.ending(it)["grpc-status"] for it in burst} == {"0"}
+
+
+def test_one_tenants_spellings_do_not_make_a_proxy_forget_anothers_token(start_fleet, tokens):
+    fleet = start_fleet(tokens=tokens)
+    with running_proxy([fleet.http]) as proxy, connect(proxy.http) as connection:
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+
+        def ask(token: str):
+            connection.sendall(post_head(1, f"authorization: Bearer {token}") + b"?")
+            assert read_response(connection)[0] == 400
+
+        ask(ANN)
+        for number in range(4200):
+            ask(f"{number:b}".replace("0", " ").replace("1", "\t") + BO)
+        before = counter(proxy.http, REQUESTS)
+        ask(ANN)
+        assert counter(proxy.http, REQUESTS) == before + 1

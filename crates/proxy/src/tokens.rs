@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
+use tailcut_secure::token_in;
 use tailcut_transport::Protocol;
 use tailcut_transport::error::Error;
 use tailcut_transport::relay::RequestHead;
@@ -22,8 +23,8 @@ use crate::driver::Driver;
 const PATIENCE: Duration = Duration::from_millis(20);
 /// How often the token of a stream, or of a slow upload, is shown again.
 const RECHECK_EVERY: Duration = Duration::from_secs(1);
-/// One token can be spelt in many ways.
-const MOST_KNOWN: usize = 4096;
+/// A frontend that asks for no tokens takes any.
+const MOST_KNOWN: usize = 65_536;
 
 pub struct Tokens {
     client: Arc<Driver>,
@@ -74,11 +75,16 @@ impl Tokens {
 
     /// A frontend has refused this token.
     pub fn forget(&self, token: Option<&HeaderValue>) {
-        self.known.lock().unwrap().remove(&self.hasher.hash_one(token));
+        self.known.lock().unwrap().remove(&self.key(token));
+    }
+
+    /// The same however the token is spelt, or one tenant could crowd out all the others.
+    fn key(&self, header: Option<&HeaderValue>) -> u64 {
+        self.hasher.hash_one(header.and_then(|it| token_in(it.as_bytes())))
     }
 
     fn taken_at(&self, token: Option<&HeaderValue>) -> Option<Instant> {
-        self.known.lock().unwrap().get(&self.hasher.hash_one(token)).copied()
+        self.known.lock().unwrap().get(&self.key(token)).copied()
     }
 
     /// Fails only if a frontend says so. While none answers, honest callers must not be blamed.
@@ -98,7 +104,7 @@ impl Tokens {
                 if known.len() >= MOST_KNOWN {
                     known.clear();
                 }
-                known.insert(self.hasher.hash_one(token.as_ref()), Instant::now());
+                known.insert(self.key(token.as_ref()), Instant::now());
             }
             _ => {}
         }

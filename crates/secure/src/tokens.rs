@@ -65,10 +65,14 @@ impl Table {
     }
 
     fn tenant(&self, header: &[u8]) -> Option<Tenant> {
-        let (scheme, token) = header.split_at_checked("Bearer ".len())?;
-        let tenant = self.0.get(&Sha256::digest(token.trim_ascii())[..])?;
-        scheme.eq_ignore_ascii_case(b"Bearer ").then_some(*tenant)
+        self.0.get(&Sha256::digest(token_in(header)?)[..]).copied()
     }
+}
+
+/// The token in an `Authorization` header, which can be spelt in many ways.
+pub fn token_in(header: &[u8]) -> Option<&[u8]> {
+    let (scheme, token) = header.split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())
 }
 
 /// From its name, so that a tenant stays the same when the file changes.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Parts;
+use tailcut_secure::token_in;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::Service;
@@ -173,9 +174,9 @@ impl Line {
             // A copy, since the original keeps all of the buffer that it was read into.
             let token = shown.and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
             let needed = shown.filter(|_| !service.is_welcome(&HeaderMap::new()));
-            let bare = needed.and_then(|it| it.as_bytes().get("Bearer ".len()..));
+            let bare = needed.and_then(|it| token_in(it.as_bytes()));
             let hasher = BuildHasherDefault::<DefaultHasher>::new();
-            let owner = bare.map_or(0, |it| hasher.hash_one(it.trim_ascii()));
+            let owner = bare.map_or(0, |it| hasher.hash_one(it));
             *pass = Pass { token, owner, revoked: None };
         }
     }
