@@ -27,5 +27,5 @@ pub use exposure::Exposure;
 pub use reload::Reloading;
 pub use strangers::serve_strangers;
 pub use stream::Stream;
-pub use tokio_rustls::server::TlsStream;
 pub use tokens::{Tokens, token_in};
+pub use tokio_rustls::server::TlsStream;
