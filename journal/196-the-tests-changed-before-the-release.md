@@ -36,6 +36,9 @@ It is not mended, and its 50-pixel case is marked as a known failure, with the s
 padded. So we take the cause to be ranges that were set on one size and clip the others. Setting them on several would change every parity model, and we had not measured that. Each size's agreement is measured
 as it is served, so what this costs is agreement at small sizes, and not a false figure.
 
+We later tried several sizes on that stem. Ranges from 80, 64, 48 and 32 pixels mended 64, from 9.7% to 0.7%, but left 50 at 10.6% and 40 at 16.8%. Ranges from 80 and 50 brought 50 to 2.9%, but left 40 at 6.3%, and took 80 from 0.8% to 1.3%.
+So a size helps mostly itself, and can cost the others. Training chooses its sizes only after it has quantised, so we left it as it is.
+
 ## The last fix, and the last changed tests
 What changed from `5fc041d` to `1a7aea1` was read in the same way. Nothing in `audit/` changed.
 
