@@ -8,6 +8,8 @@
 The largest of several tenants is also kept from one in sixteen, while the servers are under half busy. The cost is that one large batch has an eighth less room.
 The simulated `slice`, `busy`, `batches` and `kestrel-busy` miss exactly as before, since they have one tenant and one row to a request.
 What is left is several requests at once from the only tenant, or from the largest on busy servers. Before any server is lost they look just like its ordinary traffic, which needs every server.
+Keeping the largest tenant from one in sixteen at all times would close that where there are several. But it would take 6 to 12% of an honest tenant's peak.
+With one server of 20 taken away, three seeds of `busy` missed 0.007 to 0.010%, against 0.001 to 0.003%. A higher threshold is no cure, since that tenant can make the servers busy itself.
 
 **The test.** In `crates/core/tests/frontend/tenants.rs`, `one_batch_of_the_largest_tenant_cannot_reach_every_server` and the two after it failed before. The next shows what is left, and is expected to fail.
 

@@ -7,18 +7,19 @@ And a sound server of a rarer processor stays out after the few inputs that it d
 
 **The fix.** A verdict belongs to its input. While the server that it keeps out is missing, each newcomer runs that input before it gets a query, and the verdict passes to one that gets it wrong.
 The frontend also links to newcomers that are none of its own servers, so that such a one is told, and pauses for all frontends. It passes to one only, or a single near tie would take out every processor of a kind.
-And an outvoted server now says so on every link, before it offers that version again. A frontend that knows nothing else then has it run 100 queries that others have answered.
+And an outvoted server now says so on every link, before it offers that version again, until the frontend that has the input acquits it. No frontend uses it meanwhile, unless it has no other.
 
 The costs: while a verdict's server is missing, a new link waits one inference for its first query. A sound newcomer of the same rare kind can inherit a verdict.
-Wire version 4 has one more message, which release 0.2 is not sent, and on which earlier builds of this release close the link. The input still goes only to servers.
+If that frontend stops first, nobody can acquit the server, and it stays out until it is restarted.
+Wire version 4 has two more messages, which release 0.2 is not sent, and on which earlier builds of this release close the link. The input still goes only to servers.
 
-**What is left.** If the frontend that held the input has restarted, only the 100 trials stand between the server and clients, and they miss an error that few inputs bring out.
-We weighed having the server keep the input. If it judged itself, a false verdict would outlast everyone who could overturn it. If it handed the input back, any peer on its port would get a tenant's photo.
-If the server has restarted too, every process has the memory that it has in a new fleet, and must act as it does there. Only a stored input could tell the two apart, and no tenant's input is stored.
+**What is left.** If both the server and that frontend have restarted, every process has the memory that it has in a new fleet, and must act as it does there. A stored address would not follow the server, nor show that it was mended.
+Only a stored input could, and no tenant's input is stored.
 
 The sound server cannot be let back. Take two fleets in which a server gives the same odd output for the same input, and that input then stops coming. In one the output is rounding, and in the other a fault.
 The frontend hears the same in both, so it would let back both, and the input may come again. We would sooner lose a server than give a wrong answer. A `--tolerance` says which it is.
 
 **The test.** In `crates/core/tests/frontend/verdicts.rs`, `a_verdict_follows_a_server_to_another_address` was expected to fail, and now passes. So does `a_verdict_reaches_a_frontend_that_the_store_tells_nothing`,
-in which the server now says what a real one does. Its old form, with a server that says nothing, is still expected to fail, as are the tests of the rare input and of the sound server.
+in which the server now says what a real one does. Its old form, with a server that says nothing, is still expected to fail, as is the test of the sound server.
 On real processes, `tests/test_verdicts.py` failed before. A real frontend that was started after the only other had stopped gave no wrong answer in 5,000, once the server's pause was over.
+Nor did it use the server when that was wrong on nothing, and one that was mended under its own accuser served again.

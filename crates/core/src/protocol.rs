@@ -176,6 +176,8 @@ pub enum ToServer<I> {
     /// An older frontend doubts one of this server's outputs, so it is to load its models again.
     Reload,
     Disputed(Dispute),
+    /// The frontend that outvoted it on this bundle has seen it mended, or borne out.
+    Acquitted(Digest),
     /// The store has ended this bundle's version, and the server seems not to have heard. It lets go
     /// of it until it has read the store itself.
     Recall(Recall),
@@ -265,8 +267,8 @@ pub enum Update<O> {
     /// Its operator has said that a sound server's outputs may be at this [distance](crate::Code::distance)
     /// from its own. It follows the first [`Serving`](Self::Serving), if there is any such.
     Tolerates(f32),
-    /// It has been outvoted on this bundle since it started. This comes before each
-    /// [`Serving`](Self::Serving) that has the bundle, so that no frontend needs the store to know.
+    /// It has been outvoted on this bundle, and not [acquitted](ToServer::Acquitted). This comes before
+    /// each [`Serving`](Self::Serving) that has the bundle, so that no frontend needs the store to know.
     WasOutvoted(Digest),
     /// Nothing has finished, but the server is alive.
     Heartbeat,

@@ -209,6 +209,7 @@ impl Driver {
             ToServer::Reload => ToServer::Reload,
             ToServer::Recall(recall) => ToServer::Recall(recall),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
+            ToServer::Acquitted(bundle) => ToServer::Acquitted(bundle),
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();

@@ -50,6 +50,7 @@ const DONE_WITH_OTHERS: u8 = 15;
 const DISPUTED: u8 = 30;
 const TOLERATES: u8 = 31;
 const WAS_OUTVOTED: u8 = 32;
+const ACQUITTED: u8 = 33;
 const RECALL: u8 = 40;
 /// In place of a flag that only release 0.2 has a use for.
 const UNUSED: u8 = 0;
@@ -58,7 +59,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Run(_) | Self::Cancel(_) | Self::Collect(_) => Version::V3,
-            Self::Reload | Self::Disputed(_) | Self::Recall(_) => Version::V4,
+            Self::Reload | Self::Disputed(_) | Self::Acquitted(_) | Self::Recall(_) => Version::V4,
         }
     }
 
@@ -100,6 +101,10 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.0);
             }
             Self::Reload => out.put_u8(RELOAD),
+            Self::Acquitted(bundle) => {
+                out.put_u8(ACQUITTED);
+                out.put_slice(&bundle.0);
+            }
             Self::Recall(Recall { bundle, order, signature }) => {
                 out.put_u8(RECALL);
                 out.put_slice(&bundle.0);
@@ -148,6 +153,7 @@ impl Decode for ToServer<Bytes> {
             }),
             COLLECT => Self::Collect(get_tag(rest)?),
             RELOAD => Self::Reload,
+            ACQUITTED if version >= Version::V4 => Self::Acquitted(get_digest(rest)?),
             RECALL if version >= Version::V4 => {
                 let mut recall = Recall::unsigned(get_digest(rest)?);
                 recall.order = rest.try_get_u64_le()?;

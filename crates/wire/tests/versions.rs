@@ -153,8 +153,9 @@ fn a_frontend_speaks_version_3_to_a_server_of_release_0_2() {
 #[test]
 fn a_server_of_release_0_2_hears_of_no_dispute_as_it_would_leave_for_good() {
     let dispute = Dispute { bundle: Digest([0xab; 32]), by: 1.0, is_outvoted: true };
-    let recall = Recall::unsigned(dispute.bundle);
-    for message in [Request::Reload, Request::Disputed(dispute), Request::Recall(recall)] {
+    let recall = Request::Recall(Recall::unsigned(dispute.bundle));
+    let acquitted = Request::Acquitted(dispute.bundle);
+    for message in [Request::Reload, Request::Disputed(dispute), recall, acquitted] {
         let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER]), message).unwrap();
         assert_eq!(wrote, said(3, &[]));
     }

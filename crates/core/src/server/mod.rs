@@ -153,8 +153,12 @@ impl<I, O: Clone> Server<I, O> {
             Event::Serving(bundles) => {
                 self.retained.keep_only(&bundles);
                 self.bundles = bundles;
-                for index in 0..self.peers.len() {
-                    self.announce(self.peers[index].id, now);
+                self.announce_to_all(now);
+            }
+            Event::Message { message: ToServer::Acquitted(bundle), .. } => {
+                if self.outvoted.contains(&bundle) {
+                    self.outvoted.retain(|&it| it != bundle);
+                    self.announce_to_all(now);
                 }
             }
             Event::Outvoted(bundle) if self.outvoted.contains(&bundle) => {}
@@ -330,6 +334,12 @@ impl<I, O: Clone> Server<I, O> {
         {
             self.pass_on(&job, None, now);
             self.tell(job.peer, Update::Dropped { job: job.id, why }, now);
+        }
+    }
+
+    fn announce_to_all(&mut self, now: Time) {
+        for index in 0..self.peers.len() {
+            self.announce(self.peers[index].id, now);
         }
     }
 

@@ -67,6 +67,8 @@ fn one_that_was_outvoted_says_so_to_every_frontend_before_it_offers_that_bundle(
     server.handle(Event::Serving(vec![BUNDLE, OTHER]), at(0));
     server.handle(Event::Connected(PeerId(1)), at(0));
     assert_eq!(drain(&mut server, 0), ["was outvoted", "serving"].repeat(2));
+    server.handle(Event::Message { peer: PEER, message: ToServer::Acquitted(BUNDLE) }, at(0));
+    assert_eq!(drain(&mut server, 0), ["serving"; 2]);
 }
 
 #[test]

@@ -123,6 +123,7 @@ pub struct Harness {
     pub dead: Vec<usize>,
     pub reloaded: Vec<usize>,
     pub outvoted: Vec<usize>,
+    pub acquitted: Vec<usize>,
     pub shared: Vec<Suspect>,
     pub causes: BTreeMap<i64, Cause>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
@@ -161,6 +162,7 @@ impl Harness {
             dead: Vec::new(),
             reloaded: Vec::new(),
             outvoted: Vec::new(),
+            acquitted: Vec::new(),
             shared: Vec::new(),
             causes: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -310,6 +312,9 @@ impl Harness {
                     let told =
                         if dispute.is_outvoted { &mut self.outvoted } else { &mut self.reloaded };
                     told.push(self.servers[&link])
+                }
+                Action::Send { link, message: ToServer::Acquitted(_) } => {
+                    self.acquitted.push(self.servers[&link])
                 }
                 Action::Share(suspects) => self.shared = suspects,
                 Action::CrossedFloor(_) | Action::Differed { .. } | Action::Shunned { .. } => {}

@@ -103,6 +103,7 @@ fn new_processors_that_the_old_ones_outvoted_serve_once_those_have_gone() {
     list(h, &[5, 6]);
     serve(h, 500, is_newer);
     assert_eq!(serve(h, 100, is_newer), (100, 0));
+    assert!([5, 6].iter().all(|server| h.acquitted.contains(server)));
 }
 
 #[test]
@@ -249,17 +250,35 @@ fn a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
     confess(h);
     assert_eq!(serve(h, 200, |server, _| server == 4), (0, 0), "it answered");
     assert!(!h.shared.is_empty(), "it has no verdict of its own");
+}
 
+#[test]
+fn a_server_stops_saying_so_once_its_accuser_has_seen_it_mended() {
+    let (first, h) = (&mut accuser(5, 4), &mut fleet(5));
+    confess(h);
+    serve(first, 300, |server, _| server == 4);
+    assert!(first.acquitted.is_empty());
+    serve(first, 300, |_, _| false);
+    assert_eq!(first.acquitted, [4]);
+
+    let link = *h.servers.iter().rfind(|(_, server)| **server == 4).unwrap().0;
+    h.tell(link, Update::Serving { lanes: LANES, bundles: vec![h.versions[0].digest()] });
+    serve(h, 120, |_, _| false);
+    assert!(serve(h, 50, |server, _| server == 4).0 > 0, "it is still out");
+}
+
+#[test]
+fn one_that_nobody_can_acquit_serves_if_no_other_is_left() {
     let h = &mut fleet(5);
     confess(h);
-    serve(h, 110, |_, _| false);
-    assert!(serve(h, 50, |server, _| server == 4).0 > 0, "once mended, it is still out");
+    list(h, &[4]);
+    serve(h, 30, |_, _| false);
+    assert_eq!(serve(h, 50, |_, _| false), (0, 0));
 }
 
 /// The input has gone with the frontend that had it.
 #[test]
-#[should_panic(expected = "it answered")]
-fn known_issue_a_verdict_on_a_rare_input_outlives_its_frontend() {
+fn a_verdict_on_a_rare_input_outlives_its_frontend() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
     let evidence = *first.outcomes.last_key_value().unwrap().0;
     confess(h);
@@ -355,4 +374,37 @@ fn known_issue_a_sound_server_that_differs_on_a_few_inputs_serves_again_once_tho
     let last_near_tie = *h.outcomes.last_key_value().unwrap().0;
     serve(h, 60_000, |server, input| server == 4 && input <= last_near_tie);
     assert!(h.shared.is_empty(), "it is still out");
+}
+
+/// Sound processors of up to three kinds, each of which differs on its own inputs. They come and go,
+/// and the store is down at times.
+#[test]
+fn no_mix_of_processors_leaves_several_frontends_without_a_server() {
+    let mut verdicts = 0;
+    for seed in 0..12 {
+        let mut rng = Pcg32::seed_from_u64(seed);
+        let (size, kinds) = (rng.random_range(3..9), rng.random_range(2..4));
+        let kind_of = Vec::from_iter((0..99).map(|_| rng.random_range(0..kinds)));
+        let differs = |server: usize, input| input % kinds == kind_of[server];
+        let mut frontends = [(); 3].map(|()| fleet(size));
+        let (mut members, mut refused) = (Vec::from_iter(0..size), 0);
+        for round in 0..150 {
+            if round < 100 && rng.random_bool(0.1) {
+                members[rng.random_range(0..size)] = members.iter().max().unwrap() + 1;
+            }
+            let shared = frontends.each_ref().map(|h| h.shared.clone());
+            for (index, h) in frontends.iter_mut().enumerate() {
+                if round >= 100 || round % 50 > 40 || seed % 2 == 0 {
+                    let others = shared.iter().enumerate().filter(|it| it.0 != index);
+                    h.handle(Event::Suspects(others.flat_map(|it| it.1.clone()).collect()));
+                }
+                list(h, &members);
+                let missed = serve(h, 50, differs).1;
+                refused += if round >= 140 { missed } else { 0 };
+            }
+        }
+        assert_eq!(refused, 0, "seed {seed}");
+        verdicts += frontends.iter().map(|h| h.outvoted.len()).sum::<usize>();
+    }
+    assert!(verdicts > 0);
 }

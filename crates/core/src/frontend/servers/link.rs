@@ -50,6 +50,8 @@ pub struct Link {
     /// What its server can run, and those of them that we would send it.
     pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
+    /// Those that it says it was outvoted on: with its last offer, and with the one that is coming.
+    pub confessed: [Vec<Digest>; 2],
     /// It is kept from some only until it has run one job, so none need stand in for it.
     is_held: bool,
     flights: Vec<Flight>,
@@ -142,6 +144,7 @@ impl Link {
             lanes: 1,
             offered: SmallVec::new(),
             bundles: SmallVec::new(),
+            confessed: Default::default(),
             is_held: false,
             flights: Vec::new(),
             load: Load::default(),

@@ -166,6 +166,7 @@ impl Servers {
         link.id = LinkId(self.last_link);
         self.index.insert(link.id, index);
         (link.state, link.tolerance) = (State::Down { retry_at: now + wait }, 0.0);
+        link.confessed[1].clear();
         link.failures = link.failures.saturating_add(1);
         link.lose_flights()
     }
@@ -289,6 +290,7 @@ impl Servers {
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
         let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return false };
         (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
+        link.confessed = [std::mem::take(&mut link.confessed[1]), Vec::new()];
         link.take_offer(&self.shunned, &self.held);
         link.is_out()
     }

@@ -40,12 +40,30 @@ impl Servers {
         links.filter_map(|link| self.witness(link.id))
     }
 
+    /// Notes what its server says of itself. Returns the culprit, if that is news.
+    pub fn confesses(&mut self, id: LinkId, bundle: Digest) -> Option<Culprit> {
+        let link = self.link_mut(id)?;
+        if !link.confessed[1].contains(&bundle) {
+            link.confessed[1].push(bundle);
+        }
+        let is_known = link.is_up() && link.confessed[0].contains(&bundle);
+        (!is_known).then_some(Culprit { server: link.server_id, bundle })
+    }
+
+    pub fn has_confessed(&self, Culprit { server, bundle }: Culprit) -> bool {
+        self.links.iter().any(|it| it.server_id == server && it.confessed[0].contains(&bundle))
+    }
+
+    pub fn open_link(&self, server: ServerId) -> Option<LinkId> {
+        Some(self.links.iter().find(|it| it.server_id == server && it.is_up())?.id)
+    }
+
     pub fn is_listed(&self, server: ServerId) -> bool {
         self.listed.contains(&server)
     }
 
     pub fn is_present(&self, server: ServerId) -> bool {
-        self.is_listed(server) && self.links.iter().any(|it| it.server_id == server && it.is_up())
+        self.is_listed(server) && self.open_link(server).is_some()
     }
 
     /// Whether some server is about to be of use.

@@ -142,11 +142,13 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn count_vote(&mut self, link: LinkId, job: JobId, output: C::Output, now: Time) {
         let Some(verdict) = self.probation.awaiting(link, job) else { return };
         let bundle = verdict.bundle;
+        let accused = Vec::from_iter(verdict.accused());
         if let Some((version, witness)) = self.versions.get(bundle).zip(self.servers.witness(link))
             && let Some(dissent) = verdict.count(&version.code, witness, output, now)
         {
             self.confirm(bundle, dissent);
         }
+        self.probation.acquitted.extend(accused);
         self.review_probation(now);
     }
 
@@ -162,6 +164,7 @@ impl<C: Code, T> Tasks<C, T> {
         for mut verdict in std::mem::take(&mut self.probation.verdicts) {
             let bundle = verdict.bundle;
             let Some(code) = self.versions.get(bundle).map(|it| it.code.clone()) else { continue };
+            self.probation.acquitted.extend(verdict.accused());
             if let Some(heir) = verdict.review(&code, &self.servers, &accused) {
                 accused.extend(verdict.accused());
                 self.report(heir.0, code.clone());
@@ -175,15 +178,31 @@ impl<C: Code, T> Tasks<C, T> {
                 self.probation.verdicts.push(verdict);
             }
         }
+        self.tell_the_acquitted();
         self.probation.review(&self.servers);
         self.apply_probation(now);
+    }
+
+    /// Of those that were accused before this review, it tells the ones that are no longer.
+    fn tell_the_acquitted(&mut self) {
+        let accused = Vec::from_iter(self.probation.accused());
+        self.probation.acquitted.retain(|culprit| {
+            if accused.contains(culprit) || !self.servers.is_listed(culprit.server) {
+                return false;
+            }
+            let (link, message) =
+                (self.servers.open_link(culprit.server), ToServer::Acquitted(culprit.bundle));
+            self.actions.extend(link.map(|link| Action::Send { link, message }));
+            link.is_none()
+        });
     }
 
     /// Keeps queries from those that are on probation, and tells the other frontends what is new.
     pub fn apply_probation(&mut self, now: Time) {
         let (verdicts, servers) = (&self.probation.verdicts, &self.servers);
         let held = verdicts.iter().flat_map(|it| it.held(servers, now)).collect();
-        let sought = verdicts.iter().flat_map(|it| it.sought(servers)).collect();
+        let sought = verdicts.iter().flat_map(|it| it.sought(servers));
+        let sought = sought.chain(self.probation.acquitted.iter().map(|it| it.server)).collect();
         let shunned = self.probation.shunned().collect();
         for Culprit { bundle, .. } in self.servers.shun(shunned, held, sought) {
             for member in self.groups.spoil(bundle) {

@@ -6,7 +6,6 @@ use super::task::{Cover, Setback};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Sample;
 use crate::frontend::servers::{Disconnect, Flight};
-use crate::frontend::trust::{Culprit, Witness};
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
 use crate::{Code, Digest, Role, SizeId, Time};
 
@@ -24,11 +23,8 @@ impl<C: Code, T> Tasks<C, T> {
                 }
             }
             Update::WasOutvoted(bundle) => {
-                // It says so whenever its offer changes, and one that stands has had its trials.
-                let is_new = !self.servers.offering(bundle).any(|it| it.link == link);
-                if let Some(Witness { server, .. }) = self.servers.witness(link).filter(|_| is_new)
-                {
-                    self.probation.begin_trials(Culprit { server, bundle });
+                if let Some(culprit) = self.servers.confesses(link, bundle) {
+                    self.probation.begin_trials(culprit);
                     self.apply_probation(now);
                 }
             }

@@ -3,7 +3,8 @@
 //! Their own checks passed while they were wrong, so neither a pause nor a restart shows that they
 //! are mended. The frontend that outvoted one keeps the [verdict](super::verdict), and has every
 //! frontend shun it for as long as that stands. Then each has it run queries that others have
-//! answered. So does a frontend that has only the server's own word that it was outvoted.
+//! answered. The server says itself that it was outvoted, until that frontend acquits it. So it stays
+//! out whatever the store does, and if that frontend is lost with the input.
 
 use serde::{Deserialize, Serialize};
 
@@ -35,12 +36,14 @@ struct Record {
 pub struct Probation<C: Code> {
     /// Oldest first.
     pub verdicts: Vec<Verdict<C>>,
+    /// Those that a verdict may have let go, and that have yet to be told so.
+    pub acquitted: Vec<Culprit>,
     records: Vec<Record>,
 }
 
 impl<C: Code> Probation<C> {
     pub fn new() -> Self {
-        Self { verdicts: Vec::new(), records: Vec::new() }
+        Self { verdicts: Vec::new(), acquitted: Vec::new(), records: Vec::new() }
     }
 
     pub fn has(&self, culprit: Culprit) -> bool {
@@ -117,8 +120,8 @@ impl<C: Code> Probation<C> {
                     && !servers.expects_more()
                     && servers.ready_for_trial(culprit).is_some()
             };
-            let owes_trials =
-                || record.trials_left > 0 && servers.is_linked_to(server) && !is_alone();
+            let is_in_doubt = record.trials_left > 0 || servers.has_confessed(culprit);
+            let owes_trials = || is_in_doubt && servers.is_linked_to(server) && !is_alone();
             accused.contains(&culprit) || record.is_listed || owes_trials()
         });
     }
