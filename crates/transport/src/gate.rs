@@ -15,6 +15,7 @@
 //! A round of large batches can take far longer than it should. So a request whose time is nearly up
 //! does not wait for the next, but goes ahead.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -22,6 +23,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
+use crate::effort::Effort;
 use crate::runtime::cpu_time;
 use crate::triage::{HASTY, Triage};
 
@@ -30,10 +32,9 @@ const ROUND: Duration = Duration::from_millis(2);
 const TURNS: (f32, f32) = (8.0, 256.0);
 /// In overload, a request is stale once it has waited for one part in this many of its time.
 const STALE: u32 = 4;
-/// While both kinds wait, stale requests get so many of every eight rounds: the second number once
-/// their refusals have been late for `LATE_FOR` deadlines.
+/// While both kinds wait, stale requests get so many of every eight rounds: the second number while
+/// the [`Effort`] to refuse them in time is in vain.
 const STALE_ROUNDS: (u32, u32) = (6, 1);
-const LATE_FOR: u32 = 4;
 /// A round's time includes work for earlier rounds, so refusals would look dearer than they are.
 const FEWEST_REFUSALS: f32 = 32.0;
 /// So many may go ahead between two rounds. A flood of hasty requests must queue like any other.
@@ -44,6 +45,13 @@ const FEW: usize = 256;
 const CROWD: usize = 8192;
 /// After a freeze, the first so many tasks to be woken may be all that there are.
 const BACKLOG_CROWD: u64 = 64;
+
+thread_local!(static IS_OVERLOADED: Cell<bool> = const { Cell::new(false) });
+
+/// Whether this thread's gate is shedding.
+pub fn is_overloaded() -> bool {
+    IS_OVERLOADED.get()
+}
 
 /// Leave to go on.
 #[derive(Clone, Copy, Default)]
@@ -123,7 +131,9 @@ impl Gate {
                 tokio::task::yield_now().await;
                 catch_up().await;
                 let took = cpu_time().saturating_sub(before);
-                is_behind = self.queue.lock().unwrap().end_round(took);
+                let queue = &mut *self.queue.lock().unwrap();
+                is_behind = queue.end_round(took);
+                IS_OVERLOADED.set(queue.round != Round::InOrder);
             }
         }
     }
@@ -148,7 +158,8 @@ struct Queue<W> {
     behind: Option<(Instant, Duration)>,
     /// How many have had their turn since then.
     served: f32,
-    late_since: Option<Instant>,
+    /// While refusals are late.
+    effort: Option<Effort>,
     round: Round,
     rounds: u32,
     /// The turns in a round, for requests that are served and for stale ones, which cost less.
@@ -165,7 +176,7 @@ impl<W> Queue<W> {
             waiters_seen: 0,
             behind: None,
             served: 0.0,
-            late_since: None,
+            effort: None,
             round: Round::InOrder,
             rounds: 0,
             sizes: [4.0 * TURNS.0; 2],
@@ -231,8 +242,11 @@ impl<W> Queue<W> {
             || now - since > 2 * self.deadline
             || is_long && now - oldest > first_wait + self.deadline / 2;
         let (has_stale, had_stale) = (self.is_stale(oldest, now), self.round == Round::Stale);
-        self.late_since = (now - oldest > self.deadline).then(|| self.late_since.unwrap_or(now));
-        let is_in_vain = self.late_since.is_some_and(|it| now - it > LATE_FOR * self.deadline);
+        let (backlog, deadline) = (self.waiting.len(), self.deadline);
+        self.effort = (now - oldest > deadline)
+            .then(|| self.effort.unwrap_or_else(|| Effort::begin(backlog, deadline, now)));
+        let is_in_vain =
+            self.effort.as_mut().is_some_and(|it| it.is_in_vain(backlog, deadline, now));
         let share = if is_in_vain { STALE_ROUNDS.1 } else { STALE_ROUNDS.0 };
         let is_owed = has_stale && self.rounds * share % 8 < share;
         self.round = match is_overload {
@@ -266,7 +280,7 @@ impl<W> Queue<W> {
         self.served += taken;
         if self.waiting.is_empty() {
             (self.behind, self.round, self.taken) = (None, Round::InOrder, 0.0);
-            (self.served, self.late_since) = (0.0, None);
+            (self.served, self.effort) = (0.0, None);
         }
         !self.waiting.is_empty()
     }
@@ -362,6 +376,17 @@ mod tests {
             assert!(core.offer(12_000, DEADLINE).0 > 11_900);
             assert_eq!(core.offer(12_000, DEADLINE).1, 0);
         }
+    }
+
+    #[test]
+    fn refusals_are_in_time_again_once_the_core_can_make_them_though_overload_goes_on() {
+        let mut core = Core::new();
+        for rate in [125_000, 40_000, 40_000, 40_000] {
+            core.offer(rate, DEADLINE);
+        }
+        core.late_refusals = 0;
+        assert!(core.offer(40_000, DEADLINE).0 > 14_000);
+        assert_eq!(core.late_refusals, 0);
     }
 
     #[test]

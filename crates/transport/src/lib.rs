@@ -21,6 +21,7 @@ mod arrival;
 pub mod body;
 mod connection;
 mod due;
+mod effort;
 pub mod error;
 pub mod gate;
 mod glance;

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use tailcut_transport::gate::is_overloaded;
 use tailcut_transport::runtime::cpu_time;
 use tokio::task::yield_now;
 
@@ -31,7 +32,8 @@ impl Shift {
     pub async fn break_if_over(&mut self) {
         let now = Instant::now();
         self.worked += now - std::mem::replace(&mut self.counted_until, now);
-        if self.worked > self.length {
+        // In overload the gate keeps the work short, and breaks would be spent on reading what is refused.
+        if self.worked > self.length && !is_overloaded() {
             let before = cpu_time();
             // The first polls the sockets and timers. The second waits for all that those set going.
             yield_now().await;

@@ -108,7 +108,7 @@ impl Workers {
         let start_by = if place.is_over_limit { now } else { start_by };
         let result = match timeout_at(start_by.into(), &mut result).await {
             Ok(result) => result,
-            Err(_) if place.is_behind_others && place.leave() => return Err(busy()),
+            Err(_) if place.has_waited() && place.leave() => return Err(busy()),
             Err(_) => timeout_at(end_by.into(), result).await.map_err(|_| too_late())?,
         };
         result.map_err(|_| {
@@ -140,6 +140,7 @@ struct State {
     /// In order of arrival.
     jobs: BTreeMap<u64, Job>,
     jobs_seen: u64,
+    newest_started: u64,
     /// Their numbers, from 0.
     threads: BTreeSet<usize>,
     running: usize,
@@ -214,11 +215,19 @@ impl Queue {
         };
         let has_backlog = oldest.stale_at < Instant::now();
         state.running += 1;
-        if has_backlog { state.jobs.pop_last() } else { state.jobs.pop_first() }.map(|(_, job)| job)
+        let (number, job) =
+            if has_backlog { state.jobs.pop_last() } else { state.jobs.pop_first() }?;
+        state.newest_started = state.newest_started.max(number);
+        Some(job)
     }
 }
 
 impl Place<'_> {
+    /// One that found a thread free may have lost it to a newer job.
+    fn has_waited(&self) -> bool {
+        self.is_behind_others || self.queue.state.lock().unwrap().newest_started > self.number
+    }
+
     /// Whether the job had yet to start.
     fn leave(&self) -> bool {
         self.queue.state.lock().unwrap().jobs.remove(&self.number).is_some()
@@ -348,6 +357,21 @@ mod tests {
         });
         (0..3).for_each(|_| (queue.pop(0).unwrap().run)());
         assert_eq!(order.try_iter().collect::<Vec<_>>(), [2, 1, 0]);
+    }
+
+    #[tokio::test]
+    async fn a_job_that_is_overtaken_is_refused_when_it_should_have_started() {
+        let workers = Workers::new(1);
+        let queue = workers.queues.lock().unwrap().entry((ANN, Work::Tensor)).or_default().clone();
+        // We play its only thread, which is slow to wake.
+        queue.state.lock().unwrap().threads.insert(0);
+        let job = |ms| workers.run_between(in_ms(ms), in_ms(5000), Work::Tensor, ANN, || Ok(()));
+        let overtake = async {
+            thread::sleep(Duration::from_millis(60));
+            (queue.pop(0).unwrap().run)();
+        };
+        let (first, ..) = tokio::join!(job(100), job(5000), overtake);
+        assert_eq!(first.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
     }
 
     #[tokio::test]
