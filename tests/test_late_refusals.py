@@ -50,6 +50,21 @@ def test_a_proxy_that_is_starting_takes_no_connection_before_it_can_read_it(node
         pytest.raises(ConnectionRefusedError, connect, http)
 
 
+@pytest.mark.parametrize("kind", ["frontend", "proxy"])
+def test_a_starting_door_has_grown_its_table_of_descriptors_before_it_listens(nodes, kind):
+    """Growing it stops the thread for tens of milliseconds."""
+    os.mkfifo(fifo := nodes.folder / "fifo")
+    http, other = (f"127.0.0.1:{port}" for port in free_ports(2))
+    flags = {
+        "frontend": [f"--grpc={other}", f"--tokens={fifo}"],
+        "proxy": [f"--frontends=https://{other}", f"--frontends-ca={fifo}"],
+    }
+    node = nodes.start(kind, f"--http={http}", *flags[kind])
+    with holding_up(node, fifo):
+        status = Path(f"/proc/{node.process.pid}/status").read_text()
+        assert int(status.partition("FDSize:")[2].split()[0]) >= 1024
+
+
 def test_a_crowd_whose_time_is_up_is_refused_unparsed(start_fleet, images, tmp_path):
     """Had they been parsed, their shape would be found to be wrong."""
     (tokens := tmp_path / "tokens").write_text(f"ann {'a' * 16}\n")
@@ -190,6 +205,20 @@ def wait_for_responses(connections: list, each: int):
             for key, _ in ready:
                 received = key.fileobj.recv(1 << 20) or pytest.fail("a connection was closed")
                 owed[key.fileobj] -= received.count(b"HTTP/1.1 ")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is known only once all has been decompressed"
+)
+def test_a_timeout_at_the_end_of_a_large_compressed_body_is_kept(fleet):
+    text = json.dumps({"id": os.urandom(7 << 20).hex(), "parameters": {"timeout": 1000}})
+    body = gzip.compress(text.encode(), 1)
+    with connect(fleet.http) as connection:
+        connection.sendall(post_head(len(body), "Content-Encoding: gzip") + body[:-1])
+        sent = time.monotonic()
+        connection.sendall(body[-1:])
+        read_response(connection)
+        assert time.monotonic() - sent < 0.001 + GRACE_S
 
 
 @pytest.mark.xfail(

@@ -108,6 +108,7 @@ impl Args {
 /// Serves until SIGTERM or SIGINT, then answers the queries that it has accepted.
 pub fn run(args: Args) -> anyhow::Result<()> {
     tailcut_wire::raise_open_file_limit();
+    args.edge.limits.reserve_descriptors();
     runtime::build()?.block_on(serve(args))
 }
 

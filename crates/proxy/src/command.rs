@@ -59,6 +59,7 @@ pub struct Args {
 /// Serves until SIGTERM or SIGINT, then finishes the requests that it has accepted.
 pub fn run(args: Args) -> Result<()> {
     tailcut_wire::raise_open_file_limit();
+    args.limits.reserve_descriptors();
     let runtime = runtime::build()?;
     let served = runtime.block_on(serve(args));
     // A read of stdin or a name's look-up may never end.

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use hyper::body::Incoming;
 use hyper::{HeaderMap, Request};
-use rustix::process::{Resource, getrlimit};
 use tailcut_secure::{EdgeTls, Framing};
 use tailcut_wire::vital;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -40,8 +39,6 @@ const FIRST_CALL: Duration = Duration::from_secs(1);
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
 const SHARED_PATIENCE: Duration = Duration::from_secs(10);
-/// Descriptors kept for links to servers, files, and telling clients that there is no room.
-const SPARE_DESCRIPTORS: usize = 1024;
 const TURNED_AWAY_AT_ONCE: usize = 64;
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE: u8 = 22;
@@ -146,7 +143,7 @@ impl<S: Service> Door<S> {
         limits: Limits,
         shutdown: impl Future<Output = ()>,
     ) {
-        let connections = reserve_descriptors(&ports[0].listener, limits.max_connections as usize);
+        let connections = limits.reserve_descriptors();
         let holder = service.clone();
         let door = Arc::new(Self {
             service,
@@ -407,16 +404,6 @@ impl<S: Service> Door<S> {
 
 fn is_unread(line: &Line, patience: Duration) -> bool {
     matches!(line.sending(), (true, time) if time >= patience)
-}
-
-/// Makes room for `wanted` connections, and returns how many the system allows.
-fn reserve_descriptors(any: &Listener, wanted: usize) -> usize {
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let total = limit.min(wanted + SPARE_DESCRIPTORS);
-    // Linux pauses a threaded process for milliseconds whenever its descriptor table doubles.
-    // Opening the highest descriptor once grows it now, and not in the middle of a burst.
-    let _ = rustix::io::fcntl_dupfd_cloexec(any, i32::try_from(total - 1).unwrap_or(0));
-    wanted.min(total.saturating_sub(SPARE_DESCRIPTORS).max(total / 2))
 }
 
 /// A connection looks idle until its request has been read. After a pause of ours timers fire

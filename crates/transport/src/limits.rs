@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use clap::value_parser;
+use rustix::process::{Resource, getrlimit};
 
 /// No request may hold its place for longer than this.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 
 const MIB: usize = 1 << 20;
+/// Descriptors kept for links to servers, files, and telling clients that there is no room.
+const SPARE_DESCRIPTORS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Limits {
@@ -26,7 +29,7 @@ pub struct Limits {
     /// The most client connections, HTTP and gRPC together; `ulimit -Hn` may lower it
     #[arg(long, env = "TAILCUT_MAX_CONNECTIONS")]
     #[arg(default_value_t = 16384, value_parser = value_parser!(u32).range(1..))]
-    pub(crate) max_connections: u32,
+    max_connections: u32,
 
     /// How long a client may take to send a request's head, and again its body
     #[arg(long, env = "TAILCUT_READ_TIMEOUT_MS")]
@@ -35,6 +38,19 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Makes room for the connections, and returns how many the system allows. Call it before listening.
+    pub fn reserve_descriptors(&self) -> usize {
+        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let wanted = self.max_connections as usize;
+        let total = limit.min(wanted + SPARE_DESCRIPTORS);
+        // Linux pauses a threaded process for tens of milliseconds whenever its descriptor table grows.
+        // Opening the highest descriptor once grows it now, and not while requests wait.
+        if let Ok((any, _)) = std::io::pipe() {
+            _ = rustix::io::fcntl_dupfd_cloexec(any, i32::try_from(total - 1).unwrap_or(0));
+        }
+        wanted.min(total.saturating_sub(SPARE_DESCRIPTORS).max(total / 2))
+    }
+
     pub fn read_timeout(&self) -> Duration {
         Duration::from_millis(self.read_timeout_ms.into())
     }
