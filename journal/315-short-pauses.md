@@ -14,3 +14,6 @@ an otherwise idle process 2.3% of a core on a virtual machine.
 The review's check of short pauses found 73 to 124 late answers before, and none now.
 
 **The attack.** 600 gRPC calls, each with a ping behind it, came during pauses of 4 to 14 ms of a real frontend or proxy. On quiet cores none was answered late. Beside a compiler five were, by 1.5 ms at most. We did not find out whether that was a pause after the last look at the clock.
+
+**Still open:** a pause between the last look and the write does make an answer late, and is the likely cause of those five. Linux has no write that fails after a given time, so no order of work can close that gap.
+`known_issue_a_pause_just_before_the_write_makes_no_answer_late` in `crates/transport/tests/last_look.rs` is expected to fail.

@@ -8,4 +8,4 @@
 
 **The test.** `test_a_proxy_that_is_starting_takes_no_connection_before_it_can_read_it` failed without the fix.
 
-**The attack.** None was made on real processes.
+**The attack.** We sent a request as soon as a starting proxy took a connection, with its frontend silent or absent. It was refused up to 29 ms late, which [805](805-a-door-paused-just-after-it-listened.md) mends.

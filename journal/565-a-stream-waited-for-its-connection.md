@@ -8,4 +8,4 @@
 
 **The test.** `a_crowd_of_refusals_needs_only_one_turn_of_their_connection` in `crates/transport/src/grpc/stream.rs` failed without the fix.
 
-**The attack.** None was made on real processes.
+**The attack.** We ran the outside checker's saturated streams, at 90,000 messages a second on one core. Five runs had no late refusal. Two with an early form of [800](800-dispatching-held-the-thread.md) had some, which led us to change that. We did not try messages with no `id`, or a client that reads slowly.

@@ -4,8 +4,10 @@
 
 **The cause.** The kernel keeps only the newest stamp. We believe it for a request with nothing behind it, and TLS showed us nothing.
 
-**The fix.** An HTTP/1 socket follows where TLS records end (`records.rs`). If its last bytes are half a record, or one too short to be surely data, they count as something behind the request. After a pause, that also costs the stamp to a request whose own last record has five bytes or fewer. A client that pads a key update can still get a late answer, for itself alone.
+**The fix.** An HTTP/1 socket follows where TLS records end (`records.rs`), and counts how much data they had room for. If we were given less, or the last bytes are half a record, something is taken to be behind the request.
+At first only short records counted, so a client that padded a key update still got a late answer. Now a client that pads its records loses its stamp after a pause, and its time runs from the pause's start.
 
-**The test.** `test_a_request_does_not_take_the_stamp_of_bytes_that_tls_hides` in `tests/test_late_answers.py`, seen to fail. Real key updates were tried by hand.
+**The test.** `test_a_request_does_not_take_the_stamp_of_bytes_that_tls_hides` and `test_a_request_does_not_take_the_stamp_of_a_padded_record` in `tests/test_late_answers.py`, each seen to fail.
+`test_a_request_in_tls_that_hides_nothing_keeps_its_own_stamp` covers honest clients.
 
 **The attack.** At a real frontend with TLS 1.2 and 1.3, a stale request with part of a record behind it was refused. Requests that ended in a record of one byte or five, after an idle spell, were all answered.

@@ -1,0 +1,20 @@
+# 803. A waking frontend did too much before its hasty requests
+
+**How it showed.** [The last audit](740-the-promises-checked-again.md#the-audit) had three late refusals from a frontend that had just woken. In ours, looking over 200 connections took 6 to 8 ms of CPU, and those whose time did not show up to 6 ms more. The audit allows 10.
+
+**The cause.** Each new connection was set up in full before its glance. Every call with a `grpc-timeout` had to be read to find its time. A patient compressed request started a worker's thread at once.
+And the sorting went by the clock, so a wait for a core let patient requests go before the hasty had been found.
+
+**The fix.** A new connection is set up only in its turn, after a look at its unread bytes. The glance reads the `grpc-timeout` of a connection's first call. Work for a worker waits its turn too. The sorting goes by the thread's CPU time.
+An ordinary connection costs one more allocation.
+
+We froze a frontend 14 times before 220 requests of the audit's kinds, a tenth of them hasty. These are the medians from its waking to a hasty request's refusal, on a busy machine. Only the first row's build had link-time optimisation.
+
+| | HTTP | gRPC | gRPC with a deadline | Compressed |
+|---|--:|--:|--:|--:|
+| Before | 4.5 ms | 6.5 ms | 8.8 ms | 8.9 ms |
+| After | 3.7 ms | 5.4 ms | 5.7 ms | 8.2 ms |
+
+**Still open:** the margin is narrow for compressed calls, and for large ones with a `grpc-timeout` on a connection that has been used. In 47 wakings of [800](800-dispatching-held-the-thread.md)'s last two runs, two of those were 5.8 and 7.4 ms late.
+
+**The test.** `waits_for_a_core_do_not_end_the_sorting` in `triage.rs` and `the_deadline_of_a_connections_first_call_shows_at_a_glance` in `glance.rs` failed without their fixes. The other two changes only save time, and have none.
