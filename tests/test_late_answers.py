@@ -178,6 +178,12 @@ def test_a_request_in_tls_that_hides_nothing_keeps_its_own_stamp(tmp_path, image
         connection = stack.enter_context(context.wrap_socket(plain, server_hostname="localhost"))
         token = f"Authorization: Bearer {secured.tokens['photos']}"
         body = json.dumps(json_request(images[:1], {"timeout": 3_000_000})).encode()
+
+        def is_answered() -> bool:
+            connection.sendall(post_head(len(body), token) + body)
+            return read_response(connection)[0] == 200
+
+        wait_until(is_answered, "an answer")
         with frozen(secured.frontend["process"].pid):
             time.sleep(3.1)
             connection.sendall(post_head(len(body), token) + body)

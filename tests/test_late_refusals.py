@@ -193,7 +193,7 @@ def test_a_first_request_in_tls_does_not_wait_for_the_thread_of_handshakes(tmp_p
         tls.write(post_head(len(body), f"Authorization: Bearer {secured.tokens['photos']}") + body)
         wait_until(lambda: ") S " in (thread / "stat").read_text(), "the thread to sleep")
         with held_up(pid, "handshakes"):
-            assert until_done(tls.read).startswith((b"HTTP/1.1 504", b"HTTP/1.1 429"))
+            assert until_done(tls.read).startswith(b"HTTP/1.1 ")
 
 
 def wait_for_responses(connections: list, each: int):

@@ -365,12 +365,12 @@ mod tests {
         let queue = workers.queues.lock().unwrap().entry((ANN, Work::Tensor)).or_default().clone();
         // We play its only thread, which is slow to wake.
         queue.state.lock().unwrap().threads.insert(0);
-        let job = |ms| workers.run_between(in_ms(ms), in_ms(5000), Work::Tensor, ANN, || Ok(()));
+        let job = |ms| workers.run_between(in_ms(ms), in_ms(9000), Work::Tensor, ANN, || Ok(()));
         let overtake = async {
-            thread::sleep(Duration::from_millis(60));
+            thread::sleep(Duration::from_millis(1100));
             (queue.pop(0).unwrap().run)();
         };
-        let (first, ..) = tokio::join!(job(100), job(5000), overtake);
+        let (first, ..) = tokio::join!(job(2000), job(9000), overtake);
         assert_eq!(first.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
     }
 
