@@ -21,6 +21,10 @@ These are the responses that were late by more than so much, after the audit's o
 | With [803](803-a-waking-frontend-did-too-much-first.md) too | 129,813 | 10 | 3 | 7 | 2 |
 | With 804 too | 93,970 | 0 | 0 | 6 | 0 |
 
+We then ran `python -m audit --medium` once, unchanged, with the seed 90417. It had ten cores, and a compiler on them for part of the time. Of 273,835 closely timed responses, none was over 0.4 ms late after its excuses.
+**It failed all the same,** on two pipelined requests that only the client's clock had timed, as 1.011 s late. That client was starved. By the kernel's stamps they left 0.59 s after it began to send them,
+and the response behind theirs came 0.300 s after that, which is their deadline. The full audit has not been run.
+
 **Still open:** one event of the core is never interrupted. Writing off the jobs of several servers took up to 6 ms there.
 
 **The test.** `a_backlog_of_queries_does_not_keep_the_thread_from_its_sockets` in `crates/frontend/tests/dispatch.rs` failed without the breaks.
