@@ -9,3 +9,6 @@ The cost is that they leave that much later. A request of one row is not affecte
 
 **The test.** `a_batch_that_fits_an_idle_fleet_has_a_lane_for_every_row` in `crates/core/tests/frontend/coding.rs` was expected to fail, and now passes. The next holds that the parity still leaves.
 On eight real servers as above, all eight batches were answered, and none by the build before.
+
+**The attack.** In the harness, batches of 3 to 400 rows came at several paces, mixed with each other and with single queries, while a server was frozen. Each row had a response, none was wrong, and only the batch that was too large for the fleet had refusals.
+That is now a test. On six real servers under `coded`, batches of 4, 40 and 250 rows were all answered, with one server frozen and with none.

@@ -16,3 +16,5 @@ The input is sent to three servers at a time unless it has just been answered, a
 
 **The test.** In `crates/core/tests/frontend/verdicts.rs`, `one_more_server_that_is_wrong_on_the_same_input_overturns_no_verdict` was expected to fail, and now passes.
 So does `two_that_are_wrong_alike_are_out_again_once_the_rest_have_been_replaced`, which now lets the newcomers answer the one job that is their vote. The time before that has a test that is expected to fail.
+
+**The attack.** On real processes, two servers that were wrong alike joined three sound ones, one after the other. Both were outvoted, and all of the next 84 requests were right, though the two were then in their pause.

@@ -3,6 +3,7 @@
 //! To replay one: `TAILCUT_SEED=17 cargo test -p tailcut-sim --test random_faults`.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -179,4 +180,38 @@ fn a_seed_always_gives_the_same_run() {
     for client in [Client::Stock, Client::Tailcut] {
         (0..8).into_par_iter().for_each(|seed| assert_eq!(play(seed, client), play(seed, client)));
     }
+}
+
+/// In both schedules the load rises sixfold at 6 s, on servers that slow as they fill.
+fn assert_no_worse_than_plain(schedule: u64, policy: Policy, seconds: Range<usize>) {
+    let (text, settings) = scenario(schedule);
+    let [missed, plain] = [policy, Policy::Plain].map(|policy| {
+        let shares = (schedule..schedule + 16).into_par_iter().map(|seed| {
+            let duration_s = seconds.end as f64 + 1.0;
+            let workload = Workload { seed, duration_s, ..text.parse().unwrap() };
+            let settings = Settings { policy, client: Client::Tailcut, ..settings.clone() };
+            let summary = simulate(&workload, &settings).summary;
+            summary.seconds[seconds.clone()].iter().map(|it| it.missed()).sum::<f64>()
+        });
+        shares.sum::<f64>() / (16 * seconds.len()) as f64
+    });
+    assert!(missed < plain + 0.01, "redundancy did harm: {missed:.3} against {plain:.3}");
+}
+
+#[test]
+#[should_panic(expected = "redundancy did harm")]
+fn known_issue_copies_cost_nothing_as_the_load_rises_on_servers_that_slow_as_they_fill() {
+    assert_no_worse_than_plain(7_700_675, Policy::Hedge, 7..17);
+}
+
+#[test]
+#[should_panic(expected = "redundancy did harm")]
+fn known_issue_nor_does_auto_long_after_that() {
+    assert_no_worse_than_plain(7_700_675, Policy::Auto, 17..27);
+}
+
+#[test]
+#[should_panic(expected = "redundancy did harm")]
+fn known_issue_nor_does_parity_on_a_fleet_of_three_lanes() {
+    assert_no_worse_than_plain(7_601_588, Policy::Coded, 7..17);
 }

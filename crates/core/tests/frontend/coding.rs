@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::Code;
 use tailcut_core::frontend::{Disconnect, Event, Policy, Refusal};
 
-use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, sizes};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, Sent, sizes};
 
 /// A full group whose members and parity have all been running for 30 ms.
 pub fn running_group(policy: Policy) -> Harness {
@@ -255,4 +255,32 @@ fn a_batchs_parity_follows_its_last_row_and_keeps_apart_from_its_members() {
     h.run_until(start + 1, &[]);
     let servers = rows.into_iter().chain([1111]).map(|input| h.jobs(input)[0].server);
     assert_eq!(BTreeSet::from_iter(servers).len(), 5);
+}
+
+/// Its rows come at any pace, among others' queries, and more of them than there are lanes.
+#[test]
+fn every_row_of_any_batch_has_one_response_and_a_frozen_server_costs_none_that_parity_covers() {
+    for (rows, gap_every) in [(3, 1), (8, 3), (8, 99), (24, 5), (400, 50)] {
+        let h = &mut Harness::new(Policy::Coded, 12, 12);
+        let start = h.warm_up(20);
+        let frozen = *h.servers.keys().next().unwrap();
+        for row in 1..=rows {
+            h.query_with(row, |query| query.batch = (row % 7 != 0).then_some(1 + row as u64 / 20));
+            h.run_until(h.now_ms() + u64::from(row % gap_every == 0), &[frozen]);
+        }
+        for ms in start..start + 100 {
+            h.run_until(ms, &[frozen]);
+            let is_done = |it: &mut Sent| {
+                it.link != frozen && it.job.sent_at.as_nanos() / 1_000_000 + 20 <= ms
+            };
+            let done = Vec::from_iter(h.sent.extract_if(.., is_done));
+            done.iter().for_each(|sent| h.complete(sent));
+        }
+        for row in 1..=rows {
+            match h.outcome(row).expect("a response") {
+                Outcome::Exact(output) | Outcome::Rebuilt(output) => assert_eq!(*output, row),
+                refusal => assert!(rows == 400, "row {row} of {rows}: {refusal:?}"),
+            }
+        }
+    }
 }

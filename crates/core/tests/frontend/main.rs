@@ -5,6 +5,7 @@ mod busy;
 mod chaos;
 mod coding;
 mod collection;
+mod confessions;
 mod copies;
 mod evidence;
 mod harness;

@@ -10,9 +10,10 @@ use tailcut_core::Code;
 use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
 use tailcut_core::protocol::Update;
 
+use crate::confessions::confess;
 use crate::harness::{Harness, LANES, Outcome, Sent};
 
-fn fleet(servers: usize) -> Harness {
+pub fn fleet(servers: usize) -> Harness {
     let mut h = Harness::new(Policy::Plain, servers, servers);
     h.shows_checks = true;
     h
@@ -27,7 +28,11 @@ fn end_jobs(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) {
 
 /// What clients got for so many queries, one each 10 ms: the answers that were doubled, and the
 /// refusals. A server `doubles` some inputs.
-fn serve(h: &mut Harness, queries: usize, doubles: impl Fn(usize, i64) -> bool) -> (usize, usize) {
+pub fn serve(
+    h: &mut Harness,
+    queries: usize,
+    doubles: impl Fn(usize, i64) -> bool,
+) -> (usize, usize) {
     let (mut doubled, mut refused) = (0, 0);
     for _ in 0..queries {
         let input = 1000 + h.outcomes.len() as i64;
@@ -50,7 +55,7 @@ fn accuser(servers: usize, wrong: usize) -> Harness {
     h
 }
 
-fn list(h: &mut Harness, addresses: &[usize]) {
+pub fn list(h: &mut Harness, addresses: &[usize]) {
     list_among(h, &["f"], addresses);
 }
 
@@ -233,21 +238,12 @@ fn a_verdict_follows_a_server_to_another_address() {
     assert_eq!(serve(h, 200, |server, _| server == 5).0, 0, "it answered");
 }
 
-/// Server 4 pauses, and says as it comes back that it has been outvoted.
-fn confess(h: &mut Harness) {
-    let link = *h.servers.iter().rfind(|(_, server)| **server == 4).unwrap().0;
-    let bundle = h.versions[0].digest();
-    h.tell(link, Update::Serving { lanes: LANES, bundles: vec![] });
-    h.tell(link, Update::WasOutvoted(bundle));
-    h.tell(link, Update::Serving { lanes: LANES, bundles: vec![bundle] });
-}
-
 /// A frontend that starts afresh after all have stopped has heard just as little.
 #[test]
 fn a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
     assert_eq!(first.outvoted, [4]);
-    confess(h);
+    confess(h, 4);
     assert_eq!(serve(h, 200, |server, _| server == 4), (0, 0), "it answered");
     assert!(!h.shared.is_empty(), "it has no verdict of its own");
 }
@@ -255,7 +251,7 @@ fn a_verdict_reaches_a_frontend_that_the_store_tells_nothing() {
 #[test]
 fn a_server_stops_saying_so_once_its_accuser_has_seen_it_mended() {
     let (first, h) = (&mut accuser(5, 4), &mut fleet(5));
-    confess(h);
+    confess(h, 4);
     serve(first, 300, |server, _| server == 4);
     assert!(first.acquitted.is_empty());
     serve(first, 300, |_, _| false);
@@ -267,21 +263,12 @@ fn a_server_stops_saying_so_once_its_accuser_has_seen_it_mended() {
     assert!(serve(h, 50, |server, _| server == 4).0 > 0, "it is still out");
 }
 
-#[test]
-fn one_that_nobody_can_acquit_serves_if_no_other_is_left() {
-    let h = &mut fleet(5);
-    confess(h);
-    list(h, &[4]);
-    serve(h, 30, |_, _| false);
-    assert_eq!(serve(h, 50, |_, _| false), (0, 0));
-}
-
 /// The input has gone with the frontend that had it.
 #[test]
 fn a_verdict_on_a_rare_input_outlives_its_frontend() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
     let evidence = *first.outcomes.last_key_value().unwrap().0;
-    confess(h);
+    confess(h, 4);
     let (doubled, _) = serve(h, 200, |server, input| server == 4 && input == evidence);
     for client in 0..20 {
         h.query_with(client, |query| query.input = evidence);
@@ -304,7 +291,7 @@ fn known_issue_a_verdict_outlives_both_its_frontend_and_its_server() {
 }
 
 /// How many servers answer clients, once any trials are over.
-fn in_service(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) -> usize {
+pub fn in_service(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) -> usize {
     serve(h, 300, &doubles);
     let mut used = BTreeSet::new();
     for _ in 0..300 {

@@ -46,12 +46,29 @@ impl Servers {
         if !link.confessed[1].contains(&bundle) {
             link.confessed[1].push(bundle);
         }
-        let is_known = link.is_up() && link.confessed[0].contains(&bundle);
+        let is_known = link.is_up() && link.has_confessed(bundle);
         (!is_known).then_some(Culprit { server: link.server_id, bundle })
     }
 
-    pub fn has_confessed(&self, Culprit { server, bundle }: Culprit) -> bool {
-        self.links.iter().any(|it| it.server_id == server && it.confessed[0].contains(&bundle))
+    /// Those whose own word keeps them out. Like a verdict, that does not hold against a majority.
+    pub fn confessors(&self) -> Vec<Culprit> {
+        let is_outnumbered = |it: &Culprit| {
+            // One that offers nothing may be restarting.
+            let may_serve =
+                |link: &&Link| link.offered.is_empty() || link.offered.contains(&it.bundle);
+            let fleet =
+                self.links.iter().filter(may_serve).filter(|it| self.is_listed(it.server_id));
+            let confessed = fleet.clone().filter(|link| link.has_confessed(it.bundle));
+            confessed.count() < (fleet.count() / 2 + 1).max(2)
+        };
+        let confessions = self.links.iter().flat_map(|link| {
+            link.confessed[0].iter().map(|&bundle| Culprit { server: link.server_id, bundle })
+        });
+        confessions.filter(is_outnumbered).collect()
+    }
+
+    pub fn has_blameless(&self, bundle: Digest) -> bool {
+        self.links.iter().any(|link| link.serves(bundle) && !link.has_confessed(bundle))
     }
 
     pub fn open_link(&self, server: ServerId) -> Option<LinkId> {

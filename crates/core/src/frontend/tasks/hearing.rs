@@ -18,7 +18,7 @@ impl<C: Code, T> Tasks<C, T> {
             Update::Serving { lanes, bundles, .. } => {
                 if self.servers.serving(link, lanes, bundles) {
                     self.upkeep(now);
-                } else if !self.probation.verdicts.is_empty() {
+                } else {
                     self.review_probation(now);
                 }
             }

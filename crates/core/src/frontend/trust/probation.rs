@@ -4,7 +4,7 @@
 //! are mended. The frontend that outvoted one keeps the [verdict](super::verdict), and has every
 //! frontend shun it for as long as that stands. Then each has it run queries that others have
 //! answered. The server says itself that it was outvoted, until that frontend acquits it. So it stays
-//! out whatever the store does, and if that frontend is lost with the input.
+//! out whatever the store does, and if that frontend is lost with the input, unless most say so.
 
 use serde::{Deserialize, Serialize};
 
@@ -113,6 +113,11 @@ impl<C: Code> Probation<C> {
     pub fn review(&mut self, servers: &Servers) {
         let accused = Vec::from_iter(self.accused());
         accused.iter().for_each(|&it| self.begin_trials(it));
+        let confessors = servers.confessors();
+        // One that was let back for want of others makes way as soon as there is any.
+        for &culprit in confessors.iter().filter(|it| servers.has_blameless(it.bundle)) {
+            self.record(culprit);
+        }
         self.records.retain(|record| {
             let culprit @ Culprit { server, bundle } = record.culprit;
             let is_alone = || {
@@ -120,9 +125,12 @@ impl<C: Code> Probation<C> {
                     && !servers.expects_more()
                     && servers.ready_for_trial(culprit).is_some()
             };
-            let is_in_doubt = record.trials_left > 0 || servers.has_confessed(culprit);
-            let owes_trials = || is_in_doubt && servers.is_linked_to(server) && !is_alone();
-            accused.contains(&culprit) || record.is_listed || owes_trials()
+            let owes_trials =
+                || record.trials_left > 0 && servers.is_linked_to(server) && !is_alone();
+            accused.contains(&culprit)
+                || confessors.contains(&culprit)
+                || record.is_listed
+                || owes_trials()
         });
     }
 }
