@@ -10,3 +10,5 @@
 
 **The attack.** Secrets in UTF-16, in Latin-1, or with a zero and a bell in them were still taken in. A file now also counts as text if it begins with UTF-16's mark or ends with a line's end,
 and no more than one byte in twelve is odd, zeros aside. Three more cases failed before. Such a file with neither sign still passes, as [a binary secret](621-a-binary-secret-beside-the-model.md) does.
+
+A second attempt found that [quantised weights could then pass for text](863-quantised-weights-passed-for-text.md).

@@ -16,3 +16,6 @@ The cost is that such a model has the CPU's speed, and a copy in memory for each
 **The test.** `test_a_random_model_hides_no_other_weights` and `test_a_model_that_seldom_draws_is_compared_on_queries` in `tests/test_uncompared.py` failed without the fix. `test_a_random_model_hides_no_error_that_is_smaller_than_its_noise` failed until such models ran on the CPU.
 
 **The attack.** An independent attempt served seven honest random models from a real Triton and a real MLServer. [One was refused](645-an-honest-dropout-was-taken-for-wrong.md).
+
+A second attempt gave a random model 128 lanes on two cores. It was served from the CPU, with the warning, in 84 MB. A model with a dropout that is switched off stayed on its backend.
+The test of a small error had been changed from 0.003 to 0.02. It has 0.003 again, and checks that no answer was the backend's.

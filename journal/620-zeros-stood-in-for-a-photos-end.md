@@ -36,3 +36,6 @@ The holes that still passed in progressive JPEGs were all in scans that refine t
 So did the two tests of zeros in the middle, until the later rule. `test_a_photo_may_have_zeros_for_a_flat_area_or_as_padding` guards the other side, and the last test there shows what is left, and is expected to fail.
 
 **The attack.** An independent attempt sent a real frontend 4,123 sound files: stripes, grids, dots, ramps and screens of text, with and without noise, as JPEGs and WebPs of many settings. None was refused.
+
+A second attempt sent 3,937 drawn pictures: flat, boxed, screens, dots and ramps, as JPEGs and WebPs of random settings, some with alpha, restarts, padding or stray bytes. [Five with stray bytes were refused](862-stray-bytes-passed-for-an-unread-end.md).
+No frontend failed on 135,480 mutated files. On another photo, about a fifth of the holes in progressive JPEGs passed. The estimate of a photo's decoding time does not count the second decoding.

@@ -11,3 +11,5 @@
 **The attack.** An independent attempt on 705 found the same fault, and wrote that test.
 
 A second attempt ended servers under eight clients, three times by a hung operator and five times by [a flipped bit in the code](841-the-runtimes-code-was-outside-the-seal.md). No query was refused as `model_failed`, and no answer was wrong.
+
+In a fourth trial of the hung operator, a server neither logged a hang nor exited. Thirty more trials showed why: the input was in quarantine after three lost servers, and never reached it.

@@ -11,3 +11,5 @@ They are 34 MB, and a reading took 1.2 to 1.5 ms. So a model of over 12 to 15 ms
 The graph's plan, our own code and a value in the middle of an inference are still outside. Only a second run of every query would see them all, which is 100% more work.
 
 **The test.** `test_no_answer_of_a_slow_model_leaves_with_a_fault_in_the_code` in `tests/test_seals.py` failed without the fix, and the one before it holds the schedule. `test_no_answer_of_a_quick_model_leaves_with_a_fault_in_the_code` shows what is left, and is expected to fail.
+
+**The attack.** A debugger attached to a server, took every thread's backtrace and left, and the server went on. No server was convicted under the six libraries that were [preloaded](640-a-preloaded-allocator-crashed-the-server.md) and started.

@@ -18,3 +18,5 @@ That is 7% to 17% lost, where it was up to 23%. The statistics alone took 5% to 
 A real MLServer that shared a core with its server was given other weights under four clients, three times. None of 12,989 answers was wrong. A probation is not counted, and a quota of under one core counts as one.
 
 **The test.** `all_checks_together_take_a_sixth_of_a_core_for_each_of_two` and `audits_go_on_however_dear_the_counts_are` in `crates/server/src/spare_time.rs` hold the rule. They came with the code that they test, so only the measurement shows the old one.
+
+**The attack.** The new tests no longer asked `begin`, so they did not hold comparisons to the account. They do again.

@@ -261,6 +261,14 @@ def test_zeros_that_mean_a_flat_area_do_not_stand_in_for_the_middle_of_a_jpeg(fl
         assert request(fleet, PATIENT, whole[:at] + bytes(4096) + whole[at + 4096 :])[0] == 400, at
 
 
+@pytest.mark.parametrize("stray", [1, 30, 200])
+def test_a_jpeg_with_a_flat_area_may_have_stray_bytes_before_its_end(fleet, stray):
+    boxed = Image.new("RGB", (800, 1200))
+    boxed.paste(picture().resize((800, 400)), (0, 400))
+    whole = saved("JPEG", boxed, optimize=True)
+    assert request(fleet, PATIENT, whole[:-2] + b"x" * stray + whole[-2:])[0] == 200
+
+
 def test_each_scan_of_a_progressive_jpeg_must_be_whole(fleet):
     noise = np.random.default_rng(0).integers(0, 256, (300, 400, 3), np.uint8)
     whole = saved("JPEG", Image.fromarray(noise), progressive=True)

@@ -241,3 +241,48 @@ def test_a_model_that_writes_to_its_own_weights_is_no_damage(nodes, images, is_p
     time.sleep(A_FEW_CHECKS_S)
     assert request(fleet, INFER, query)[0] == 200
     assert "out of service" not in server.log.read_text()
+
+
+def test_a_flipped_weight_does_not_pass_for_one_that_the_model_wrote_to(nodes):
+    """The bias is as large as the running means, which a fresh copy changes too."""
+    names = ["scale", "bias", "mean", "variance"]
+    values = np.random.default_rng(0).uniform(1, 2, (4, 10)).astype(np.float32)
+    layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
+    deploy(nodes, if_black(*map(constant, names, values), layer))
+    (server := nodes.server(lanes=1)).ready()
+    fleet, query = nodes.frontend(), json_request(BLACK, {"timeout": 5_000_000})
+    # Until each copy has had its turn.
+    for _ in range(int(10 * A_FEW_CHECKS_S)):
+        right = request(fleet, INFER, query)[1]["outputs"]
+        time.sleep(0.1)
+    assert flip(server.process.pid, values[1].tobytes(), bit=22)
+    code, body = request(fleet, INFER, query)
+    assert code != 200 or body["outputs"] == right
+    server.wait_for_log("have changed in memory")
+
+
+def exploring() -> list:
+    """It draws again for one query in thirty, and a fresh copy does not do so for the same ones."""
+    lot = node("RandomUniform", [], ["light"], shape=[1], high=15.0, seed=54321.0)
+    return [lot, *if_black(node("RandomNormalLike", ["raw"], ["dark"]))[len(LIGHT) :]]
+
+
+def test_a_draw_that_another_draw_decides_on_is_no_damage(nodes, images):
+    deploy(nodes, exploring())
+    (server := nodes.server(lanes=1)).ready()
+    fleet, query = nodes.frontend(), json_request(images[:1], {"timeout": 5_000_000})
+    assert {request(fleet, INFER, query)[0] for _ in range(300)} == {200}
+    assert "out of service" not in server.log.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its operators are not sealed")
+def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nodes):
+    slope, steps = np.float32(0.1234567), exploring()
+    steps[-1].output[0] = "chosen"
+    steps += [constant("low", np.float32(-1e6)), node("Add", ["chosen", "low"], ["sunk"])]
+    steps += [node("LeakyRelu", ["sunk"], ["bent"], alpha=float(slope))]
+    deploy(nodes, [*steps, node("Add", ["bent", "light"], ["scores"])])
+    (server := nodes.server(lanes=1)).ready()
+    flip(server.process.pid, slope.tobytes(), bit=22)
+    code, body = request(nodes.frontend(), INFER, json_request(BLACK, {"timeout": 5_000_000}))
+    assert code != 200 or body["outputs"][0]["data"][0] == pytest.approx(-1e6 * slope, abs=100)

@@ -79,14 +79,18 @@ def test_a_model_that_seldom_draws_is_compared_on_queries(nodes, images):
 
 
 def test_a_random_model_hides_no_error_that_is_smaller_than_its_noise(nodes, images):
+    nudged = []
+
     class Nudged(StandIn):
         def scores(self, name, inputs):
-            return super().scores(name, inputs) + np.float32(0.02)
+            nudged.append(name)
+            return super().scores(name, inputs) + np.float32(0.003)
 
     start_behind(nodes, [Nudged(deploy(nodes, NOISY))])
     fleet, [right] = nodes.frontend(), run(DEMO_BUNDLE / "model.onnx", images[:400]).values()
-    # The mean of so much noise has a deviation of 0.0016.
     assert abs(np.mean([scores_for(fleet, image) for image in images[:400]] - right)) < 0.01
+    # That mean has a deviation of 0.0016, so it cannot show that none of them was the backend's.
+    assert not nudged
 
 
 def test_a_dropout_layer_hides_no_error_in_a_few_values(nodes, images):

@@ -117,6 +117,18 @@ def test_a_secret_beside_the_model_does_not_pass_for_weights(nodes, tmp_path, se
         Model(model, form="logits")
 
 
+@pytest.mark.parametrize("count", [2000, 50_000])
+def test_quantised_weights_do_not_pass_for_text(nodes, tmp_path, count):
+    """With 7 bits most of them are letters, and a float at the end may hold a line's end."""
+    model = export(tmp_path / "theirs", "initializer")
+    quantised = np.random.default_rng(0).normal(64, 16, count).clip(0, 127).astype(np.uint8)
+    last = np.float32(0.00845).tobytes()
+    assert last[-2:] == b"\n<"
+    model.with_name("weights.bin").write_bytes(quantised.tobytes() + last)
+    nodes.run("deploy", model, "--form=logits")
+    Model(model, form="logits")
+
+
 @pytest.mark.parametrize("store", ["blobs", "secrets"])
 def test_a_download_cache_may_link_a_model_and_its_weights_to_its_blobs(nodes, tmp_path, store):
     export(tmp_path / store, "initializer").rename(tmp_path / store / "1f")

@@ -43,6 +43,8 @@ pub struct Runtime {
     limit: Duration,
     /// The model, and then the parity model if there is one.
     sessions: Vec<(Session, Seal)>,
+    /// The jobs that showed it to change itself. Each took a block or more out of a seal.
+    excused: Vec<(Role, Vec<u8>)>,
     interrupter: Interrupter,
 }
 
@@ -91,7 +93,9 @@ impl Runtime {
         };
         let sessions = bundle.roles().zip(FILES).map(open).collect::<Result<_, _>>()?;
         let interrupter = Interrupter(Arc::new(RunOptions::new()?));
-        let mut runtime = Self { bundle: bundle.clone(), device, limit, sessions, interrupter };
+        let excused = Vec::new();
+        let mut runtime =
+            Self { bundle: bundle.clone(), device, limit, sessions, excused, interrupter };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run_within(limit, role, &vec![1; bundle.input_bytes(role)]).map_err(
@@ -101,7 +105,13 @@ impl Runtime {
                 },
             )?;
         }
-        runtime.sessions.iter_mut().for_each(|(_, seal)| seal.forget_changed());
+        for role in bundle.roles() {
+            runtime.seal(role).forget_changed();
+            // No fresh copy could show that a change to them was the model's own.
+            if bundle.graph(role).draws_by_chance {
+                runtime.seal(role).forget_operators();
+            }
+        }
         Ok(runtime)
     }
 
@@ -120,13 +130,23 @@ impl Runtime {
         }
         let _turn = ONE_AT_A_TIME.lock().unwrap();
         let mut fresh = Self::load_on(&self.bundle, self.device, self.limit).or(Err(Damaged))?;
+        // Or a block that has left our seal would change there, and cover for damage of its size.
+        for (role, input) in &self.excused {
+            _ = fresh.run_within(self.limit, *role, input);
+            fresh.seal(*role).forget_changed();
+        }
         _ = fresh.run_within(self.limit, role, input);
         for size in fresh.seal(role).changes() {
             if let Some(place) = changes.iter().position(|&it| it == size) {
                 changes.swap_remove(place);
             }
         }
-        changes.is_empty().then(|| self.seal(role).forget_changed()).ok_or(Damaged)
+        if !changes.is_empty() {
+            return Err(Damaged);
+        }
+        self.seal(role).forget_changed();
+        self.excused.push((role, input.into()));
+        Ok(())
     }
 
     fn seal(&mut self, role: Role) -> &mut Seal {

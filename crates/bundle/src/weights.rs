@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
 use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -204,9 +203,10 @@ fn is_text(file: &File) -> Result<bool> {
     let is_utf8 = str::from_utf8(&start).err().is_none_or(|error| error.error_len().is_none());
     let is_text = is_utf8 && String::from_utf8_lossy(&start).chars().all(is_plain);
     // In another encoding, or with a few odd bytes, it still begins or ends as text does.
-    let mut end = [0; 2];
-    file.read_at(&mut end, file.metadata()?.len().saturating_sub(2))?;
-    let has_mark = matches!(start[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) || end.contains(&b'\n');
+    // A long file's end says nothing of its start, and weights of 7 bits are mostly letters.
+    let is_short = (start.len() as u64) < MOST_SNIFFED;
+    let has_mark = matches!(start[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..])
+        || is_short && matches!(start[..], [.., b'\n'] | [.., b'\n', 0]);
     start.retain(|&byte| byte != 0);
     let odd = start.iter().filter(|&&byte| !(byte.is_ascii() && is_plain(byte.into()))).count();
     let is_text = is_text || has_mark && odd <= start.len() / ODD_ONE_IN;

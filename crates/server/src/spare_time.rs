@@ -111,12 +111,14 @@ mod tests {
             (SpareTime::on(cores), Instant::now(), [Duration::ZERO; 2]);
         for (ms, now) in (0..100_000).map(|ms| (ms, start + Duration::from_millis(ms))) {
             time.charge(Check::Count, now, count);
-            let is_due = [true, ms % 17 == 0];
-            for (place, check) in [Check::Comparison, Check::Audit].into_iter().enumerate() {
-                if is_due[place] && time.allows(check, now) {
-                    time.charge(check, now, COST);
-                    spent[place] += COST;
-                }
+            if time.begin(COST, now) {
+                time.charge(Check::Comparison, now, COST);
+                time.end(COST);
+                spent[0] += COST;
+            }
+            if ms % 17 == 0 && time.allows(Check::Audit, now) {
+                time.charge(Check::Audit, now, COST);
+                spent[1] += COST;
             }
         }
         spent.map(|it| it.as_secs())

@@ -114,8 +114,9 @@ def _is_text(file: Path) -> bool:
     """A download often lands beside tokens and keys. Most are text, which no run of weights is."""
     with file.open("rb") as handle:
         start = handle.read(MOST_SNIFFED)
-        handle.seek(max(file.stat().st_size - 2, 0))
-        has_mark = start[:2] in (b"\xff\xfe", b"\xfe\xff") or b"\n" in handle.read()
+    # A long file's end says nothing of its start, and weights of 7 bits are mostly letters.
+    ends_a_line = len(start) < MOST_SNIFFED and start.endswith((b"\n", b"\n\0"))
+    has_mark = ends_a_line or start.startswith((b"\xff\xfe", b"\xfe\xff"))
     try:
         # The last letter may have been cut in two.
         text = codecs.getincrementaldecoder("utf-8")().decode(start)

@@ -29,6 +29,8 @@ pub struct Graph {
     pub is_random: bool,
     /// A dropout draws some of them.
     pub drops_out: bool,
+    /// One draw may decide whether a branch makes another.
+    pub draws_by_chance: bool,
     /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
     pub may_hang: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
@@ -49,9 +51,9 @@ impl Graph {
             ["Quantize", "QLinear", "Integer", "NBits"].iter().any(|it| node.operator.contains(it))
         };
         let mut weights = model.graph.iter().flat_map(|graph| &graph.initializers);
+        let branches = |node: &&Node| node.attributes.iter().any(|it| it.graph.is_some());
         let is_opaque = |node: &&Node| {
-            !matches!(&*node.domain, "" | "ai.onnx" | "com.microsoft")
-                || node.attributes.iter().any(|attribute| attribute.graph.is_some())
+            !matches!(&*node.domain, "" | "ai.onnx" | "com.microsoft") || branches(node)
         };
         // Where the rows can be followed, every size is shown to be the same for any input too.
         let proof = rows::follow(model);
@@ -59,6 +61,8 @@ impl Graph {
         Self {
             is_random: nodes.iter().any(draws),
             drops_out: nodes.iter().any(|node| node.operator == "Dropout" && draws(node)),
+            draws_by_chance: nodes.iter().copied().filter(draws).count() > 1
+                && nodes.iter().any(branches),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             rounds_coarsely: nodes.iter().any(is_quantised)
                 || weights.any(|it| onnx::HALVES.contains(&it.element)),

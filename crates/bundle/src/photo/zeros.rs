@@ -11,8 +11,10 @@ const MOST_AS_CODES: usize = 32;
 const MOST_AS_BITS: usize = 256;
 /// In a narrower band, a gradient or a pattern does have equal coefficients.
 const FEWEST_COEFFICIENTS: usize = 48;
-/// So many bytes are more than an encoder writes to close its stream.
+/// So many bytes are more than an encoder writes to close a WebP's stream.
 const END: usize = 16;
+/// Some cameras leave a few stray bytes after a JPEG's scan.
+const MOST_STRAY: usize = MOST_AS_BITS;
 
 /// For each of a JPEG's four tables of coefficients, whether zeros are its code for "no more".
 #[derive(Default)]
@@ -66,7 +68,7 @@ impl Flat {
     pub fn longest_in(file: &[u8], data: Range<usize>) -> Option<Self> {
         let end = data.start + file[data.clone()].iter().rposition(|it| !matches!(it, 0 | 0xFF))?;
         let length = beyond(MOST_AS_BITS, file, data.start..end).iter().map(Range::len).max()?;
-        Some(Self { length, end: end - END..end })
+        Some(Self { length, end: end - MOST_STRAY..end })
     }
 }
 

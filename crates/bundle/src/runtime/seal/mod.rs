@@ -78,6 +78,10 @@ impl Seal {
         self.0.retain(|(block, checksum)| is_in_use(block) && block.checksum() == *checksum);
     }
 
+    pub fn forget_operators(&mut self) {
+        self.0.retain(|(block, _)| block.is_tensor());
+    }
+
     /// The size of each block that has changed. The session must not be running.
     pub fn changes(&self) -> Vec<usize> {
         let has_changed =
