@@ -166,6 +166,38 @@ def test_a_request_does_not_take_the_stamp_of_a_padded_record(tmp_path, images, 
         assert read_response(connection)[0] in (429, 504)
 
 
+@pytest.mark.parametrize("hidden", [None, b"\x18\0\0\1\0\x16"], ids=["nothing", "key update"])
+def test_a_request_that_is_read_with_its_handshake_keeps_only_its_own_stamp(
+    tmp_path, images, hidden
+):
+    with contextlib.ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        context = secured.trust()
+        context.keylog_filename = key_log = tmp_path / "keys.log"
+        connection = stack.enter_context(connect(secured.frontend["http"]))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        tls = context.wrap_bio(incoming, outgoing, server_hostname="localhost")
+
+        def until_done(step):
+            while True:
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    return step()
+                connection.sendall(outgoing.read())
+                incoming.write(connection.recv(1 << 16) or pytest.fail("it was closed"))
+
+        until_done(tls.do_handshake)
+        # It must fit in one read with the handshake's end.
+        body = json.dumps(json_request(images[:1] * 0, {"timeout": 3_000_000})).encode()
+        tls.write(post_head(len(body), f"Authorization: Bearer {secured.tokens['photos']}") + body)
+        with frozen(secured.frontend["process"].pid):
+            if hidden:
+                connection.sendall(outgoing.read())
+            time.sleep(3.1)
+            connection.sendall(record_of(key_log, 1, hidden) if hidden else outgoing.read())
+        assert int(until_done(tls.read).split()[1]) in ((429, 504) if hidden else (200,))
+
+
 @pytest.mark.parametrize("cipher", [None, "ECDHE+AESGCM", "ECDHE+CHACHA20"])
 def test_a_request_in_tls_that_hides_nothing_keeps_its_own_stamp(tmp_path, images, cipher):
     with contextlib.ExitStack() as stack:

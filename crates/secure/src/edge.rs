@@ -43,21 +43,19 @@ impl EdgeTls {
 pub struct Framing {
     /// The bytes of a record's contents that are not data, unless it is padded.
     pub overhead: usize,
-    /// The data that came with the end of the handshake.
-    pub waiting: usize,
+    /// How many records of the client's handshake look like data.
+    pub disguised: usize,
 }
 
 impl Framing {
-    pub fn of<S>(stream: &mut TlsStream<S>) -> Self {
+    pub fn of<S>(stream: &TlsStream<S>) -> Self {
         const TAG: usize = 16;
 
-        let (_, connection) = stream.get_mut();
-        let overhead = match connection.negotiated_cipher_suite() {
+        let (overhead, disguised) = match stream.get_ref().1.negotiated_cipher_suite() {
             // TLS 1.2 sends AES a nonce, and TLS 1.3 encrypts the record's type.
-            Some(Tls12(suite)) => TAG + suite.aead_alg.key_block_shape().explicit_nonce_len,
-            _ => TAG + 1,
+            Some(Tls12(suite)) => (TAG + suite.aead_alg.key_block_shape().explicit_nonce_len, 0),
+            _ => (TAG + 1, 1),
         };
-        let state = connection.process_new_packets();
-        Self { overhead, waiting: state.map_or(0, |it| it.plaintext_bytes_to_read()) }
+        Self { overhead, disguised }
     }
 }

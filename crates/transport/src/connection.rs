@@ -280,8 +280,8 @@ impl<S: Service> Door<S> {
         let Ok(ended) = timeout(patience.saturating_sub(began.elapsed()), rest).await else {
             return;
         };
-        if let Ok(mut socket) = ended.inspect_err(|error| tracing::debug!("no TLS: {error}")) {
-            line.intake.with_records(|records| records.begin_data(Framing::of(&mut socket)));
+        if let Ok(socket) = ended.inspect_err(|error| tracing::debug!("no TLS: {error}")) {
+            line.intake.with_records(|records| records.begin_data(Framing::of(&socket)));
             self.converse(socket, line, protocol).await;
         }
     }

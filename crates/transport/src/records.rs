@@ -15,8 +15,10 @@ pub(crate) struct Records {
     head: Vec<u8>,
     /// Of that record's contents.
     missing: usize,
-    /// What is not data in each record.
-    overhead: usize,
+    /// What is not data in each record, once the handshake is over.
+    overhead: Option<usize>,
+    /// Until then, the lengths of the first record that looked like data and of all behind it.
+    early: Vec<usize>,
     /// The data that the whole records had room for, and that we have not been given.
     unseen: usize,
     /// The earliest time at which the last bytes came.
@@ -26,7 +28,18 @@ pub(crate) struct Records {
 impl Records {
     /// The handshake is over.
     pub fn begin_data(&mut self, framing: Framing) {
-        (self.overhead, self.unseen) = (framing.overhead, framing.waiting);
+        self.overhead = Some(framing.overhead);
+        for length in std::mem::take(&mut self.early).into_iter().skip(framing.disguised) {
+            self.count(length);
+        }
+    }
+
+    fn count(&mut self, length: usize) {
+        match self.overhead {
+            Some(overhead) => self.unseen += length.saturating_sub(overhead).max(1),
+            None if self.head[0] == ENCRYPTED || !self.early.is_empty() => self.early.push(length),
+            None => {}
+        }
     }
 
     pub fn follow(&mut self, mut bytes: &[u8], came: Instant) {
@@ -39,7 +52,7 @@ impl Records {
                 self.missing = self.length().unwrap_or(0);
             }
             if let (0, Some(length)) = (self.missing, self.length()) {
-                self.unseen += length.saturating_sub(self.overhead).max(1);
+                self.count(length);
                 self.head.clear();
             }
             (bytes, self.came) = (&bytes[taken..], Some(came));
@@ -78,7 +91,7 @@ mod tests {
                 .flat_map(|at_once| (request.len()..=sent.len()).map(move |end| (at_once, end)))
             {
                 let mut records = Records::default();
-                records.begin_data(Framing { overhead: 17, waiting: 0 });
+                records.begin_data(Framing { overhead: 17, disguised: 1 });
                 sent[..end].chunks(at_once).for_each(|it| records.follow(it, Instant::now()));
                 records.gave(101);
                 assert_eq!(records.take_hidden().is_none(), end == request.len());

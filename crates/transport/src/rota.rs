@@ -9,6 +9,9 @@ use std::pin::pin;
 use std::sync::Mutex;
 use std::task::{Poll, Waker};
 
+/// More than a handshake needs. Work that goes on and on would keep all later work waiting.
+const STEPS_IN_RANK: usize = 8;
+
 /// An address, or an IPv6 network, since one machine can have all of that. Unix sockets share one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Peer(Option<IpAddr>);
@@ -53,10 +56,12 @@ impl Rota {
 
     /// Takes a turn for each step of `work`. The thread must have nothing more urgent to do.
     pub async fn run<T>(&self, peer: Peer, work: impl Future<Output = T>) -> T {
-        // It keeps its rank, so that what has been begun is finished first.
         let (mut work, key) = (pin!(work), self.join(peer, First::Oldest).1);
+        // It keeps its rank for a while, so that what has been begun is finished first.
+        let mut kept = std::iter::repeat_n(key, STEPS_IN_RANK);
         loop {
-            let place = Place(self, key);
+            let anew = || self.join(peer, First::Oldest);
+            let place = kept.next().map_or_else(anew, |key| Place(self, key));
             place.is_next().await;
             // Whoever else is ready must get into the queue, and may come before us.
             tokio::task::yield_now().await;
@@ -109,6 +114,8 @@ impl Drop for Place<'_> {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
 
     use futures::future::join_all;
 
@@ -133,5 +140,30 @@ mod tests {
         let order = shared.1.lock().unwrap();
         assert!(order[..50].contains(&100), "{order:?}");
         assert_eq!(order.len(), 101);
+    }
+
+    #[test]
+    fn work_that_never_ends_does_not_keep_its_peers_later_work_waiting() {
+        let thread = on_one_thread("rota");
+        let shared = Arc::new((Rota::default(), AtomicUsize::new(0)));
+        let tasks = (0..=20).map(|number| {
+            let shared = shared.clone();
+            thread.spawn(async move {
+                let (rota, steps) = &*shared;
+                let work = async {
+                    while number < 20 && steps.fetch_add(1, Relaxed) < 10_000 {
+                        tokio::task::yield_now().await;
+                    }
+                    steps.load(Relaxed)
+                };
+                rota.run(Peer::default(), work).await
+            })
+        });
+        let (release, held) = std::sync::mpsc::channel::<()>();
+        thread.spawn(async move { held.recv() });
+        let all = join_all(tasks);
+        drop(release);
+        let waited = thread.block_on(all).pop().unwrap().unwrap();
+        assert!(waited < 1000, "{waited}");
     }
 }
