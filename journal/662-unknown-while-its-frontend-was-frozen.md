@@ -14,3 +14,5 @@ It does not cover a frontend of an earlier release, or one that has been out of 
 **The test.** `test_a_model_is_not_called_unknown_while_the_frontend_that_has_it_is_frozen` was an expected failure, and now also kills the frontend and asks over gRPC. So was `test_a_version_is_not_called_unknown_while_the_frontend_that_has_it_is_dead`. `deadlines.rs` tests the forgetting.
 
 **The attack.** With a dead frontend still listed, an `undeploy` gave `unknown_model` at once, unless the other was restarted meanwhile ([752](752-an-undeployed-model-stayed-unavailable.md)).
+
+**A further attack.** A real proxy had four frontends, of which three were killed one by one. After a canary, its abandonment, a rollout, a rollback, an `undeploy`, a new `deploy` and a wiped store, it named every model and version rightly. It also worked with frontends of release 0.2 and of `8b21706`, and their proxies with ours. Whoever plays a proxy needs no token to hear the versions' names.

@@ -14,3 +14,5 @@ An order by the bytes that wait would put every honest upload behind the flood.
 
 **The test.** `test_a_probe_from_another_address_does_not_wait_for_a_flood` in `tests/test_strangers.py` failed without the fix, and `rota.rs` tests the order of handshakes. That test failed with the first form, in which each newcomer woke the next in line too soon.
 `test_probes_do_not_wait_for_a_flood_of_strangers` has one address for all, and is expected to fail.
+
+**The attack.** A few endless senders [starved their own address](875-endless-senders-held-up-handshakes.md). Behind 3,800 greetings from as many addresses a probe waited for all of them, 1.5 s. No wake-up was lost there, nor with 3,000 honest clients at once from one address or from many. Where those were so slow that over 1,024 were strangers for two seconds, some were dropped, as they were before.

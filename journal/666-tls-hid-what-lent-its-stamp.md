@@ -11,3 +11,5 @@ At first only short records counted, so a client that padded a key update still 
 `test_a_request_in_tls_that_hides_nothing_keeps_its_own_stamp` covers honest clients.
 
 **The attack.** At a real frontend with TLS 1.2 and 1.3, a stale request with part of a record behind it was refused. Requests that ended in a record of one byte or five, after an idle spell, were all answered.
+
+**A further attack.** A record that was read with the handshake's end [was not counted](876-a-hidden-record-behind-a-first-request.md).

@@ -8,3 +8,5 @@
 In TLS 1.2, or while the client must send its greeting again, no request can have come, and nothing changes.
 
 **The test.** `test_a_first_request_in_tls_does_not_wait_for_the_thread_of_handshakes` in `tests/test_late_refusals.py` stops that one thread. It failed without the fix.
+
+**The attack.** Strangers stopped just short of a handshake's end, and then sent up to 600 KB of one-byte fragments, empty records, alerts, changes of cipher or junk. Each cost the serving thread about 1 ms at most.

@@ -7,3 +7,5 @@
 **The fix.** It skips numbers too.
 
 **The test.** `test_a_proxy_finds_a_timeout_behind_a_field_that_it_does_not_know` in `tests/test_late_refusals.py` failed without the fix.
+
+**The attack.** A group, or hundreds of numbers, [still hid it](877-a-proxy-missed-a-timeout-behind-a-group.md).

@@ -7,3 +7,5 @@
 **The fix.** A body whose first 2 KiB show its `timeout` is not unpacked at all, and one that is over 256 KiB when packed is large. A flood of smaller ones can still delay requests whose `timeout` comes late, by a quarter of the usual deadline.
 
 **The test.** Both cases of `test_bodies_that_unpack_to_nothing_hold_up_no_other_at_a_proxy` in `tests/test_crowds.py` failed without the fix.
+
+**The attack.** With 50 MB for each body, as the test now has, both of its cases still fail without the fix.

@@ -139,6 +139,13 @@ def test_a_proxy_finds_a_timeout_behind_a_field_that_it_does_not_know(start_flee
         assert client.ending(call)["grpc-status"] == "0"
 
 
+@pytest.mark.parametrize("odd", [b"\xa3\6\xa4\6", b"\xa0\6\1" * 300], ids=["a group", "numbers"])
+def test_a_frontend_takes_no_message_whose_timeout_a_proxy_would_miss(fleet, images, odd):
+    with BareGrpc(fleet.grpc) as client:
+        message = odd + infer_message(images[:1], timeout=60_000_000)
+        assert client.ending(client.call(f"{INFERENCE}/ModelInfer", message))["grpc-status"] == "3"
+
+
 def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fleet = start_fleet(policy="plain", deadline_ms=12)

@@ -18,15 +18,26 @@ pub fn check(request: &[u8], max_batch: usize) -> Result<(), Error> {
         tensor.clone().chain(tensor.flat_map(files))
     };
     // Each row may be a file.
-    if parts(request).nth(MAX_PARTS).is_some()
-        || parts(request).flat_map(within).nth(MAX_PARTS + max_batch).is_some()
-    {
+    if !is_plain(request) || parts(request).flat_map(within).nth(MAX_PARTS + max_batch).is_some() {
         return Err(Error::bad_input(
-            "the request has hundreds of tensors or parameters, or more files than `--max-batch`; \
-             send one input for the whole batch",
+            "the request has hundreds of tensors or parameters, more files than `--max-batch`, or a \
+             proto2 group; send one input for the whole batch",
         ));
     }
     Ok(())
+}
+
+/// Whether a [quick look](tailcut_transport::grpc::peek) gets through it, and so finds its `timeout`.
+fn is_plain(mut rest: &[u8]) -> bool {
+    for _ in 0..MAX_PARTS {
+        let Ok((tag, kind)) = encoding::decode_key(&mut rest) else { return true };
+        if kind == WireType::StartGroup {
+            return false;
+        } else if encoding::skip_field(kind, tag, &mut rest, DecodeContext::default()).is_err() {
+            return true;
+        }
+    }
+    rest.is_empty()
 }
 
 /// The fields of a message that have a length, up to any damage, which decoding will then report.
