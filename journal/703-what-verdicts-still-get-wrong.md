@@ -28,3 +28,4 @@ Nor did it use the server when that was wrong on nothing, and one that was mende
 On real processes, frontends of release 0.2 and of `8b21706` kept their links to a server that had been outvoted, and so used it once its pause was over. Their servers were shunned when wrong, and used again when mended, with no link dropped.
 In the harness, with a verdict's server missing and 500 queries a second, no query was missed as 90 servers became 600, or as all 600 were replaced. It cost about one job for each newcomer.
 When all of that frontend's links were reset at once, the vote added one inference to the outage.
+With no TLS, a bare connection told each of four real servers that it was outvoted. Every query was refused during their pause of a minute, and all were answered after it. [SECURITY.md](../SECURITY.md) now says that any member can do that.
