@@ -14,3 +14,5 @@ A proxy then walks on in another thread, and a frontend holds the body to the de
 **The attack.** The first fix, which only mended the escaped quote, also believed a nested `timeout` that had over 4,096 quotes on each side. That is the third case.
 
 **The changed test.** `the_word_in_another_object_is_not_taken_for_its_timeout` expected doubt, and now expects the true answer: that the request has no `timeout`.
+
+**A further attack.** The walk was read beside the parser for escapes, repeated names and depth. They differed only on [an array](878-an-array-passed-for-a-request.md). The changed test is as strict, since it demands the true answer.

@@ -146,6 +146,14 @@ def test_a_frontend_takes_no_message_whose_timeout_a_proxy_would_miss(fleet, ima
         assert client.ending(client.call(f"{INFERENCE}/ModelInfer", message))["grpc-status"] == "3"
 
 
+def test_a_frontend_takes_no_array_for_a_request_since_a_proxy_would_miss_its_timeout(
+    fleet, images
+):
+    members = [None, {"timeout": 60_000_000}, json_request(images[:1])["inputs"]]
+    for absent in range(16):
+        assert request(fleet, INFER, json.dumps(members + [None] * absent).encode())[0] == 400
+
+
 def test_the_body_of_a_request_that_is_shed_is_never_taken_for_a_request(start_fleet):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fleet = start_fleet(policy="plain", deadline_ms=12)

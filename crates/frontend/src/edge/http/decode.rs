@@ -105,7 +105,12 @@ pub fn request(
     max_batch: u32,
 ) -> Result<Request, Error> {
     let json = body.get(..json_length.unwrap_or(body.len())).ok_or_else(wrong_json_length)?;
-    let request: Body = serde_json::from_slice(json).map_err(|error| {
+    // The parser would take an array for the members in their order, but no search for `timeout` does.
+    let parsed = match json.trim_ascii_start() {
+        [b'[', ..] => Err(serde::de::Error::custom("it is an array")),
+        _ => serde_json::from_slice(json),
+    };
+    let request: Body = parsed.map_err(|error| {
         Error::bad_input(format!(
             "the body is not an inference request ({:.200}); send complete JSON with `inputs` \
              and no NaN or infinity. Raw tensors need `Inference-Header-Content-Length`, and \
