@@ -12,4 +12,4 @@ The costs: up to six inferences for a miss, shared among misses that are alike, 
 
 **The test.** `tests/test_canaries.py`. Eight of its cases failed before. Four more show that a canary which is too slow still goes, at a share of 1 too.
 
-**The attack.** On real processes, a sound canary was promoted though 1.6% of 5,000 requests ran out of time. A bad one was promoted too, which is journal 683. The four tests of a slow canary never reached a retrial, since a bare model's input differs from a bundle's, so they now also run with inputs that are alike. Hopeless timeouts still counted where the inputs differ, which the blank rows have since mended: `test_hopeless_requests_do_not_condemn_a_canary_with_another_input` failed before them. They have not been attacked. Retrials of harmful inputs, and among tenants, were only read.
+**The attack.** On real processes, a sound canary was promoted though 1.6% of 5,000 requests ran out of time. A bad one was promoted too, which is journal 683. The four tests of a slow canary never reached a retrial, since a bare model's input differs from a bundle's, so they now also run with inputs that are alike. Hopeless timeouts still counted where the inputs differ, which the blank rows have since mended: `test_hopeless_requests_do_not_condemn_a_canary_with_another_input` failed before them. The blank rows were only read, and we found no miss that they excuse and a client's own rows would not. Retrials of harmful inputs, and among tenants, were only read.

@@ -11,3 +11,5 @@
 **The attack.** The real 0.2, `8b21706` and this release took the four orders in all 81 ways. The setting outlived the model in the 24 where an older release both brought it back and did the rest. So the nodes that [keep the copy](682-one-older-release-dropped-what-another-set.md) now drop it as they see the model go, and its rank with it. `test_a_node_notices_an_older_releases_second_undeploy` failed before. With no such node the setting stays, though nothing is lost, and the first test has a case of that which is expected to fail.
 
 We did not let `configure` clear the flag. An older `undeploy` sets it only once, just before it removes the record, and nodes serve on if a record vanishes without it.
+
+On a real etcd, in 36 more mixes of the three releases, no setting outlived a first `undeploy`. The changed test keeps its first case as it was.

@@ -12,4 +12,4 @@ We had called the rest impossible, and two more things could be done. On a folde
 
 **The test.** `test_one_older_release_cannot_drop_what_another_has_set` in `tests/test_commands.py`, which writes the key as `8b21706` does. It failed before, and its case with no frontend is expected to fail. The two tests after it, of a server and of etcd's history, failed before too.
 
-**The attack.** The real `8b21706` set 0.3, 0.7 and 0 in turn, and a second later the real 0.2 changed another setting. Each value stayed. The later two fixes have not been attacked.
+**The attack.** The real `8b21706` set 0.3, 0.7 and 0 in turn, and a second later the real 0.2 changed another setting. Each value stayed. On a real etcd, the three releases changed the value, undeployed the model and deployed it again in 36 ways, with 0.2 dropping the value each time. The history always gave the latest value, and never one from before the `undeploy`. After a compaction, the copy held. The servers' copy on a folder was only read.

@@ -7,3 +7,5 @@
 **The fix.** So are those that etcd lists. It costs one more call, and up to 3 s if one's advertised address is silent. A member that is down or out of the command's reach is still passed over.
 
 **The test.** `test_nor_if_the_member_that_loses_writes_is_not_one_that_the_address_names` in `tests/test_stores.py`. It failed before.
+
+**The attack.** We froze one of three real members, and then killed it, and gave the address of one member or of all. All twelve writes were confirmed. They took 3 or 6 s while it was frozen, and no longer than usual once it was dead.

@@ -11,3 +11,5 @@ The cost: in a large fleet some machines have always died, so `rollback` and `un
 **What is left cannot be mended.** A store that was wiped, or restored to before those nodes joined, has no trace of them. It is the same as one that never had them, so `undeploy` exits 0 and they serve on until they reach it.
 
 **The test.** `test_nodes_that_are_cut_off_for_over_a_day_are_not_forgotten` in `tests/test_cut_off.py` failed before. Another there tries the flag, and that of a wiped store is expected to fail.
+
+**The attack.** The flag forgot a server that answered ([891](891-a-server-that-answered-was-forgotten.md)), and one trace that changed kept up to 63 others ([892](892-one-changed-trace-kept-the-others.md)). A node that comes back during a removal keeps its trace. On a folder with a dead server's trace, the real 0.2 and `8b21706` served, showed the status, undeployed and deployed as usual, and our `undeploy` then removed that trace.

@@ -1,10 +1,11 @@
 """A canary is rolled back for its own misses, and never for its clients'."""
 
+import os
 import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import onnx
@@ -151,6 +152,23 @@ def test_a_canary_that_is_too_slow_for_its_clients_rolls_back(
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
+def test_a_load_on_a_busy_core_does_not_stay_at_the_lowest_priority(nodes, tmp_path):
+    """There each of its seven probes would run until its 5 s were up."""
+    deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike=True)
+    (server := nodes.server(lanes=1)).ready()
+    pid, core = server.process.pid, str(min(os.sched_getaffinity(0)))
+    nodes.run("-apc", core, str(pid), program="taskset")
+    nodes.start("-c", core, "sh", "-c", "while :; do :; done", program="taskset")
+    start, lowered_at = nodes.start("rollout", "start", "2", "--manual").process, {}
+    while start.poll() is None:
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError):
+                if os.getpriority(os.PRIO_PROCESS, int(thread)) == 19:
+                    assert time.monotonic() - lowered_at.setdefault(thread, time.monotonic()) < 30
+        time.sleep(0.2)
+    assert start.returncode == 0
+
+
 def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, images, tmp_path):
     model = onnx.load(DEMO_BUNDLE / "model.onnx")
     old_name, model.graph.input[0].name = model.graph.input[0].name, "renamed"
@@ -166,24 +184,47 @@ def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, ima
     assert nodes.run("rollout", "promote", check=False).returncode == 0
 
 
-def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
-    """The old version's best time would do, but both now run on a slower server."""
+def send_many(fleet, images, **parameters):
+    bodies = [json_request(image[None], parameters) for image in images]
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(lambda body: request(fleet, INFER, body), bodies))
+
+
+def timed_on_a_quick_server(nodes, images):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
     (quick := nodes.server("--inject-median-ms=200", lanes=64)).ready()
     fleet = nodes.frontend()
+    send_many(fleet, images[:200])
+    return quick.process, fleet
 
-    def send(count, **parameters):
-        bodies = [json_request(image[None], parameters) for image in images[:count]]
-        with ThreadPoolExecutor(12) as pool:
-            list(pool.map(lambda body: request(fleet, INFER, body), bodies))
 
-    send(200)
-    quick.process.terminate()
-    quick.process.wait()
-    nodes.server("--inject-median-ms=500", "--inject-sigma=0.5", lanes=64).ready()
+def slow_down(nodes, quick):
+    quick.terminate()
+    quick.wait()
+    nodes.server("--inject-median-ms=600", lanes=64).ready()
+
+
+def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, images):
+    """The slower server stands for cores that the canary has taken, from the old version too."""
+    quick, fleet = timed_on_a_quick_server(nodes, images)
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
-    send(400, timeout=340_000)
+    send_many(fleet, images[:48], timeout=380_000)
+    slow_down(nodes, quick)
+    send_many(fleet, images[:240], timeout=380_000)
+    nodes.run("rollout", "promote", check=False)
+    assert "rolled back 2 -> 1" in nodes.run("status").stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be the canary that slows both"
+)
+def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
+    """The old version's best time would do, but both now run on a slower server."""
+    quick, fleet = timed_on_a_quick_server(nodes, images)
+    slow_down(nodes, quick)
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    send_many(fleet, images[:120], timeout=380_000)
     nodes.run("rollout", "promote")
 
 

@@ -127,6 +127,19 @@ def test_an_operator_can_forget_the_absent_and_they_count_again_if_they_come_bac
     assert traces() == 2
 
 
+def test_a_server_that_answers_and_heeds_no_recall_is_not_forgotten(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        # The next order makes another key, as it does once the admin token has been replaced.
+        (nodes.folder / "store/lasting/recalls").unlink()
+        undeploy = nodes.run("undeploy", "fashion", "--force", "--forget-absent", check=False)
+        assert answer(fleet, images[:1]) == "1"
+        assert undeploy.returncode and "is not down" in undeploy.stderr
+        assert len(list(nodes.folder.glob("store/reports/[fs]*seen*"))) == 2
+
+
 def test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors(nodes):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::store::{Entries, Section, Store};
+use crate::store::{Entries, Entry, Section, Store};
 use crate::{Member, Report};
 
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -84,11 +84,21 @@ impl RollCall {
         let dead = self.traces.iter().filter(|(key, _)| !kept.contains(*key));
         let dead = dead.map(|(key, json)| (Section::Reports, key.as_str(), Some(json.as_str())));
         for read in Vec::from_iter(dead).chunks(REMOVALS_AT_ONCE) {
-            let removals = read.iter().map(|&(section, key, _)| (section, key, None));
-            store.write_if(read, &Vec::from_iter(removals)).await?;
+            // Others forget the dead at the same time, and a node may have come back.
+            if !remove(store, read).await? {
+                for one in read.chunks(1) {
+                    remove(store, one).await?;
+                }
+            }
         }
         Ok(())
     }
+}
+
+/// False if any of them has changed.
+async fn remove(store: &dyn Store, read: &[Entry<'_>]) -> Result<bool> {
+    let removals = read.iter().map(|&(section, key, _)| (section, key, None));
+    store.write_if(read, &Vec::from_iter(removals)).await
 }
 
 /// The nodes that pass a `test` which calls on them.
@@ -113,4 +123,29 @@ pub async fn may_be_running(node: Member) -> bool {
 /// A frontend may be known only as `0.0.0.0`, which is every machine's name for itself.
 fn has_own_address(node: &Member) -> bool {
     !node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{Address, Lease};
+
+    #[tokio::test]
+    async fn a_node_that_comes_back_keeps_its_trace_and_no_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = &*Address::Folder(dir.path().into()).open().unwrap();
+        let trace = async |name: &str, nonce| {
+            let last_seen = Member::server(name, name, "rack");
+            let key = Trace::key_of(&last_seen);
+            let json = serde_json::to_string(&Trace { last_seen, nonce }).unwrap();
+            store.put(Section::Reports, &key, &json, Lease::NONE).await.unwrap();
+        };
+        trace("back", 0).await;
+        trace("dead", 0).await;
+        let roll = RollCall::take(store, "", &[]).await.unwrap();
+        trace("back", 1).await;
+        roll.forget_all_but(store, &[]).await.unwrap();
+        let left = RollCall::take(store, "", &[]).await.unwrap().absent;
+        assert_eq!(Vec::from_iter(left.iter().map(|it| &it.name)), ["back"]);
+    }
 }

@@ -4,6 +4,7 @@
 //! do not hear it from the store are told on their own port.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -131,10 +132,34 @@ pub async fn recall(
         let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
         servers.extend(those_that(older.map(|node| node.member).collect(), may_be_running).await);
     }
-    let recalls = now.recalls(store)?;
-    let mut servers = those_that(servers, |server| holds_out(dialer, server, &recalls)).await;
+    let (recalls, alive) = (&now.recalls(store)?, &OnceLock::new());
+    let absent = &roll.absent;
+    let holds_out = |server: Member| async move {
+        let mut has_spoken = false;
+        // There are no recalls if the store had lost the model.
+        let holds_out = recalls.is_empty() || {
+            let told = tell(dialer, &server.address, recalls, &mut has_spoken);
+            !matches!(timeout(PATIENCE, told).await, Ok(Ok(())))
+        };
+        if holds_out && has_spoken && absent.contains(&server) {
+            alive.get_or_init(|| server);
+        }
+        holds_out
+    };
+    let mut servers = those_that(servers, holds_out).await;
 
     if are_dead {
+        if let Some(server) = alive.get() {
+            bail!(
+                "the order is stored, but no node was forgotten: {} is not down, since {} answers \
+                 and still offers what was withdrawn\n\
+                 hint: stop it, or let it reach the store. If that is another fleet's server now, \
+                 delete the store's key `reports/{}`",
+                server.name,
+                server.address,
+                Trace::key_of(server)
+            );
+        }
         may_run.retain(|it| !servers.contains(it) && !frontends.contains(it));
         servers.retain(|it| !roll.absent.contains(it));
         frontends.retain(|it| !roll.absent.contains(it));
@@ -148,20 +173,20 @@ pub async fn recall(
     Ok(Holdouts { frontends, servers })
 }
 
-/// There are no `recalls` if the store had lost the model.
-async fn holds_out(dialer: &Dialer, server: Member, recalls: &[Recall]) -> bool {
-    let told = async { timeout(PATIENCE, tell(dialer, &server.address, recalls)).await };
-    recalls.is_empty() || !matches!(told.await, Ok(Ok(())))
-}
-
 /// Ends once the server has been told, and offers none of these bundles.
-async fn tell(dialer: &Dialer, address: &str, recalls: &[Recall]) -> Result<()> {
+async fn tell(
+    dialer: &Dialer,
+    address: &str,
+    recalls: &[Recall],
+    has_spoken: &mut bool,
+) -> Result<()> {
     let mut link = Link::dialled(dialer.dial(address).await?);
     let (mut untold, mut has_let_go, mut scratch) = (recalls, false, vec![0; 1 << 16]);
     while !(has_let_go && link.is_flushed()) {
         sleep(LOOK_EVERY).await;
         link.receive(&mut scratch, |message: ToFrontend<Output>| {
             if let Update::Serving { bundles, .. } = message.update {
+                *has_spoken = true;
                 has_let_go = !recalls.iter().any(|it| bundles.contains(&it.bundle));
             }
         })?;

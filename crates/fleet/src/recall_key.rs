@@ -15,6 +15,8 @@ use tailcut_core::protocol::Recall;
 
 /// A member could try guesses at the token against the public key, so each is made slow.
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
+/// A shorter token might be guessed all the same, and that would give away far more than recalls.
+const SHORTEST_TOKEN: usize = 24;
 
 /// It lies in the section `lasting`, and every command writes it along with its order.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,6 +62,7 @@ impl RecallKey {
 }
 
 fn pair(salt: &[u8], admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
+    let admin_token = admin_token.filter(|token| token.len() >= SHORTEST_TOKEN);
     let (rounds, token) = admin_token.map_or((NonZeroU32::MIN, "none"), |token| (ROUNDS, token));
     let mut seed = [0; 32];
     pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, token.as_bytes(), &mut seed);
@@ -74,7 +77,7 @@ fn text(bundle: Digest, order: u64) -> Vec<u8> {
 mod tests {
     use super::*;
 
-    const ADMIN: Option<&str> = Some("the admin token");
+    const ADMIN: Option<&str> = Some("an admin token that is long enough");
 
     fn recall(key: &RecallKey, token: Option<&str>) -> Recall {
         key.sign(&[Digest([1; 32])], token).unwrap()[0]
@@ -85,7 +88,16 @@ mod tests {
         let key = RecallKey::for_next_order(None, ADMIN).unwrap();
         assert!(key.vouches_for(&recall(&key, ADMIN)));
         assert!(!key.vouches_for(&recall(&key, None)));
-        assert!(!key.vouches_for(&recall(&key, Some("a guess"))));
+        assert!(!key.vouches_for(&recall(&key, Some("a guess that is just as long as that"))));
+    }
+
+    #[test]
+    fn the_key_gives_no_way_to_test_guesses_at_a_short_token() {
+        let key = RecallKey::for_next_order(None, Some("hunter2")).unwrap();
+        for guess in ["hunter1", "hunter2"] {
+            assert_eq!(pair(&key.salt, Some(guess)).unwrap().public_key().as_ref(), key.public);
+        }
+        assert!(key.vouches_for(&recall(&key, Some("hunter2"))));
     }
 
     #[test]

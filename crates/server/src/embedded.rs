@@ -78,7 +78,7 @@ impl Embedded {
                     "the execution provider does not answer as the CPU does (see `--tolerance`)",
                 )?;
         }
-        let probes = priority.run(|| probes::record(bundle, &mut first, settings.drift(), limit));
+        let probes = probes::record(bundle, &mut first, settings.drift(), limit, priority);
         let costs = bundle.roles().map(|role| priority.run(|| cost(&mut first, bundle, role)));
         let cost = costs.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.

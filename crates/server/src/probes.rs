@@ -9,6 +9,7 @@ use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Code, Output, Role};
 
 use crate::draws::Middle;
+use crate::priority::Priority;
 use crate::tolerance::{Off, Tolerance};
 
 /// Of each of the two models. It is a prime, so that copies which take turns all meet every probe.
@@ -46,10 +47,11 @@ pub fn record(
     runtime: &mut Runtime,
     tolerance: Tolerance,
     limit: Duration,
+    priority: Priority,
 ) -> Vec<Probe> {
     let sizes: Vec<_> = bundle.roles().filter(|role| role.is_parity()).collect();
     let of_parity = Vec::from_iter(sizes.into_iter().cycle().take(COUNT));
-    let mut run = |role, input: &[u8]| sound_output(bundle, runtime, limit, role, input);
+    let mut run = |role, input: &[u8]| sound_output(bundle, runtime, limit, priority, role, input);
     let mut all = Vec::new();
     for roles in [&[Role::Model; COUNT][..], &of_parity] {
         // Stripes may be just what the model cannot bear.
@@ -74,18 +76,22 @@ pub fn record(
 /// Learns what to expect of the probes that have no one output.
 pub fn record_draws(bundle: &Bundle, runtime: &mut Runtime, probes: &mut [Probe], limit: Duration) {
     for Probe { role, input, middle, .. } in probes.iter_mut().filter(|it| it.expected.is_none()) {
-        *middle = Middle::of(bundle, || sound_output(bundle, runtime, limit, *role, input));
+        *middle = Middle::of(bundle, || {
+            sound_output(bundle, runtime, limit, Priority::normal(), *role, input)
+        });
     }
 }
 
+/// Each run is a step of its own, since a step keeps a low priority however long it takes.
 fn sound_output(
     bundle: &Bundle,
     runtime: &mut Runtime,
     limit: Duration,
+    priority: Priority,
     role: Role,
     input: &[u8],
 ) -> Option<Output> {
-    let output = runtime.run_within(limit, role, input);
+    let output = priority.run_or_hurry(|| runtime.run_within(limit, role, input));
     runtime.verify(role, input).ok()?;
     output.ok().filter(|it| bundle.is_plausible(role, it))
 }

@@ -82,8 +82,7 @@ impl Reference {
         let limit = settings.loading_limit();
         let mut runtime =
             priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
-        let mut probes =
-            priority.run(|| probes::record(bundle, &mut runtime, Tolerance::None, limit));
+        let mut probes = probes::record(bundle, &mut runtime, Tolerance::None, limit, priority);
         priority.run(|| probes::record_draws(bundle, &mut runtime, &mut probes, limit));
         let cost = priority.run(|| embedded::cost(&mut runtime, bundle, Role::Model))?;
         let reference = Self {

@@ -4,7 +4,7 @@
 //! the canary will get. So a miss counts only if the old version would have answered.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,8 +26,6 @@ const TO_BE_TIMED: Duration = Duration::from_secs(5);
 const ROWS_TO_TIME: usize = 32;
 /// Times are alike to within one of this many steps in each doubling.
 const STEPS: f64 = 8.0;
-/// A canary that meets a `timeout` less often than this may be what keeps the old version from it.
-const SELDOM: f64 = 0.1;
 
 /// A request that was sent to the canary, as the old version would be asked it.
 #[derive(Clone)]
@@ -44,16 +42,6 @@ pub struct Case {
 }
 
 impl Case {
-    fn likeness(&self) -> Likeness {
-        Likeness {
-            old: self.old.digest(),
-            tenant: self.tenant,
-            may_be_rebuilt: self.may_be_rebuilt,
-            doublings_of_rows: self.rows.len().max(1).ilog2(),
-            steps_of_time: (STEPS * self.allowed.as_secs_f64().log2()) as i32,
-        }
-    }
-
     /// Puts blank rows in the place of the client's. Each is a little different, or it could come
     /// under suspicion itself.
     pub fn disarm(&mut self) {
@@ -71,40 +59,17 @@ impl Case {
 struct Likeness {
     old: Digest,
     tenant: Tenant,
+    refusal: &'static str,
     may_be_rebuilt: bool,
     doublings_of_rows: u32,
     steps_of_time: i32,
-}
-
-/// With the reason for the refusal.
-type Hearing = (Likeness, &'static str);
-
-/// How often each version was in time for requests that are alike, in one trial.
-#[derive(Default)]
-struct Form {
-    trial: Weak<Trial>,
-    new_asked: f64,
-    new_answered: f64,
-    /// Of the retrials' first tries, where it had room.
-    old_asked: f64,
-    old_answered: f64,
-}
-
-impl Form {
-    /// Then it is the `timeout` that is seldom met, and the canary has not taken the cores.
-    fn is_even(&self) -> bool {
-        let share = self.new_answered / self.new_asked.max(1.0);
-        let expected = share * self.old_asked;
-        share >= SELDOM && self.old_answered <= expected + 3.0 * expected.sqrt() + 1.0
-    }
 }
 
 #[derive(Clone)]
 pub struct Retrials {
     dispatcher: Dispatcher,
     /// For each that is under way, where its misses are to be counted.
-    open: Arc<Mutex<HashMap<Hearing, Vec<Arc<Trial>>>>>,
-    forms: Arc<Mutex<HashMap<Likeness, Form>>>,
+    open: Arc<Mutex<HashMap<Likeness, Vec<Arc<Trial>>>>>,
     /// Held while the old version is being timed, which one retrial can do for all.
     timing: Arc<tokio::sync::Mutex<()>>,
     runtime: tokio::runtime::Handle,
@@ -120,34 +85,20 @@ enum Verdict {
 
 impl Retrials {
     pub fn new(dispatcher: Dispatcher) -> Self {
-        let (open, forms, timing) = Default::default();
-        Self { dispatcher, open, forms, timing, runtime: tokio::runtime::Handle::current() }
-    }
-
-    /// Takes note of whether the canary was in time.
-    pub fn note(&self, case: &Case, is_answered: bool) {
-        self.with_form(case, |form| {
-            form.new_asked += 1.0;
-            form.new_answered += f64::from(is_answered);
-        });
-    }
-
-    fn with_form<T>(&self, case: &Case, work: impl FnOnce(&mut Form) -> T) -> T {
-        let (mut forms, trial) = (self.forms.lock().unwrap(), Arc::downgrade(&case.trial));
-        let form = forms.entry(case.likeness()).or_default();
-        if !form.trial.ptr_eq(&trial) {
-            *form = Form { trial, ..Form::default() };
-        }
-        let result = work(form);
-        if forms.len() == forms.capacity() {
-            forms.retain(|_, form| form.trial.strong_count() > 0);
-        }
-        result
+        let (open, timing) = Default::default();
+        Self { dispatcher, open, timing, runtime: tokio::runtime::Handle::current() }
     }
 
     /// The request stays open in its trial until there is a verdict.
     pub fn judge(&self, mut case: Case, refusal: Refusal) {
-        let likeness = (case.likeness(), refusal.reason());
+        let likeness = Likeness {
+            old: case.old.digest(),
+            tenant: case.tenant,
+            refusal: refusal.reason(),
+            may_be_rebuilt: case.may_be_rebuilt,
+            doublings_of_rows: case.rows.len().max(1).ilog2(),
+            steps_of_time: (STEPS * case.allowed.as_secs_f64().log2()) as i32,
+        };
         {
             let mut open = self.open.lock().unwrap();
             let alike = open.entry(likeness.clone()).or_default();
@@ -187,13 +138,6 @@ impl Retrials {
                     Verdict::Counts
                 };
             }
-            let had_room = answered == 0 && matches!(cause, None | Some(Cause::SlowModel));
-            let is_even = had_room
-                && self.with_form(case, |form| {
-                    form.old_asked += 1.0;
-                    form.old_answered += f64::from(cause.is_none());
-                    form.is_even()
-                });
             // It may be the canary that has filled the servers, or ended them, or taken their cores.
             let is_hindered = match cause {
                 None => continue,
@@ -205,8 +149,7 @@ impl Retrials {
             if runs >= AMPLE {
                 break;
             }
-            let is_excused = answered == 0 && (runs < 1.0 || is_even);
-            return if is_excused { Verdict::Excused } else { Verdict::Doubtful };
+            return if answered == 0 && runs < 1.0 { Verdict::Excused } else { Verdict::Doubtful };
         }
         Verdict::Counts
     }
@@ -246,21 +189,5 @@ impl Retrials {
         };
         let rows = join_all(Vec::from_iter(case.rows.iter().zip(0..).map(submit))).await;
         rows.into_iter().find_map(Result::err).map(|Miss { cause, .. }| cause)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_old_versions_slowness_excuses_only_a_canary_that_does_as_well() {
-        let is_even = |new_answered, old_answered| {
-            let (new_asked, old_asked, trial) = (200.0, 100.0, Weak::new());
-            Form { trial, new_asked, new_answered, old_asked, old_answered }.is_even()
-        };
-        assert!(is_even(54.0, 35.0));
-        assert!(!is_even(54.0, 60.0));
-        assert!(!is_even(2.0, 0.0), "it may have left the old version no cores");
     }
 }

@@ -151,9 +151,6 @@ impl Edge {
         allowed: Duration,
     ) {
         ballot.outcome = Some(rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal)));
-        if let Some(Retry { retrials, case, .. }) = &ballot.retry {
-            retrials.note(case, ballot.outcome == Some(None));
-        }
         // If the answer is late all the same, that is the canary's doing only if the old version is
         // clearly quicker. It may have waited behind another, or for its client.
         if let (Some(retry), Some(None)) = (&mut ballot.retry, ballot.outcome) {

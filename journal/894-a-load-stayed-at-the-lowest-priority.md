@@ -1,0 +1,9 @@
+# 894. A load stayed at the lowest priority, and lost its probes
+
+**How it showed.** `test_a_canary_that_is_too_slow_for_its_clients_rolls_back` timed out in 11 of 24 runs on overloaded cores. Beside two busy loops on one core, its slow model took 66 s to load.
+
+**The cause.** A server that is serving loads at the lowest priority for 20 s, but looks at the time only between steps, and all the probes were one step. That took 43 s, since each of the seven ran until its limit. A probe that is stopped is left out, so such a server also had fewer probes to check itself by, or none.
+
+**The fix.** Each run of a probe is a step, and one that reaches its limit at the low priority is run again at the usual one. The same load took 45 s with the first of those changes. The cost is that a probe which really hangs runs twice in the first 20 s. The test that timed out is unchanged.
+
+**The test.** `test_a_load_on_a_busy_core_does_not_stay_at_the_lowest_priority` in `tests/test_canaries.py`. It failed before.
