@@ -4,6 +4,8 @@
 
 **The cause.** A server that is serving loads at the lowest priority for 20 s, but looks at the time only between steps, and all the probes were one step. That took 43 s, since each of the seven ran until its limit. A probe that is stopped is left out, so such a server also had fewer probes to check itself by, or none.
 
-**The fix.** Each run of a probe is a step, and one that reaches its limit at the low priority is run again at the usual one. The same load took 45 s with the first of those changes. The cost is that a probe which really hangs runs twice in the first 20 s. The test that timed out is unchanged.
+**The fix.** Each run of a probe is a step, and one that reaches its limit at the low priority is run again at the usual one. The same load took 45 s with the first of those changes. The cost is that a probe which really hangs runs twice in the first 20 s.
+
+The test that timed out then passed 8 of 8 runs, four at a time beside six busy loops on three cores, but took 55 to 71 s in all. So it and the other test of that model now wait for the load as long as the rollout does. All that they ask after the load is unchanged.
 
 **The test.** `test_a_load_on_a_busy_core_does_not_stay_at_the_lowest_priority` in `tests/test_canaries.py`. It failed before.

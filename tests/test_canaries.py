@@ -127,6 +127,12 @@ def deploy_a_quick_and_a_slow_version(nodes, folder, is_alike):
     nodes.run("deploy", slow_model(model), "--version=2", "--form=logits")
 
 
+def start_the_slow_canary(nodes, share):
+    """Its load runs it some twenty times, so that has the rollout's own limit."""
+    start = nodes.start("rollout", "start", "2", f"--canary={share}", "--manual", "--new-tensors")
+    assert start.process.wait() == 0, start.log.read_text()
+
+
 @pytest.mark.parametrize("is_alike", [False, True])
 @pytest.mark.parametrize("hangs_up", [False, True])
 @pytest.mark.parametrize("share", [0.5, 1])
@@ -136,7 +142,7 @@ def test_a_canary_that_is_too_slow_for_its_clients_rolls_back(
     deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike)
     nodes.server().ready()
     fleet = nodes.frontend()
-    nodes.run("rollout", "start", "2", f"--canary={share}", "--manual", "--new-tensors")
+    start_the_slow_canary(nodes, share)
 
     def is_rolled_back():
         for _ in range(4):
@@ -236,7 +242,7 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
     fleet, has_ended = nodes.frontend(), threading.Event()
     for row in range(70):
         answer(fleet, images[row : row + 1])
-    nodes.run("rollout", "start", "2", "--canary=1", "--manual", "--new-tensors")
+    start_the_slow_canary(nodes, 1)
 
     def fill(image):
         while not has_ended.is_set():
