@@ -7,7 +7,7 @@ And a sound server of a rarer processor stays out after the few inputs that it d
 
 **The fix.** A verdict belongs to its input. While the server that it keeps out is missing, each newcomer runs that input before it gets a query, and the verdict passes to one that gets it wrong.
 The frontend also links to newcomers that are none of its own servers, so that such a one is told, and pauses for all frontends. It passes to one only, or a single near tie would take out every processor of a kind.
-And an outvoted server now says so on every link, before it offers that version again, until the frontend that has the input acquits it. No frontend uses it meanwhile, unless [most servers say the same](906-lost-verdicts-drained-a-fleet.md).
+And an outvoted server now says so on every link, before it offers that version again, until the frontend that has the input acquits it. No frontend uses it meanwhile, [however many say the same](935-wrong-servers-became-the-majority.md).
 
 The costs: while a verdict's server is missing, a new link waits one inference for its first query. A sound newcomer of the same rare kind can inherit a verdict.
 If that frontend stops first, nobody can acquit the server, and it stays out until it is restarted.

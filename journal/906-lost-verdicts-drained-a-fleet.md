@@ -5,11 +5,11 @@ That is what a move to another processor leaves behind if frontends are replaced
 
 **The cause.** A majority overturns a verdict, but only at [the frontend that has the input](703-what-verdicts-still-get-wrong.md). Nothing else could acquit a server.
 
-**The fix.** A server's own word does not hold while most of the frontend's servers for that version, and two at least, say the same. They then serve once they have passed their 100 trials. A server that is down or loading counts against them.
-The cost is that servers which really are wrong on rare inputs answer while they are the majority, [as under any verdict](754-two-that-are-wrong-alike.md), though they may not be wrong alike.
+**The fix, which was undone.** A server's own word did not hold while most of the frontend's servers for that version, and two at least, said the same. They then served once they had passed their 100 trials.
 
-**What is left.** Up to half of a fleet can still stay out for that version until it is restarted. An alert and `tailcut status` name each such server.
+**What is left.** Any part of a fleet can stay out for that version until it is restarted. An alert and `tailcut status` name each such server.
 To let one back after a time would bring back its wrong answers. It could check itself if it were given the input and the majority's output, which would mend a passing fault but not a near tie. That was not tried.
 
-**The test.** In `crates/core/tests/frontend/confessions.rs`, `new_processors_serve_once_they_are_the_majority_though_nobody_can_acquit_them` and the test of mixed processors failed before.
-`known_issue_a_mended_server_serves_again_though_its_accuser_has_gone` is expected to fail. On real processes, two such servers came back when two of the three others had stopped.
+**The test.** The three in `crates/core/tests/frontend/confessions.rs` about a mended server, new processors and mixed processors are expected to fail. With the fix, on real processes, two such servers came back when two of the three others had stopped.
+
+**The attack.** In the harness, so did [two that were really wrong](935-wrong-servers-became-the-majority.md). A wrong answer is worse than an outage, so the fix was undone.

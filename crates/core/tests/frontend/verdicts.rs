@@ -47,7 +47,7 @@ pub fn serve(
 }
 
 /// A frontend that has outvoted the one server that is wrong.
-fn accuser(servers: usize, wrong: usize) -> Harness {
+pub fn accuser(servers: usize, wrong: usize) -> Harness {
     let mut h = fleet(servers);
     while h.shared.is_empty() {
         serve(&mut h, 1, |server, _| server == wrong);
@@ -288,6 +288,30 @@ fn known_issue_a_verdict_outlives_both_its_frontend_and_its_server() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
     assert_eq!(first.outvoted, [4]);
     assert_eq!(serve(h, 200, |server, _| server == 4).0, 0, "it answered");
+}
+
+/// Only the frontend that has the input can try a newcomer on it.
+#[test]
+#[should_panic(expected = "it answered")]
+fn known_issue_a_verdict_follows_a_server_at_once_at_the_other_frontends_too() {
+    let h = &mut fleet(5);
+    h.handle(Event::Suspects(accuser(5, 4).shared));
+    list(h, &[0, 1, 2, 3, 5]);
+    assert_eq!(serve(h, 20, |server, _| server == 5).0, 0, "it answered");
+}
+
+#[test]
+#[should_panic(expected = "it answered")]
+fn known_issue_a_server_that_was_wrong_from_the_start_answers_nothing() {
+    assert_eq!(serve(&mut fleet(5), 200, |server, _| server == 4).0, 0, "it answered");
+}
+
+#[test]
+#[should_panic(expected = "it answered")]
+fn known_issue_the_wrong_one_of_two_servers_is_found() {
+    let (h, is_wrong) = (&mut fleet(2), |server, _| server == 1);
+    serve(h, 10_000, is_wrong);
+    assert_eq!(serve(h, 200, is_wrong).0, 0, "it answered");
 }
 
 /// How many servers answer clients, once any trials are over.

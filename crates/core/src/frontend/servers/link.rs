@@ -170,10 +170,6 @@ impl Link {
         self.is_up() && self.bundles.contains(&bundle)
     }
 
-    pub fn has_confessed(&self, bundle: Digest) -> bool {
-        self.confessed[0].contains(&bundle)
-    }
-
     pub fn point(&self) -> u64 {
         self.server_id.point().0
     }

@@ -46,29 +46,22 @@ impl Servers {
         if !link.confessed[1].contains(&bundle) {
             link.confessed[1].push(bundle);
         }
-        let is_known = link.is_up() && link.has_confessed(bundle);
+        let is_known = link.is_up() && link.confessed[0].contains(&bundle);
         (!is_known).then_some(Culprit { server: link.server_id, bundle })
     }
 
-    /// Those whose own word keeps them out. Like a verdict, that does not hold against a majority.
-    pub fn confessors(&self) -> Vec<Culprit> {
-        let is_outnumbered = |it: &Culprit| {
-            // One that offers nothing may be restarting.
-            let may_serve =
-                |link: &&Link| link.offered.is_empty() || link.offered.contains(&it.bundle);
-            let fleet =
-                self.links.iter().filter(may_serve).filter(|it| self.is_listed(it.server_id));
-            let confessed = fleet.clone().filter(|link| link.has_confessed(it.bundle));
-            confessed.count() < (fleet.count() / 2 + 1).max(2)
-        };
-        let confessions = self.links.iter().flat_map(|link| {
+    /// Those whose own word keeps them out, however many they are. Else the loss of sound servers
+    /// would let wrong ones back.
+    pub fn confessors(&self) -> impl Iterator<Item = Culprit> {
+        self.links.iter().flat_map(|link| {
             link.confessed[0].iter().map(|&bundle| Culprit { server: link.server_id, bundle })
-        });
-        confessions.filter(is_outnumbered).collect()
+        })
     }
 
-    pub fn has_blameless(&self, bundle: Digest) -> bool {
-        self.links.iter().any(|link| link.serves(bundle) && !link.has_confessed(bundle))
+    /// Whether it offers the bundle and does not say that it was outvoted.
+    pub fn is_blameless(&self, id: LinkId, bundle: Digest) -> bool {
+        self.link(id)
+            .is_some_and(|it| it.offered.contains(&bundle) && !it.confessed[0].contains(&bundle))
     }
 
     pub fn open_link(&self, server: ServerId) -> Option<LinkId> {

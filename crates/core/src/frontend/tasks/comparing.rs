@@ -9,7 +9,9 @@ use super::sending::CHECK_TIME;
 use super::task::Task;
 use crate::frontend::api::{Action, Query, Refusal};
 use crate::frontend::servers::{Flight, Ring};
-use crate::frontend::trust::{Case, Culprit, Dissent, Finding, Suspect, Verdict, Witness};
+use crate::frontend::trust::{
+    Case, Culprit, Dissent, Finding, Probation, Suspect, Verdict, Witness,
+};
 use crate::protocol::{Dispute, Job, JobId, LinkId, ToServer};
 use crate::{Code, Digest, Role, Time};
 
@@ -183,17 +185,29 @@ impl<C: Code, T> Tasks<C, T> {
         self.apply_probation(now);
     }
 
-    /// Of those that were accused before this review, it tells the ones that are no longer.
+    /// Of those that were accused before this review, it tells the ones that are no longer, and
+    /// again if the link is lost before they have heard.
     fn tell_the_acquitted(&mut self) {
         let accused = Vec::from_iter(self.probation.accused());
-        self.probation.acquitted.retain(|culprit| {
-            if accused.contains(culprit) || !self.servers.is_listed(culprit.server) {
+        let Probation { acquitted, told, .. } = &mut self.probation;
+        told.retain(|&(culprit, link)| {
+            let is_lost = self.servers.info(link).is_none();
+            acquitted.extend(is_lost.then_some(culprit));
+            !is_lost
+                && !self.servers.is_blameless(link, culprit.bundle)
+                && self.servers.is_listed(culprit.server)
+                && self.versions.get(culprit.bundle).is_some()
+        });
+        acquitted.retain(|&culprit| {
+            if accused.contains(&culprit) || !self.servers.is_listed(culprit.server) {
                 return false;
             }
-            let (link, message) =
-                (self.servers.open_link(culprit.server), ToServer::Acquitted(culprit.bundle));
-            self.actions.extend(link.map(|link| Action::Send { link, message }));
-            link.is_none()
+            let Some(link) = self.servers.open_link(culprit.server) else { return true };
+            let message = ToServer::Acquitted(culprit.bundle);
+            self.actions.push_back(Action::Send { link, message });
+            told.retain(|it| it.0 != culprit);
+            told.push((culprit, link));
+            false
         });
     }
 
@@ -202,7 +216,9 @@ impl<C: Code, T> Tasks<C, T> {
         let (verdicts, servers) = (&self.probation.verdicts, &self.servers);
         let held = verdicts.iter().flat_map(|it| it.held(servers, now)).collect();
         let sought = verdicts.iter().flat_map(|it| it.sought(servers));
-        let sought = sought.chain(self.probation.acquitted.iter().map(|it| it.server)).collect();
+        let told = self.probation.told.iter().map(|(culprit, _)| culprit);
+        let sought =
+            sought.chain(told.chain(&self.probation.acquitted).map(|it| it.server)).collect();
         let shunned = self.probation.shunned().collect();
         for Culprit { bundle, .. } in self.servers.shun(shunned, held, sought) {
             for member in self.groups.spoil(bundle) {

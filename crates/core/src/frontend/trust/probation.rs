@@ -4,7 +4,7 @@
 //! are mended. The frontend that outvoted one keeps the [verdict](super::verdict), and has every
 //! frontend shun it for as long as that stands. Then each has it run queries that others have
 //! answered. The server says itself that it was outvoted, until that frontend acquits it. So it stays
-//! out whatever the store does, and if that frontend is lost with the input, unless most say so.
+//! out whatever the store does, and if that frontend is lost with the input.
 
 use serde::{Deserialize, Serialize};
 
@@ -38,12 +38,14 @@ pub struct Probation<C: Code> {
     pub verdicts: Vec<Verdict<C>>,
     /// Those that a verdict may have let go, and that have yet to be told so.
     pub acquitted: Vec<Culprit>,
+    /// Those that have been told on this link, and have yet to show that they heard.
+    pub told: Vec<(Culprit, LinkId)>,
     records: Vec<Record>,
 }
 
 impl<C: Code> Probation<C> {
     pub fn new() -> Self {
-        Self { verdicts: Vec::new(), acquitted: Vec::new(), records: Vec::new() }
+        Self { verdicts: Vec::new(), acquitted: Vec::new(), told: Vec::new(), records: Vec::new() }
     }
 
     pub fn has(&self, culprit: Culprit) -> bool {
@@ -113,11 +115,8 @@ impl<C: Code> Probation<C> {
     pub fn review(&mut self, servers: &Servers) {
         let accused = Vec::from_iter(self.accused());
         accused.iter().for_each(|&it| self.begin_trials(it));
-        let confessors = servers.confessors();
-        // One that was let back for want of others makes way as soon as there is any.
-        for &culprit in confessors.iter().filter(|it| servers.has_blameless(it.bundle)) {
-            self.record(culprit);
-        }
+        let confessors = Vec::from_iter(servers.confessors());
+        confessors.iter().for_each(|&it| _ = self.record(it));
         self.records.retain(|record| {
             let culprit @ Culprit { server, bundle } = record.culprit;
             let is_alone = || {
