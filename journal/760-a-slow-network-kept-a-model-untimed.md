@@ -9,3 +9,5 @@ The frontends therefore stayed on their first plan, which gives every query a se
 We first tried timing the smallest size sooner, which changed nothing.
 
 **The test.** `a_new_frontend_times_its_model_though_the_network_is_slower_than_its_first_guess` in `crates/core/tests/frontend/network.rs` failed before. It was not tried on real processes.
+
+**The attack.** In the harness, with a deadline of 60 ms, round trips of 1 to 7 ms were timed. Those of 10 to 30 ms, which pass the limit of an eighth, were still not timed after 200 queries, though each query had its exact answer.

@@ -8,3 +8,5 @@ Each query that it drew waited there for 20 ms before it was turned away. A real
 **The fix.** A job that has taken twice its time is expected to need as long as a whole one. That seed now misses 1 to 4% while half of its servers are stuck.
 
 **The test.** `servers_whose_batch_does_not_end_draw_no_queries` in `lab/sim/tests/recovery.rs` failed before. It was not tried on real processes.
+
+**The attack.** In the simulator, with another seed, one rack of two was slowed 100 or 1,000 times with batches, and 1,000 times without, under `plain`, `resend` and `auto`. The last second missed 1.9% at most.

@@ -7,3 +7,5 @@
 **The fix.** A network only ever adds to a delay. So up to eight messages in a row may be later still, by less than the delay itself, if the others keep to it. A backlog that grows or clears never does.
 
 **The test.** `so_is_one_that_lost_little_more_time_than_they_vary_by` in `crates/core/src/clock.rs` failed before. The next holds that a growing backlog is not forgiven.
+
+**The attack.** In a test of the clock alone, a peer lost 20 ms to 1 s, and each message took up to 12 to 150 ms more, at random. Of 999 messages, 11 to 15 seemed late, and 71 where the network varied by more than was lost.

@@ -8,3 +8,5 @@ Its 64 copies were then 3 jobs if that photo had been sent meanwhile, and 64 if 
 **The fix.** Each frontend mixes its own random seed into the place.
 
 **The test.** `an_answer_that_is_pushed_out_of_memory_does_not_show_what_another_tenant_has_sent` in `crates/core/tests/frontend/tenants.rs` failed before.
+
+**The attack.** In the harness, 9 of 20,000 inputs showed a difference, about as many as share a place by chance in the two tables. So a tenant would have to search blindly, for each frontend. A real frontend's seed is random.

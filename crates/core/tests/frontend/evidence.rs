@@ -129,6 +129,33 @@ fn assert_withheld_where_lost_jobs_never_run(nor_do_checks: bool) {
     panic!("750 wrong reconstructions were served");
 }
 
+/// Each such input has a strike, so it is not run again for a check.
+#[test]
+#[should_panic(expected = "they were all served")]
+fn known_issue_nor_where_each_lost_job_was_on_a_server_that_crashed() {
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    h.warm_up(32);
+    for group in 0..3000 {
+        let start = h.now_ms();
+        (4 * group..4 * group + 4).for_each(|input| h.query(input));
+        h.run_until(start + 32, &[]);
+        let lost = (group % 4 == 0).then(|| h.sent.remove(0));
+        if let Some(lost) = &lost {
+            h.handle(Event::LinkDown(lost.link));
+            while let Some(again) = h.sent.pop_if(|it| it.job.id == lost.job.id) {
+                h.turn_away(&again);
+            }
+        }
+        for sent in std::mem::take(&mut h.sent) {
+            let error = i64::from(lost.is_some() && sent.job.role.is_parity());
+            h.reply(&sent, sent.job.bundle, sent.job.input + error);
+        }
+        h.run_until(start + if lost.is_some() { 300 } else { 32 }, &[]);
+    }
+    let rebuilt = h.outcomes.values().filter(|it| matches!(it.0, Outcome::Rebuilt(_))).count();
+    assert!(rebuilt < 750, "they were all served");
+}
+
 #[test]
 fn reconstructions_stop_when_checks_do() {
     assert!(rebuilt(&mut timed(), 10_000..10_400, (1.0, 0), Harness::turn_away) < 150);

@@ -8,6 +8,7 @@ use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
 use tailcut_core::protocol::Update;
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
+use crate::verdicts::list;
 
 fn ask(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
     inputs.for_each(|input| h.query_with(input, |query| query.tenant = Tenant(tenant)));
@@ -277,4 +278,26 @@ fn a_penned_tenant_cannot_end_each_server_as_it_comes_back_alone() {
         }
     }
     assert!(h.dead.len() <= 12, "it ended {} of 16", h.dead.len());
+}
+
+/// It looks just like a fleet of one server, which that tenant must be able to use.
+#[test]
+#[should_panic(expected = "it ended every one")]
+fn known_issue_nor_where_each_is_the_only_one_that_is_listed() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    h.warm_up_with(100, 10);
+    ask(h, 1, 100..132);
+    h.dead = Vec::from_iter(0..16);
+    h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
+    h.run_until(h.now_ms() + 51_000, &[]);
+    h.sent.clear();
+    for server in 16..32 {
+        list(h, &[server]);
+        h.run_until(h.now_ms() + 3000, &[]);
+        ask(h, 1, 200 + server as i64..201 + server as i64);
+        let Some(sent) = h.sent.pop() else { return };
+        h.dead.push(sent.server);
+        h.handle(Event::LinkDown(sent.link));
+    }
+    panic!("it ended every one");
 }
