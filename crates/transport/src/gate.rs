@@ -37,8 +37,10 @@ const STALE: u32 = 4;
 const STALE_ROUNDS: (u32, u32) = (6, 1);
 /// A round's time includes work for earlier rounds, so refusals would look dearer than they are.
 const FEWEST_REFUSALS: f32 = 32.0;
-/// So many may go ahead between two rounds. A flood of hasty requests must queue like any other.
+/// So many may go ahead between two rounds.
 const AHEAD: u32 = 16;
+/// If they have in so many rounds in a row, it is a flood, and queues like any other until none waits.
+const FLOOD_ROUNDS: u32 = 3;
 /// With more than this waiting, nobody's `timeout` is looked for, since that would slow the refusals.
 const FEW: usize = 256;
 /// With more than this waiting, accepting a connection is a waste of CPU.
@@ -166,6 +168,7 @@ struct Queue<W> {
     sizes: [f32; 2],
     taken: f32,
     gone_ahead: u32,
+    flooded_rounds: u32,
 }
 
 impl<W> Queue<W> {
@@ -182,6 +185,7 @@ impl<W> Queue<W> {
             sizes: [4.0 * TURNS.0; 2],
             taken: 0.0,
             gone_ahead: 0,
+            flooded_rounds: 0,
         }
     }
 
@@ -220,7 +224,7 @@ impl<W> Queue<W> {
     /// How long a request waits before it tries to go ahead.
     fn patience(&self, timeout: impl FnOnce() -> Option<Duration>) -> Option<Duration> {
         let last_moments = HASTY.min(self.deadline / STALE);
-        (self.waiting.len() <= FEW)
+        (self.waiting.len() <= FEW && self.flooded_rounds < FLOOD_ROUNDS)
             .then(|| timeout().unwrap_or(self.deadline).saturating_sub(last_moments))
     }
 
@@ -256,6 +260,9 @@ impl<W> Queue<W> {
         };
         // A backlog that is all fresh, as a client with a few hundred connections keeps, stays in order.
         let newest_first = self.round == Round::Fresh && (has_stale || had_stale);
+        if self.flooded_rounds < FLOOD_ROUNDS {
+            self.flooded_rounds = if self.gone_ahead < AHEAD { 0 } else { self.flooded_rounds + 1 };
+        }
         (self.rounds, self.taken, self.gone_ahead) = ((self.rounds + 1) % 8, 0.0, 0);
         loop {
             let mut keys = self.waiting.keys();
@@ -280,7 +287,7 @@ impl<W> Queue<W> {
         self.served += taken;
         if self.waiting.is_empty() {
             (self.behind, self.round, self.taken) = (None, Round::InOrder, 0.0);
-            (self.served, self.effort) = (0.0, None);
+            (self.served, self.effort, self.flooded_rounds) = (0.0, None, 0);
         }
         !self.waiting.is_empty()
     }
@@ -408,6 +415,19 @@ mod tests {
         assert!(soon.await.is_ok());
         let hasty = (0..100).filter_map(|_| turn(Some(HASTY / 2)).now_or_never());
         assert_eq!(hasty.count() as u32, AHEAD - 1);
+    }
+
+    #[test]
+    fn a_flood_goes_ahead_no_more_until_none_waits() {
+        let Core { mut queue, now, .. } = Core::new();
+        let gone_ahead = [60, 60, 60, 60, 0, 0, 0, 0, 60].map(|hasty| {
+            queue.start_round(now, |_, _| true);
+            queue.end_round(ROUND);
+            let places = Vec::from_iter((0..hasty).map(|_| queue.wait(now, now)));
+            let may_try = queue.patience(|| None).is_some();
+            places.iter().filter(|&&it| may_try && queue.go_ahead(it, now).is_some()).count() as u32
+        });
+        assert_eq!([2, 3, 8].map(|round| gone_ahead[round]), [AHEAD, 0, AHEAD]);
     }
 
     #[test]

@@ -150,6 +150,17 @@ fn frontends_add_up_their_strikes_and_take_them_back() {
 }
 
 #[test]
+fn of_more_inputs_than_can_be_shared_those_with_most_strikes_are() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 200, 5));
+    (0..2).for_each(|_| _ = send(first, POISON, crash));
+    (100..200).for_each(|input| _ = send(first, input, crash));
+    first.run_until(500, &[]);
+    assert_eq!(first.shared.len(), 32);
+    second.handle(Event::Suspects(first.shared.clone()));
+    assert_eq!([(); 2].map(|()| send(second, POISON, crash)), [1, 0]);
+}
+
+#[test]
 fn an_answer_at_one_frontend_ends_the_quarantine_at_the_others() {
     let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Resend, 10, 5));
     second.query_with(-1, |query| query.input = POISON);
