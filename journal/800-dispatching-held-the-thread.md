@@ -28,3 +28,5 @@ and the response behind theirs came 0.300 s after that, which is their deadline.
 **Still open:** one event of the core is never interrupted. Writing off the jobs of several servers took up to 6 ms there.
 
 **The test.** `a_backlog_of_queries_does_not_keep_the_thread_from_its_sockets` in `crates/frontend/tests/dispatch.rs` failed without the breaks.
+
+**The attack.** We saturated one core with requests of four rows in JSON. With the breaks and without them, one build answered as many, within the noise. Each request of these floods had one response, and no answer was over 10 ms late by the client's clock.

@@ -8,3 +8,5 @@
 so a flood of hasty requests queues as before. A request that must wait now costs a look at its `timeout`, and a timer.
 
 **The test.** The gate's `a_few_whose_time_is_nearly_up_do_not_wait_for_a_round_to_end` failed without the fix.
+
+**The attack.** We flooded a frontend with hasty requests from 100 to 4,000 connections, and with large JSON whose `timeout` does not show. Each request had one response. Patient ones fared as before, but [ordinary ones were refused sooner](920-a-hasty-flood-got-others-refused.md), which is mended.

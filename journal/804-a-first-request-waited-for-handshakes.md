@@ -10,3 +10,5 @@ In TLS 1.2, or while the client must send its greeting again, no request can hav
 **The test.** `test_a_first_request_in_tls_does_not_wait_for_the_thread_of_handshakes` in `tests/test_late_refusals.py` stops that one thread. It failed without the fix.
 
 **The attack.** Strangers stopped just short of a handshake's end, and then sent up to 600 KB of one-byte fragments, empty records, alerts, changes of cipher or junk. Each cost the serving thread about 1 ms at most.
+
+**The attack.** OpenSSL's client was answered over TLS 1.2 and 1.3, after a second greeting, with padded and short records, and on resuming each of those. A request that came behind the handshake's end during a freeze was refused if it was stale, and answered if not.

@@ -7,3 +7,5 @@
 **The fix.** Both grow it first of all. In twelve starts the slowest refusal then took 20.8 ms, by the client's clock.
 
 **The test.** `test_a_starting_door_has_grown_its_table_of_descriptors_before_it_listens` in `tests/test_late_refusals.py` failed without the fix, for both.
+
+**The attack.** We only ran its test again, 18 times on loaded cores, and it passed.

@@ -21,3 +21,5 @@ The flood of photos is at the very edge. The serving thread ran for 0.8 of the t
 ## The drill's flood is no collapse
 
 The drill `flood` has about ten of its 40,000 requests answered, which looks like [161](161-overload.md)'s collapse. It had 14 on `8b21706`, 11 on `a4e8159` and 11 on `1dee20e`. Each request has 64 rows, all of which must be answered, and the fleet has 30 lanes.
+
+**The attack.** We flooded a real frontend for a second from 5,000 connections, and then kept up 14,000 or 18,000 requests a second, twice each. At the lower rate its refusals were in time again within three seconds, but so were those of `1dee20e`. At the higher rate neither recovered in 4.5 s. The machine was very busy, so **the gain is still shown only in the gate's model.**
