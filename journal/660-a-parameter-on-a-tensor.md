@@ -11,3 +11,5 @@
 **The attack.** `exactOnly` and `exact-only` were still skipped beside `inputs`, on a tensor and under another name, though gRPC refuses them on a tensor. They are now refused, as are the same spellings of `min_confidence`.
 Other slips in a wrong place are still skipped over HTTP. And an honest request with both `params` and `options` was refused for a duplicate field.
 Two more cases in the same test, and `test_a_gateway_may_add_both_params_and_options`, failed before.
+
+**A further attack.** A real frontend and a proxy refused each of the four on an input, and answered a request with a gateway's own member there.

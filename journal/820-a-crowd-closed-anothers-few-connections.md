@@ -10,3 +10,5 @@ Large bodies and photos still close the idle connections of a tenant that has th
 
 **The test.** `test_one_tenants_crowd_does_not_close_anothers_few_idle_connections` in `tests/test_crowds.py` failed without the fix.
 `test_one_tenants_large_uploads_do_not_close_anothers_thousands_of_connections` is expected to fail.
+
+**The attack.** At a real frontend one tenant opened 12,000 gRPC connections, each with half a message, and then again each with a call that waited for frozen servers. About 5,600 of its own were closed, and none of another tenant's 50 idle ones. Beside the first crowd, the other's requests were all answered.

@@ -7,3 +7,5 @@
 **The fix.** A request with a body is never upgraded.
 
 **The test.** `test_the_body_of_an_upgrade_is_not_taken_for_a_proxys_frames` in `tests/test_strangers.py` failed without the fix.
+
+**The attack.** A real frontend upgraded no request with a length, with chunks or with `Expect: 100-continue`. It did upgrade one with a length of 0.

@@ -7,3 +7,5 @@
 **The fix.** Such a body is `bad_input`.
 
 **The test.** `test_a_frontend_takes_no_array_for_a_request_since_a_proxy_would_miss_its_timeout` in `tests/test_late_refusals.py` failed without the fix.
+
+**The attack.** A real frontend and a proxy answered an object with blanks before it, and refused an array behind a line's end.

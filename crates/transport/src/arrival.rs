@@ -89,6 +89,10 @@ impl Ledger {
         self.awaited_since.get_or_insert_with(Instant::now);
     }
 
+    pub fn forget_awaiting(&mut self) {
+        self.awaited_since = None;
+    }
+
     pub fn stop_awaiting(&mut self) {
         let heard = AWAY_SINCE.get().unwrap_or_else(|| self.pulse.last());
         if self.awaited_since.take().is_some_and(|since| since < heard) {

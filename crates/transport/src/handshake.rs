@@ -16,12 +16,13 @@ pub(crate) async fn begin(
     socket: Socket,
 ) -> impl Future<Output = io::Result<TlsStream<Socket>>> + use<> {
     let mut handshake = tls.accept(socket);
-    let ended = poll_fn(|cx| match handshake.poll_unpin(cx) {
+    let ended = poll_fn(|cx| {
+        let step = handshake.poll_unpin(cx).map(Some);
+        let (Poll::Pending, Some(socket)) = (&step, handshake.get_mut()) else { return step };
+        // In TLS 1.2 too a request may come with the handshake's end, which is read here.
+        socket.waits_elsewhere();
         // Only TLS 1.3 encrypts before its end, and by then it has agreed on keys and signed.
-        Poll::Pending if handshake.get_ref().is_some_and(Socket::has_encrypted) => {
-            Poll::Ready(None)
-        }
-        step => step.map(Some),
+        if socket.has_encrypted() { Poll::Ready(None) } else { Poll::Pending }
     });
     match ended.await {
         Some(outcome) => ready(outcome).left_future(),

@@ -24,7 +24,6 @@ use crate::error::Error;
 use crate::gate::Turn;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::line::Line;
-use crate::records::Records;
 use crate::sketch::Sketch;
 use crate::{Due, Io, Limits, Origin, Service, http};
 
@@ -176,8 +175,9 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         let behind = if is_fit && !is_upgraded { self.look_behind().await } else { Poll::Pending };
         let next = matches!(behind, Poll::Ready(Some(_))).then(|| self.line.intake.last());
         let follower = self.socket.take_skipped().or(next.map(|next| next.earliest));
-        let follower = follower.or_else(|| self.line.intake.with_records(Records::take_hidden)?);
-        if behind == Poll::Ready(None) || follower.is_some_and(|came| came < arrival.latest) {
+        let is_followed = follower.is_some_and(|came| came < arrival.latest);
+        let has_hidden = self.line.intake.with_records(|it| it.take_hidden(next.is_none()));
+        if behind == Poll::Ready(None) || is_followed || has_hidden == Some(true) {
             // The stamp that we went by may have been that of what followed, or of the input's end.
             due = due.sooner_by(assumed - arrival.earliest);
         }

@@ -2,8 +2,6 @@
 //! from us: an update of its keys, an empty record, or the start of one that is not whole yet. Any of
 //! them can be padded to look like data, so we count whether all that came was given to us.
 
-use std::time::Instant;
-
 use tailcut_secure::Framing;
 
 /// The first byte of a record whose contents are, in TLS 1.3.
@@ -21,8 +19,6 @@ pub(crate) struct Records {
     early: Vec<usize>,
     /// The data that the whole records had room for, and that we have not been given.
     unseen: usize,
-    /// The earliest time at which the last bytes came.
-    came: Option<Instant>,
 }
 
 impl Records {
@@ -42,7 +38,7 @@ impl Records {
         }
     }
 
-    pub fn follow(&mut self, mut bytes: &[u8], came: Instant) {
+    pub fn follow(&mut self, mut bytes: &[u8]) {
         while let Some(&first) = bytes.first() {
             let taken = self.missing.clamp(1, bytes.len());
             if self.missing > 0 {
@@ -55,7 +51,7 @@ impl Records {
                 self.count(length);
                 self.head.clear();
             }
-            (bytes, self.came) = (&bytes[taken..], Some(came));
+            bytes = &bytes[taken..];
         }
     }
 
@@ -63,11 +59,13 @@ impl Records {
         self.unseen = self.unseen.saturating_sub(bytes);
     }
 
-    /// The earliest time at which the last bytes came, if any since the last call may have been hidden.
-    /// TLS must have no more data to give.
-    pub fn take_hidden(&mut self) -> Option<Instant> {
-        let has_hidden = std::mem::take(&mut self.unseen) > 0 || !self.head.is_empty();
-        self.came.filter(|_| has_hidden)
+    /// Whether any bytes may have been hidden. They are forgotten once TLS has no more data to give.
+    pub fn take_hidden(&mut self, has_given_all: bool) -> bool {
+        let has_hidden = self.unseen > 0 || !self.head.is_empty();
+        if has_given_all {
+            self.unseen = 0;
+        }
+        has_hidden
     }
 
     fn length(&self) -> Option<usize> {
@@ -92,9 +90,9 @@ mod tests {
             {
                 let mut records = Records::default();
                 records.begin_data(Framing { overhead: 17, disguised: 1 });
-                sent[..end].chunks(at_once).for_each(|it| records.follow(it, Instant::now()));
+                sent[..end].chunks(at_once).for_each(|it| records.follow(it));
                 records.gave(101);
-                assert_eq!(records.take_hidden().is_none(), end == request.len());
+                assert_eq!(records.take_hidden(true), end > request.len());
             }
         }
     }

@@ -238,6 +238,11 @@ impl Socket {
         self.ledger.unseen_since()
     }
 
+    /// Its reader runs on another thread, of which our pulse proves nothing.
+    pub(crate) fn waits_elsewhere(&mut self) {
+        self.ledger.forget_awaiting();
+    }
+
     pub(crate) fn has_encrypted(&self) -> bool {
         self.has_encrypted
     }
@@ -304,7 +309,7 @@ impl AsyncRead for Socket {
             let arrival = this.ledger.take(bytes, stamp);
             this.intake.note(arrival, spent);
             let read = buf.initialize_unfilled_to(bytes);
-            this.intake.with_records(|records| records.follow(read, arrival.earliest));
+            this.intake.with_records(|records| records.follow(read));
             // A short read has emptied the socket. Telling tokio so saves the read that would find
             // nothing.
             if 0 < bytes && bytes < room {
