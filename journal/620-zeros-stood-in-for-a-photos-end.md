@@ -38,4 +38,4 @@ So did the two tests of zeros in the middle, until the later rule. `test_a_photo
 **The attack.** An independent attempt sent a real frontend 4,123 sound files: stripes, grids, dots, ramps and screens of text, with and without noise, as JPEGs and WebPs of many settings. None was refused.
 
 A second attempt sent 3,937 drawn pictures: flat, boxed, screens, dots and ramps, as JPEGs and WebPs of random settings, some with alpha, restarts, padding or stray bytes. [Five with stray bytes were refused](862-stray-bytes-passed-for-an-unread-end.md).
-No frontend failed on 135,480 mutated files. On another photo, about a fifth of the holes in progressive JPEGs passed. The estimate of a photo's decoding time does not count the second decoding.
+No frontend failed on 135,480 mutated files. On another photo, about a fifth of the holes in progressive JPEGs passed. The advised `timeout` [did not count the second decoding](947-advice-left-out-the-second-decoding.md).

@@ -20,3 +20,5 @@ A real MLServer that shared a core with its server was given other weights under
 **The test.** `all_checks_together_take_a_sixth_of_a_core_for_each_of_two` and `audits_go_on_however_dear_the_counts_are` in `crates/server/src/spare_time.rs` hold the rule. They came with the code that they test, so only the measurement shows the old one.
 
 **The attack.** The new tests no longer asked `begin`, so they did not hold comparisons to the account. They do again.
+
+A second attempt gave a real MLServer other weights for the demo's model under four clients, twice with cores to spare and twice on one core with its server. No answer was wrong, and the server left service each time.

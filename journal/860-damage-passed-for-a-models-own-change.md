@@ -7,3 +7,5 @@
 **The fix.** A copy keeps the inputs that took blocks out of its seal, and the fresh copy runs those first. Each took out a block or more, so there are few. It costs those runs, whenever a fresh copy is loaded.
 
 **The test.** `test_a_flipped_weight_does_not_pass_for_one_that_the_model_wrote_to` in `tests/test_seals.py` failed without the fix.
+
+**The attack.** A query could [hang in the fresh copy alone](945-a-fresh-copy-hung-unwatched.md). The rule for excused inputs was only read.

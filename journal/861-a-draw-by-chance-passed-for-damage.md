@@ -9,3 +9,5 @@
 **What is left.** A flipped bit in such a model's operators gives wrong answers, and no probe shows it if its outputs vary. We cannot tell which block is a generator's, and no number of fresh runs is sure to take a rare branch.
 
 **The test.** `test_a_draw_that_another_draw_decides_on_is_no_damage` in `tests/test_seals.py` failed without the fix. The test after it shows what is left, and is expected to fail.
+
+**The attack.** It was only read, and no small way to close the rest was found. One way is untried: run each random operator alone in a model of its own, and leave only blocks of the sizes that change there out of the seal.

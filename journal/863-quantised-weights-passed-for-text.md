@@ -7,3 +7,5 @@
 **The fix.** A line's end counts only if it is the last letter of a file under 16 KiB. The cost is that a longer secret in Latin-1, or with odd bytes, passes again.
 
 **The test.** `test_quantised_weights_do_not_pass_for_text` in `tests/test_whole_models.py` failed without the fix.
+
+**The attack.** A long secret in Latin-1 did pass, and [is refused again](946-a-long-secret-in-latin-1.md).

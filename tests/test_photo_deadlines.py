@@ -63,6 +63,12 @@ def test_a_photo_too_large_for_its_deadline_is_told_the_timeout_that_would_do(fl
     assert request(fleet, f"/classify?{timeout}", photo)[0] == 200
 
 
+def test_the_timeout_that_would_do_allows_for_two_decodings_on_a_slow_core(fleet):
+    error = request(fleet, "/classify?timeout=50000", blank(7000)[:100])[1]["error"]
+    [(decoding_ms, timeout_us)] = re.findall(r"spend ([\d.]+) ms.*`timeout=(\d+)`", error)
+    assert int(timeout_us) / 1000 >= 2 * 3 * (float(decoding_ms) - 0.1) + 1000 * DEADLINE_S
+
+
 def test_the_model_keeps_its_share_of_the_deadline(start_fleet):
     fleet, photo = start_fleet(median_ms=500), blank(7000)[:100]
     with ThreadPoolExecutor(32) as pool:

@@ -286,3 +286,24 @@ def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nod
     flip(server.process.pid, slope.tobytes(), bit=22)
     code, body = request(nodes.frontend(), INFER, json_request(BLACK, {"timeout": 5_000_000}))
     assert code != 200 or body["outputs"][0]["data"][0] == pytest.approx(-1e6 * slope, abs=100)
+
+
+def test_a_server_exits_if_a_query_hangs_only_in_the_fresh_copy(nodes):
+    """A fresh copy's first query gets this generator's third draw, which makes the pool endless."""
+    names = ["scale", "bias", "mean", "variance"]
+    steps = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
+    steps += [node("BatchNormalization", ["raw", *names], ["normal", "m", "v"], training_mode=1)]
+    steps += [constant("third", np.float32(0.7556)), constant("near", np.float32(1e-4))]
+    steps += [node("Sub", ["lot", "third"], ["gap"]), node("Abs", ["gap"], ["far"])]
+    steps += [node("Less", ["far", "near"], ["is_third"])]
+    steps += [constant("huge", [1, 1, 3000, 3000]), constant("small", [1, 1, 300, 300])]
+    steps += [node("Where", ["is_third", "huge", "small"], ["size"])]
+    steps += [node("Expand", ["lot", "size"], ["wide"])]
+    steps += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[300, 300])]
+    steps += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
+    steps += [node("Min", ["normal", "least"], ["dark"])]
+    deploy(nodes, [node("RandomUniform", [], ["lot"], shape=[1], seed=1.0), *if_black(*steps)])
+    (server := nodes.server("--inference-timeout-ms=1000", lanes=1)).ready()
+    request(nodes.frontend(), INFER, json_request(BLACK, {"timeout": 5_000_000}))
+    server.wait_for_log("hangs inside one operator")
+    assert server.process.wait(PATIENCE_S) == 1

@@ -104,6 +104,7 @@ SECRETS = {
     "colours": b"token=abcdef0123456789\n\x1b[0m" * 60,
     "utf-16": "token=abcdef0123456789abcdef0123456789".encode("utf-16"),
     "latin-1": "# für den Server\ntoken=abcdef0123456789abcdef\n".encode("latin-1"),
+    "long latin-1": "# für den Server\ntoken=abcdef0123456789abcdef\n".encode("latin-1") * 500,
     "odd bytes": b"token=abcdef0123456789abcdef0123456789\0\a\n",
 }
 

@@ -120,7 +120,8 @@ impl Runtime {
     ///
     /// Some operators change themselves, and the warm-up may not have reached them. So a change is
     /// damage unless that input makes it in a fresh copy too. Then those blocks are sealed no more.
-    pub fn verify(&mut self, role: Role, input: &[u8]) -> Result<(), Damaged> {
+    /// If the fresh copy hangs where it cannot be interrupted, another thread calls `if_stuck`.
+    pub fn verify(&mut self, role: Role, input: &[u8], if_stuck: fn()) -> Result<(), Damaged> {
         /// Or every lane could need the memory for a copy at once.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
@@ -132,10 +133,10 @@ impl Runtime {
         let mut fresh = Self::load_on(&self.bundle, self.device, self.limit).or(Err(Damaged))?;
         // Or a block that has left our seal would change there, and cover for damage of its size.
         for (role, input) in &self.excused {
-            _ = fresh.run_within(self.limit, *role, input);
+            _ = fresh.run_watched(self.limit, *role, input, if_stuck);
             fresh.seal(*role).forget_changed();
         }
-        _ = fresh.run_within(self.limit, role, input);
+        _ = fresh.run_watched(self.limit, role, input, if_stuck);
         for size in fresh.seal(role).changes() {
             if let Some(place) = changes.iter().position(|&it| it == size) {
                 changes.swap_remove(place);
@@ -161,6 +162,17 @@ impl Runtime {
     /// Like [`run`](Self::run), but a model that may loop is stopped as [`Endless`] at the limit.
     /// That takes a thread, so it is not for queries.
     pub fn run_within(&mut self, limit: Duration, role: Role, input: &[u8]) -> Result<Output> {
+        self.run_watched(limit, role, input, || ())
+    }
+
+    /// It is stuck if it runs for as long again once it has been interrupted.
+    fn run_watched(
+        &mut self,
+        limit: Duration,
+        role: Role,
+        input: &[u8],
+        if_stuck: fn(),
+    ) -> Result<Output> {
         if !self.bundle.graph(role).may_hang {
             return self.run(role, input);
         }
@@ -168,7 +180,10 @@ impl Runtime {
         let timer = thread::Builder::new().spawn(move || {
             let goes_on =
                 |_| ended.recv_timeout(limit / TICKS_TO_LIMIT) == Err(RecvTimeoutError::Timeout);
-            (0..TICKS_TO_LIMIT).all(goes_on).then(|| interrupter.interrupt())
+            (0..TICKS_TO_LIMIT).all(goes_on).then(|| {
+                interrupter.interrupt();
+                (0..TICKS_TO_LIMIT).all(goes_on).then(if_stuck)
+            })
         })?;
         let result = self.run(role, input);
         drop(running);

@@ -205,7 +205,10 @@ fn is_text(file: &File) -> Result<bool> {
     // In another encoding, or with a few odd bytes, it still begins or ends as text does.
     // A long file's end says nothing of its start, and weights of 7 bits are mostly letters.
     let is_short = (start.len() as u64) < MOST_SNIFFED;
+    // But so many weights, if they go as low as a line's end, have other low values too.
+    let has_lines = start.contains(&b'\n') && start.iter().all(|&byte| is_plain(byte.into()));
     let has_mark = matches!(start[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..])
+        || !is_short && has_lines
         || is_short && matches!(start[..], [.., b'\n'] | [.., b'\n', 0]);
     start.retain(|&byte| byte != 0);
     let odd = start.iter().filter(|&&byte| !(byte.is_ascii() && is_plain(byte.into()))).count();

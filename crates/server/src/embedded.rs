@@ -124,7 +124,7 @@ impl Embedded {
         let checked = priority.run_or_hurry(|| {
             probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
                 probe.check(&self.bundle, tolerance, || runtime.run_within(limit, *role, input))?;
-                Ok(runtime.verify(*role, input)?)
+                Ok(runtime.verify(*role, input, watchdog::keep_waiting)?)
             })
         });
         checked.map_err(|error| match error.is::<Wrong>() || error.is::<Damaged>() {
@@ -156,7 +156,7 @@ impl Engine for Embedded {
         if self.verifies_code && role == Role::Model {
             verify_code();
         }
-        runtime.verify(role, input).map_err(|damaged| Mishap::Wrong(damaged.into()))?;
+        runtime.verify(role, input, watchdog::stuck).map_err(|it| Mishap::Wrong(it.into()))?;
         let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
@@ -232,7 +232,7 @@ pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Durati
         let start = Instant::now();
         runtime.run(role, &input)?;
         // For a large table or forest, this is most of a job.
-        runtime.verify(role, &input)?;
+        runtime.verify(role, &input, watchdog::keep_waiting)?;
         fastest = fastest.min(start.elapsed());
     }
     Ok(fastest)

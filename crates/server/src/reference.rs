@@ -22,7 +22,7 @@ use crate::probes::{self, Probe, Wrong};
 use crate::settings::Settings;
 use crate::spare_time::{Check, SpareTime};
 use crate::tolerance::{Off, Tolerance};
-use crate::watchdog::Watchdog;
+use crate::watchdog::{self, Watchdog};
 
 /// Probation ends once this many answers in a row were right, or comparing them has taken this long.
 const PROBATION_ANSWERS: u32 = 1000;
@@ -235,11 +235,11 @@ impl Reference {
 
     fn run(&self, runtime: &mut Runtime, input: &[u8]) -> Result<Output, DropReason> {
         let ran = self.watchdog.over(0, runtime, |it| it.run(Role::Model, input));
-        if let Err(damaged) = runtime.verify(Role::Model, input) {
+        if let Err(damaged) = runtime.verify(Role::Model, input, watchdog::stuck) {
             tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {damaged}");
             match Runtime::load_on(&self.bundle, Device::ONE_CORE, self.limit) {
                 Ok(fresh) => *runtime = fresh,
-                Err(error) => crate::watchdog::give_up(&format!("{damaged}: {error:#}")),
+                Err(error) => watchdog::give_up(&format!("{damaged}: {error:#}")),
             }
             return Err(DropReason::NotServing);
         }

@@ -68,13 +68,20 @@ impl Watch {
         let Some((interrupter, ticks)) = &mut *self.0.lock().unwrap() else { return false };
         *ticks += 1;
         if *ticks > 2 * TICKS_TO_LIMIT {
-            give_up("an inference hangs inside one operator, where it cannot be interrupted");
+            stuck();
         } else if *ticks > TICKS_TO_LIMIT {
             interrupter.interrupt();
         }
         true
     }
 }
+
+pub fn stuck() {
+    give_up("an inference hangs inside one operator, where it cannot be interrupted");
+}
+
+/// In place of [`stuck`], for loads and probes. They may only be starved, and every server runs them.
+pub fn keep_waiting() {}
 
 /// Only a fresh process can mend it, and frontends notice a dead server at once.
 pub fn give_up(why: &str) -> ! {

@@ -116,7 +116,10 @@ def _is_text(file: Path) -> bool:
         start = handle.read(MOST_SNIFFED)
     # A long file's end says nothing of its start, and weights of 7 bits are mostly letters.
     ends_a_line = len(start) < MOST_SNIFFED and start.endswith((b"\n", b"\n\0"))
-    has_mark = ends_a_line or start.startswith((b"\xff\xfe", b"\xfe\xff"))
+    # But so many weights, if they go as low as a line's end, have other low values too.
+    is_plain = all(map(_is_plain, start.decode("latin-1")))
+    has_lines = len(start) == MOST_SNIFFED and b"\n" in start and is_plain
+    has_mark = ends_a_line or has_lines or start.startswith((b"\xff\xfe", b"\xfe\xff"))
     try:
         # The last letter may have been cut in two.
         text = codecs.getincrementaldecoder("utf-8")().decode(start)

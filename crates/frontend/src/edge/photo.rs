@@ -24,6 +24,8 @@ const LARGE: Duration = Duration::from_millis(10);
 const HUGE: Duration = Duration::from_millis(60);
 /// How many times slower than a quick and idle core we allow for, when we advise a `timeout`.
 const CAUTION: u32 = 3;
+/// A photo with a run of zeros is decoded twice, and its header does not show that.
+const MOST_DECODINGS: u32 = 2;
 /// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
 const OWN_MIB: usize = 4;
 /// The thread that serves queries reads no more headers than this, since each may take 50 us.
@@ -102,8 +104,8 @@ impl Edge {
             if decoding + TIMER_SLACK < timeout {
                 self.second_chances.begin(key);
             }
-            let usual = self.timeout_of(bundle);
-            too_slow(decoding, timeout, (CAUTION * decoding + usual).max(2 * (decoding + model)))
+            let (usual, most) = (self.timeout_of(bundle), MOST_DECODINGS * decoding);
+            too_slow(decoding, timeout, (CAUTION * most + usual).max(2 * (most + model)))
         };
         let decode = async |(index, file): (usize, Bytes)| {
             let (takes, end_by) = (times[index], deadline - kept);
