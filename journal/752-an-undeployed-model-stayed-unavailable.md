@@ -11,3 +11,5 @@ Frontends also name the models that the store says were undeployed, with the epo
 `test_an_undeployed_model_is_unknown_though_only_a_dead_frontend_ever_had_it` shows the epochs' part, and failed without them.
 
 **The attack.** The first fix had no answer to a frontend that starts only after the `undeploy`. That is the second test.
+
+**A further attack.** Thousands of undeployed names [kept a frontend from the store](957-undeployed-names-kept-a-frontend-from-the-store.md). With that mended, an `Alive` had 165 kB for 5,000 names and 660 kB for 20,000, and a ping took 3 and 22 ms on a busy machine, where it had taken 0.2. That cost stays. A proxy still had each of 100 requests answered in 60 ms, and so did the frontend beside 20 strangers who pinged it.

@@ -8,4 +8,4 @@
 
 **The test.** Both cases of `test_a_frontend_takes_no_message_whose_timeout_a_proxy_would_miss` in `tests/test_late_refusals.py` failed without the fix.
 
-**The attack.** A real frontend and a proxy answered messages with 250 unknown numbers, 100 unknown strings or unknown fields of a fixed size, before or behind the known ones. With 300 they refused.
+**The attack.** A real frontend and a proxy answered messages with 250 unknown numbers, 100 unknown strings or unknown fields of a fixed size, before or behind the known ones. With 300 they refused. The tests of tritonclient, perf_analyzer and the Python client pass.

@@ -130,3 +130,21 @@ def test_a_proxy_beyond_loopback_serves_only_frontends_with_tokens(fleet, tmp_pa
                 return "asks for no token" in error.read().decode() and error.status
 
         assert wait_until(readiness, "the proxy to connect") == (200 if has_tokens else 503)
+
+
+def test_thousands_of_undeployed_names_do_not_keep_a_frontend_from_the_store(nodes, tmp_path):
+    for bundle in [copy_of(DEMO_BUNDLE, tmp_path / "other", model="other"), DEMO_BUNDLE]:
+        nodes.run("deploy", bundle)
+    nodes.run("undeploy", "other", "--force")
+    settings = nodes.folder / "store/settings"
+    for number in range(5000):
+        (settings / f"experiment-{number}").write_bytes((settings / "other").read_bytes())
+    nodes.server().ready()
+    with running_proxy([nodes.frontend().http]) as proxy:
+
+        def status() -> int:
+            return request(proxy, "/v2/models/other", method="GET")[0]
+
+        wait_until(lambda: status() == 404, "a 404")
+        nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "again", model="other", version="2"))
+        wait_until(lambda: status() == 200, "the model to be back")

@@ -14,6 +14,7 @@ use tokio::time::{sleep, sleep_until};
 use super::Host;
 use super::follower::{Placements, State};
 use super::roster::Roster;
+use crate::lasting::Lasting;
 use crate::reading::Reading;
 use crate::recall::recall;
 use crate::rollout::Driver;
@@ -101,14 +102,25 @@ pub async fn keep_settings(
     loop {
         let report = states.borrow_and_update().report.clone();
         if *on_duty.borrow_and_update() {
-            for (model, epoch) in report.settings {
-                let state = (epoch, report.epochs.contains_key(&model));
-                if kept.insert(model.clone(), state) != Some(state) {
-                    // It fails on a frontend that may not write, and then a command must do it.
-                    while let Ok(reading) = Reading::of(&*store, &model).await
-                        && let Ok(false) = reading.make_lasting().await
-                    {}
-                }
+            let mut changed = report.settings;
+            changed.retain(|model, epoch| {
+                let state = (*epoch, report.epochs.contains_key(model));
+                kept.insert(model.clone(), state) != Some(state)
+            });
+            // Each reading lists every name there ever was, so those that are long gone get none.
+            if !changed.is_empty() {
+                let lasting = store.list(Section::Lasting).await.map(|it| Lasting::parse(&it));
+                let is_gone =
+                    |model: &str| lasting.as_ref().is_ok_and(|it| !it.has_deployment(model));
+                changed.retain(|model, _| report.epochs.contains_key(model) || !is_gone(model));
+            }
+            for model in changed.keys() {
+                // It fails on a frontend that may not write, and then a command must do it.
+                while let Ok(reading) = Reading::of(&*store, model).await
+                    && let Ok(false) = reading.make_lasting().await
+                {}
+                // A folder is read without a pause, and our lease is renewed on this thread.
+                tokio::task::yield_now().await;
             }
         }
         tokio::select! {
