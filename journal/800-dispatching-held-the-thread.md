@@ -30,3 +30,6 @@ and the response behind theirs came 0.300 s after that, which is their deadline.
 **The test.** `a_backlog_of_queries_does_not_keep_the_thread_from_its_sockets` in `crates/frontend/tests/dispatch.rs` failed without the breaks.
 
 **The attack.** We saturated one core with requests of four rows in JSON. With the breaks and without them, one build answered as many, within the noise. Each request of these floods had one response, and no answer was over 10 ms late by the client's clock.
+
+We also ran `tailcut bench` at 1,600 queries a second beside `1dee20e`, at the same time on the same cores. On a quiet machine both missed the same share, in three pairs. On a saturated one the results were wild: this build missed 0.4 to 24%, and the old one up to 5%, and it did worse in four pairs of seven.
+Taking the breaks away did not help. The frontend used up to 43% more CPU for each query, but only the old build had link-time optimisation. We did not settle whether that explains it.
