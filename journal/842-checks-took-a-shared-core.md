@@ -21,4 +21,4 @@ A real MLServer that shared a core with its server was given other weights under
 
 **The attack.** The new tests no longer asked `begin`, so they did not hold comparisons to the account. They do again.
 
-A second attempt gave a real MLServer other weights for the demo's model under four clients, twice with cores to spare and twice on one core with its server. No answer was wrong, and the server left service each time.
+A second attempt gave a real MLServer other weights for the demo's model under four clients, twice with cores to spare and twice on one core with its server. The server left service each time. On the shared core none of 6,845 answers was wrong, and we did not count the others.
