@@ -8,4 +8,4 @@
 
 **The attack.** That promoted a canary which had missed five requests in six, so it was undone ([890](890-a-canary-that-missed-in-bursts-was-promoted.md)). The bug is open.
 
-**The test.** `test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary` in `tests/test_canaries.py` is expected to fail. It widens the band by timing the old version on a quicker server first. No request meets its `timeout` now, so chance plays no part.
+**The test.** `test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary` in `tests/test_canaries.py` is expected to fail. It widens the band by timing the old version on a quicker server first.

@@ -7,3 +7,5 @@
 **The fix.** We undid it, since to promote a bad canary is worse than to roll back a sound one. The cost is that journal 755's bug is open again.
 
 **The test.** `test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time` in `tests/test_canaries.py`. It failed before.
+
+**The changed test.** A second reader found `test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary` rightly marked as expected to fail. But its workload had changed so that no request met the `timeout`, which is not that bug, and a fix would have gone unseen. The first workload is back. It failed 3 of 3 runs, with 77% missed each time.

@@ -7,3 +7,5 @@
 **The fix.** If an absent server answers and does not let go, the command forgets nobody, fails and names it.
 
 **The test.** `test_a_server_that_answers_and_heeds_no_recall_is_not_forgotten` in `tests/test_cut_off.py`. It failed before.
+
+**The attack.** On real processes, `rollback --forget-absent` failed twice running while such a server answered, and passed once it was killed. With the key unchanged, it recalled the version from a cut-off server, kept that one's trace, and forgot a frozen server beside it. The fix held. It cannot help [behind a firewall that rejects](965-a-firewall-that-rejects.md).

@@ -7,3 +7,5 @@
 **The fix.** If the 64 are refused, each is tried alone.
 
 **The test.** `a_node_that_comes_back_keeps_its_trace_and_no_other` in `crates/fleet/src/absent.rs`. It failed without the fix.
+
+**The attack.** Three `undeploy --forget-absent` commands ran at once, a single time, on a folder store with 400 false traces. All exited 0, and only the two live nodes' traces were left. We did not try it on etcd.

@@ -162,6 +162,25 @@ def test_a_load_on_a_busy_core_does_not_stay_at_the_lowest_priority(nodes, tmp_p
     """There each of its seven probes would run until its 5 s were up."""
     deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike=True)
     (server := nodes.server(lanes=1)).ready()
+    watch_a_load_on_a_busy_core(nodes, server)
+
+
+def test_nor_do_the_draws_of_a_random_model_that_is_meant_for_a_backend(nodes, tmp_path):
+    """Its probes are over within the 20 s, and then each is run 32 times more."""
+    for version, sines in [(1, 1), (2, 6)]:
+        steps = [constant("copies", [1, 100_000 if version == 2 else 1])]
+        steps += [node("Tile", ["raw", "copies"], ["0"]), constant("across", [1])]
+        steps += [node("Sin", [str(it)], [str(it + 1)]) for it in range(sines)]
+        steps += [node("ReduceMax", [str(sines), "across"], ["most"])]
+        steps += [node("RandomNormalLike", ["raw"], ["noise"])]
+        steps += [node("Sum", ["raw", "most", "noise"], ["scores"])]
+        model = ending_in(tmp_path / "fashion.onnx", steps, ["scores"])
+        nodes.run("deploy", model, f"--version={version}", "--form=logits")
+    (server := nodes.server("--backend=http://127.0.0.1:1", lanes=1)).ready()
+    watch_a_load_on_a_busy_core(nodes, server)
+
+
+def watch_a_load_on_a_busy_core(nodes, server):
     pid, core = server.process.pid, str(min(os.sched_getaffinity(0)))
     nodes.run("-apc", core, str(pid), program="taskset")
     nodes.start("-c", core, "sh", "-c", "while :; do :; done", program="taskset")
@@ -205,10 +224,10 @@ def timed_on_a_quick_server(nodes, images):
     return quick.process, fleet
 
 
-def slow_down(nodes, quick):
+def slow_down(nodes, quick, *delay):
     quick.terminate()
     quick.wait()
-    nodes.server("--inject-median-ms=600", lanes=64).ready()
+    nodes.server(*delay, lanes=64).ready()
 
 
 def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, images):
@@ -216,7 +235,7 @@ def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, i
     quick, fleet = timed_on_a_quick_server(nodes, images)
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
     send_many(fleet, images[:48], timeout=380_000)
-    slow_down(nodes, quick)
+    slow_down(nodes, quick, "--inject-median-ms=600")
     send_many(fleet, images[:240], timeout=380_000)
     nodes.run("rollout", "promote", check=False)
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
@@ -228,9 +247,9 @@ def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, i
 def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
     """The old version's best time would do, but both now run on a slower server."""
     quick, fleet = timed_on_a_quick_server(nodes, images)
-    slow_down(nodes, quick)
+    slow_down(nodes, quick, "--inject-median-ms=500", "--inject-sigma=0.5")
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
-    send_many(fleet, images[:120], timeout=380_000)
+    send_many(fleet, images[:400], timeout=340_000)
     nodes.run("rollout", "promote")
 
 

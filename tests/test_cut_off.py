@@ -178,6 +178,23 @@ def test_nodes_that_are_cut_off_from_a_store_that_is_wiped_are_not_forgotten(nod
         assert undeploy.returncode or answer(fleet, images[:1]) != "1"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead node's port refuses too")
+def test_nodes_behind_a_firewall_that_rejects_are_not_taken_for_dead(nodes, images):
+    """A closed port in their traces stands for a firewall between them and the command."""
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    _, fleet = island(nodes)
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        for key in nodes.folder.glob("store/reports/[fs]*seen*"):
+            lease, text = key.read_text().split("\n", 1)
+            (trace := json.loads(text))["last_seen"]["address"] = "127.0.0.1:1"
+            key.write_text(f"{lease}\n{json.dumps(trace)}")
+        rollback = nodes.run("rollout", "rollback", check=False)
+        assert rollback.returncode or answer(fleet, images[:1]) != "2"
+
+
 def test_nodes_that_are_cut_off_for_over_a_day_are_not_forgotten(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     server, fleet = island(nodes)
@@ -236,20 +253,40 @@ def test_a_recall_from_elsewhere_takes_nothing_out_while_the_store_is_down(nodes
         assert answer(fleet, images[:1]) == "1"
 
 
+MEMBERS_RECALL = ["undeploy", "fashion", "--force", "--store=tailcut", "--cluster-tls=frontend"]
+
+
+def copy_the_store_as_a_member(fleet):
+    """It puts all that it can read into a store of its own."""
+    read = json.loads(fleet.etcdctl("frontend", "get", "--prefix", "/tailcut/", "-wjson").stdout)
+    for pair in read["kvs"]:
+        key = fleet.folder / b64decode(pair["key"]).decode().lstrip("/")
+        key.parent.mkdir(parents=True, exist_ok=True)
+        key.write_bytes(b"\n" + b64decode(pair["value"]))
+
+
+@pytest.mark.xfail(strict=True, raises=InferenceServerException, reason="the key leaves it out")
+def test_a_member_recalls_nothing_though_the_admin_token_is_short(tmp_path, images):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin_token = "short"
+        fleet.shell(
+            "echo short | etcdctl --cacert=ca.crt --cert=root/tls.crt --key=root/tls.key "
+            "user passwd tailcut-admin --interactive=false"
+        )
+        fleet.admin("deploy", DEMO_BUNDLE)
+        copy_the_store_as_a_member(fleet)
+        with frozen(fleet.etcd.pid):
+            fleet.run(TAILCUT, *MEMBERS_RECALL)
+            fleet.infer("http", images[:1], fleet.tokens["photos"])
+
+
 def test_only_the_admin_token_recalls_a_version_in_a_secured_fleet(tmp_path, images):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
-        # A member copies all that it can read into a store of its own.
-        read = json.loads(
-            fleet.etcdctl("frontend", "get", "--prefix", "/tailcut/", "-wjson").stdout
-        )
-        for pair in read["kvs"]:
-            key = tmp_path / b64decode(pair["key"]).decode().lstrip("/")
-            key.parent.mkdir(parents=True, exist_ok=True)
-            key.write_bytes(b"\n" + b64decode(pair["value"]))
+        copy_the_store_as_a_member(fleet)
         with frozen(fleet.etcd.pid):
-            recall = ["undeploy", "fashion", "--force", "--store=tailcut", "--cluster-tls=frontend"]
-            done = fleet.run(TAILCUT, *recall)
+            done = fleet.run(TAILCUT, *MEMBERS_RECALL)
             fleet.infer("http", images[:1], fleet.tokens["photos"])
             assert "may go on answering" in done.stderr
 

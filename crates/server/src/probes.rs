@@ -75,11 +75,16 @@ pub fn record(
 }
 
 /// Learns what to expect of the probes that have no one output.
-pub fn record_draws(bundle: &Bundle, runtime: &mut Runtime, probes: &mut [Probe], limit: Duration) {
+pub fn record_draws(
+    bundle: &Bundle,
+    runtime: &mut Runtime,
+    probes: &mut [Probe],
+    limit: Duration,
+    priority: Priority,
+) {
     for Probe { role, input, middle, .. } in probes.iter_mut().filter(|it| it.expected.is_none()) {
-        *middle = Middle::of(bundle, || {
-            sound_output(bundle, runtime, limit, Priority::normal(), *role, input)
-        });
+        *middle =
+            Middle::of(bundle, || sound_output(bundle, runtime, limit, priority, *role, input));
     }
 }
 

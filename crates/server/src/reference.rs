@@ -83,7 +83,7 @@ impl Reference {
         let mut runtime =
             priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
         let mut probes = probes::record(bundle, &mut runtime, Tolerance::None, limit, priority);
-        priority.run(|| probes::record_draws(bundle, &mut runtime, &mut probes, limit));
+        probes::record_draws(bundle, &mut runtime, &mut probes, limit, priority);
         let cost = priority.run(|| embedded::cost(&mut runtime, bundle, Role::Model))?;
         let reference = Self {
             bundle: bundle.clone(),
