@@ -399,6 +399,64 @@ The rows and scripts beside an entry have its number.
 - [755](755-timeouts-that-are-seldom-met.md) Timeouts that are seldom met roll back a sound canary
 - [756](756-more-that-passed-for-a-timeout.md) More that passed for a request's `timeout`
 
+## Bugs: the last that were open, and further attacks
+- [760](760-a-slow-network-kept-a-model-untimed.md) A slow network kept a model from being timed
+- [761](761-a-batch-that-did-not-end-drew-queries.md) A server whose batch did not end drew queries
+- [762](762-a-patient-query-asked-each-server-once.md) A patient query asked each server only once
+- [763](763-good-groups-hid-checks-that-failed.md) Good groups hid that checks came to nothing
+- [764](764-a-short-suspension-on-an-uneven-network.md) A short suspension on an uneven network kept every job late
+- [765](765-a-forgotten-answer-showed-what-another-had-sent.md) A forgotten answer showed what another tenant had sent
+- [766](766-a-penned-tenant-ended-each-lone-server.md) A penned tenant ended each server that came back alone
+- [780](780-a-killed-deploy-kept-its-place.md) A `deploy` that was killed kept its model's place
+- [781](781-a-member-that-the-address-did-not-name.md) `deploy` confirmed on an etcd with a member that loses writes
+- [782](782-nodes-were-forgotten-after-a-day.md) Nodes that were cut off for a day were forgotten
+- [800](800-dispatching-held-the-thread.md) Dispatching held the thread while hasty requests waited
+- [801](801-the-gate-kept-requests-past-their-deadline.md) The gate kept requests past their deadline, with no overload
+- [802](802-strikes-were-sorted-ten-times-a-second.md) All strikes were sorted ten times a second
+- [803](803-a-waking-frontend-did-too-much-first.md) A waking frontend did too much before its hasty requests
+- [804](804-a-first-request-waited-for-handshakes.md) A connection's first request waited for the thread of handshakes
+- [805](805-a-door-paused-just-after-it-listened.md) A door paused just after it began to listen
+- [806](806-late-refusals-stayed-late.md) Once refusals were late, they stayed late
+- [807](807-a-job-that-was-overtaken.md) Compressed bodies were refused late
+- [820](820-a-crowd-closed-anothers-few-connections.md) One tenant's crowd closed another's few connections first
+- [821](821-a-timeout-behind-an-unknown-field.md) A proxy missed a `timeout` behind an unknown field
+- [822](822-bodies-that-unpack-to-nothing.md) Bodies that unpack to nothing held up a proxy's small ones
+- [823](823-an-upgrades-body-was-taken-for-frames.md) The body of an upgrade was taken for a proxy's frames
+- [824](824-retry-later-for-what-could-never-fit.md) A body that could never fit was told to retry
+- [826](826-one-tenants-spellings.md) One tenant's spellings made a proxy forget everyone's tokens
+- [840](840-a-change-that-a-model-makes-itself.md) A model that changes itself never loaded, or was not sealed
+- [841](841-the-runtimes-code-was-outside-the-seal.md) The runtime's code was outside the seal
+- [842](842-checks-took-a-shared-core.md) Checks took a quarter of a shared core, or more
+- [843](843-a-gateway-hung-up-on-the-statistics.md) A gateway that hung up on the statistics stopped a load
+- [860](860-damage-passed-for-a-models-own-change.md) Damage passed for a model's own change
+- [861](861-a-draw-by-chance-passed-for-damage.md) A draw by chance passed for damage
+- [862](862-stray-bytes-passed-for-an-unread-end.md) Stray bytes passed for an unread end
+- [863](863-quantised-weights-passed-for-text.md) Quantised weights passed for text
+- [875](875-endless-senders-held-up-handshakes.md) Forty endless senders held up every handshake from their address
+- [876](876-a-hidden-record-behind-a-first-request.md) A hidden record behind a first request lent it its stamp
+- [877](877-a-proxy-missed-a-timeout-behind-a-group.md) A proxy missed a `timeout` behind a group, or hundreds of numbers
+- [878](878-an-array-passed-for-a-request.md) An array passed for a request
+- [890](890-a-canary-that-missed-in-bursts-was-promoted.md) A canary that missed in bursts was promoted
+- [891](891-a-server-that-answered-was-forgotten.md) `--forget-absent` forgot a server that answered
+- [892](892-one-changed-trace-kept-the-others.md) One trace that changed kept the others from being forgotten
+- [893](893-the-recall-key-gave-away-a-short-token.md) The key for recalls let a member guess a short admin token
+- [894](894-a-load-stayed-at-the-lowest-priority.md) A load stayed at the lowest priority, and lost its probes
+- [905](905-a-wrong-server-answered-when-the-others-fell.md) A wrong server answered when the others fell
+- [906](906-lost-verdicts-drained-a-fleet.md) Verdicts whose frontends had gone drained a fleet
+- [907](907-redundancy-on-servers-that-slow-as-they-fill.md) Redundancy does harm on small servers that slow as they fill
+- [920](920-a-hasty-flood-got-others-refused.md) A flood of hasty requests got ordinary ones refused
+- [935](935-wrong-servers-became-the-majority.md) Wrong servers became the majority when sound ones left
+- [936](936-an-acquittal-was-lost-with-its-link.md) An acquittal was lost with its link
+- [937](937-limits-of-verdicts-that-had-no-test.md) Limits of verdicts that had no test
+- [945](945-a-fresh-copy-hung-unwatched.md) A fresh copy hung, and nothing watched it
+- [946](946-a-long-secret-in-latin-1.md) A long secret in Latin-1 passed for weights
+- [947](947-advice-left-out-the-second-decoding.md) An advised timeout left out the second decoding
+- [955](955-what-followed-a-hidden-record-excused-it.md) What followed a hidden record excused it
+- [956](956-a-false-start-looked-fresh.md) A request that made a false start looked fresh
+- [957](957-undeployed-names-kept-a-frontend-from-the-store.md) Undeployed names kept a frontend from the store
+- [965](965-a-firewall-that-rejects.md) A firewall that rejects makes a live node look dead
+- [966](966-draws-stayed-at-the-lowest-priority.md) A random model's draws stayed at the lowest priority
+
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
 - [480](480-the-audit-let-breaches-pass.md) The audit was laxer than the promises
@@ -411,3 +469,7 @@ The rows and scripts beside an entry have its number.
 - [740](740-the-promises-checked-again.md) The promises, checked again
 - [741](741-what-the-later-mends-cost.md) What the later mends cost
 - [750](750-the-last-changed-tests-judged.md) The last changed tests, judged
+- [767](767-fresh-seeds-again.md) Five thousand more fresh seeds
+- [783](783-commands-killed-raced-and-starved-of-etcd.md) Commands that were killed, raced, and starved of etcd
+- [825](825-a-soak-and-a-search-for-disagreements.md) A soak, odd limits, and a search for disagreements
+- [981](981-the-cost-of-slice-once-more.md) What the mends cost on `slice`, once more
