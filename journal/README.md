@@ -456,6 +456,7 @@ The rows and scripts beside an entry have its number.
 - [957](957-undeployed-names-kept-a-frontend-from-the-store.md) Undeployed names kept a frontend from the store
 - [965](965-a-firewall-that-rejects.md) A firewall that rejects makes a live node look dead
 - [966](966-draws-stayed-at-the-lowest-priority.md) A random model's draws stayed at the lowest priority
+- [983](983-undeploy-forgot-who-served-before.md) `undeploy` forgot which version had served before
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator

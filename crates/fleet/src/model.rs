@@ -25,6 +25,9 @@ pub struct Model {
     pub rollout: Option<Rollout>,
     /// How the latest rollout ended.
     pub outcome: Option<Outcome>,
+    /// What [`Model::predecessors`] were before that. An older release drops it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,7 +128,23 @@ impl Model {
             current: first.to_owned(),
             rollout: None,
             outcome: None,
+            earlier: Vec::new(),
         }
+    }
+
+    /// The versions that served until a rollout replaced them, latest first.
+    pub fn predecessors(&self) -> impl Iterator<Item = &String> {
+        let last = match &self.outcome {
+            Some(Outcome::Finished { from, .. }) => Some(from),
+            _ => None,
+        };
+        last.into_iter().chain(self.earlier.iter().filter(move |it| Some(*it) != last))
+    }
+
+    /// With `current` serving and no rollout under way.
+    pub fn settled(&self, current: &str, outcome: Option<Outcome>) -> Self {
+        let earlier = self.predecessors().filter(|it| *it != current).cloned().collect();
+        Self { current: current.to_owned(), rollout: None, outcome, earlier, ..self.clone() }
     }
 
     /// The one that has been deployed for longest, if the ranks tell.

@@ -96,10 +96,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
 
     let store = |rollout| Some(Model { rollout: Some(rollout), ..model.clone() });
     let enter = |phase| store(Rollout { phase, ..rollout.clone() });
-    let end = |current: &String, outcome| {
-        let (current, outcome) = (current.clone(), Some(outcome));
-        Some(Model { current, rollout: None, outcome, ..model.clone() })
-    };
+    let end = |current: &str, outcome| Some(model.settled(current, Some(outcome)));
     let (from, to) = (&model.current, &rollout.to);
     match &rollout.phase {
         Phase::Loading | Phase::Canary => {

@@ -129,12 +129,8 @@ impl Model {
     /// The version that takes over if this live one is undeployed: the other end of the rollout,
     /// else the one that served before, else the last by name.
     pub fn successor(&self, version: &str) -> Option<&str> {
-        let before = match &self.outcome {
-            Some(Outcome::Finished { from, .. }) => Some(from),
-            _ => None,
-        };
         let next = self.rollout.as_ref().map(|rollout| &rollout.to);
-        let candidates = [&self.current].into_iter().chain(next).chain(before);
+        let candidates = [&self.current].into_iter().chain(next).chain(self.predecessors());
         candidates.chain(self.versions.keys().rev()).map(String::as_str).find(|it| *it != version)
     }
 
@@ -145,9 +141,7 @@ impl Model {
         let Some(successor) = successor else { return self };
         match &mut self.rollout {
             // No rollout can finish without servers, and there is no traffic to spare.
-            _ if servers == 0 => {
-                (self.current, self.rollout, self.outcome) = (successor, None, None)
-            }
+            _ if servers == 0 => return self.settled(&successor, None),
             Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => {}
             Some(rollout) if rollout.to == version => {
                 rollout.phase = Phase::RollingBack { reason: UNDEPLOYED.into() };
@@ -164,6 +158,7 @@ impl Model {
     pub fn without(mut self, version: &str) -> Result<Self> {
         ensure!(!self.is_live(version), "version `{version}` has just begun to serve again");
         self.versions.remove(version);
+        self.earlier.retain(|it| it != version);
         // `rollout rollback` would go back to it.
         self.outcome.take_if(|it| matches!(it, Outcome::Finished { from, .. } if from == version));
         Ok(self)
