@@ -10,7 +10,7 @@ The frontend also links to newcomers that are none of its own servers, so that s
 And an outvoted server now says so on every link, before it offers that version again, until the frontend that has the input acquits it. No frontend uses it meanwhile, [however many say the same](935-wrong-servers-became-the-majority.md).
 
 The costs: while a verdict's server is missing, a new link waits one inference for its first query. A sound newcomer of the same rare kind can inherit a verdict.
-If that frontend stops first, nobody can acquit the server, and it stays out until it is restarted.
+If that frontend stopped first, nobody could acquit the server, until [it kept the input itself](906-lost-verdicts-drained-a-fleet.md).
 Wire version 4 has two more messages, which release 0.2 and `8b21706` are not sent, as they speak version 3. Builds between that and this one may close the link on them. The input still goes only to servers.
 
 **What is left.** If both the server and that frontend have restarted, every process has the memory that it has in a new fleet, and must act as it does there. A stored address would not follow the server, nor show that it was mended.

@@ -5,11 +5,28 @@ That is what a move to another processor leaves behind if frontends are replaced
 
 **The cause.** A majority overturns a verdict, but only at [the frontend that has the input](703-what-verdicts-still-get-wrong.md). Nothing else could acquit a server.
 
-**The fix, which was undone.** A server's own word did not hold while most of the frontend's servers for that version, and two at least, said the same. They then served once they had passed their 100 trials.
+**A first fix, which was undone.** A server's own word did not hold while most of the frontend's servers for that version, and two at least, said the same.
+In the harness that let back [two that were really wrong](935-wrong-servers-became-the-majority.md), and a wrong answer is worse than an outage.
 
-**What is left.** Any part of a fleet can stay out for that version until it is restarted. An alert and `tailcut status` name each such server.
-To let one back after a time would bring back its wrong answers. It could check itself if it were given the input and the majority's output, which would mend a passing fault but not a near tie. That was not tried.
+**The fix.** The server keeps each input that it was outvoted on, in memory. If no running frontend accuses it, any frontend asks for one, and runs it there and then on its other servers, one at a time.
+It acquits the server on that input if most of those in service give the same output, and two at least. Whoever sent that input would have had that output anyway.
+Outvoted servers have no say, so the loss of sound ones makes no majority of them. That is why the frontend does not adopt [the standing vote](754-two-that-are-wrong-alike.md), in which they have.
+So a mended server comes back, and so do new processors once the old ones are the fewer in service. Two new or restarted servers bring back a fleet that had none left.
+`tailcut status`, the server's log and `tailcut_server_withdrawn` now count it as out after its pause too, and the first two say what to do. An `unavailable` refusal points to `status`.
 
-**The test.** The three in `crates/core/tests/frontend/confessions.rs` about a mended server, new processors and mixed processors are expected to fail. With the fix, on real processes, two such servers came back when two of the three others had stopped.
+The costs: wire version 4 has two more messages, and two others have changed, so builds since `8b21706` may close the link on them. Release 0.2 and `8b21706` are sent none of them.
+While such a server is out, each frontend that is linked to it sends about half of its servers one more job a second. A server holds up to 32 MiB of tenants' inputs, and [any member can ask for them](../SECURITY.md).
+An input of over 4 MB does not fit in a server's message, so with such inputs this bug is as it was.
 
-**The attack.** In the harness, so did [two that were really wrong](935-wrong-servers-became-the-majority.md). A wrong answer is worse than an outage, so the fix was undone.
+**What is left.** New processors stay out while most servers in service are old ones, however many of them wait. Take two fleets in which seven servers of nine have been replaced, and the seven agree on an input on which the two differ.
+In one they round differently, and in the other they are wrong alike. Every message is the same in both, so a rule that lets back the first gives wrong answers in the second, only because sound servers were replaced.
+The same holds for a fleet in which all have been outvoted. Only the operator can say which it is, with `--tolerance`. That is a server's flag, so it takes a restart of those servers, though of no frontend.
+Another server's tolerance cannot stand in for it, since the outvoted one would still promise 1e-4.
+A mended server also waits while fewer than two others are in service. It could show itself right without them if it kept the majority's output too. That was not tried, and it has a test that is expected to fail.
+
+**The test.** In `crates/core/tests/frontend/confessions.rs`, `a_mended_server_serves_again_though_its_accuser_has_gone` was expected to fail, and now passes. So do new ones for a whole move to new processors and for a fleet with none left.
+The servers in that file now keep an input on which they are wrong, so the tests of 905 and 935 hold against appeals too. The two tests of what is left are expected to fail.
+Their servers now go on differing on the inputs that they keep, as sound processors would, and so do those of `half_of_a_fleet_is_no_majority`. Otherwise they would only be mended ones.
+Seven tests there fail if no appeal is heard. Others fail if outvoted servers have a say, or if those out of reach do not count.
+On real processes, a mended server came back after its accuser had stopped, in a test in `tests/test_verdicts.py` that failed before.
+Two that were wrong alike stayed out after their accuser and two of three sound servers had been killed: all 1,745 requests were right, and all 50 were refused once the third was killed.

@@ -199,6 +199,14 @@ impl Code for Bundle {
         bytes::Bytes::copy_from_slice(input.as_ref()).into()
     }
 
+    fn to_bytes(&self, input: &Input) -> Arc<[u8]> {
+        input.as_ref().into()
+    }
+
+    fn to_input(&self, bytes: &[u8]) -> Option<Input> {
+        Some(bytes::Bytes::copy_from_slice(bytes).into())
+    }
+
     /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
     fn encode(&self, size: SizeId, members: &[Input]) -> Input {
         Input::parity(&self.queries[size.index()], members)

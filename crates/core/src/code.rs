@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
@@ -73,6 +75,15 @@ pub trait Code {
         input.clone()
     }
 
+    /// For a server to keep as [evidence](crate::protocol::Evidence). With no bytes it keeps none.
+    fn to_bytes(&self, _input: &Self::Input) -> Arc<[u8]> {
+        Arc::default()
+    }
+
+    fn to_input(&self, _bytes: &[u8]) -> Option<Self::Input> {
+        None
+    }
+
     /// The parity query of as many members as `size` is for, in slot order.
     fn encode(&self, size: SizeId, members: &[Self::Input]) -> Self::Input;
 
@@ -97,6 +108,14 @@ pub struct Fingerprint(u128);
 impl Fingerprint {
     pub fn new(hash: impl Into<u128>) -> Self {
         Self(hash.into() << 1)
+    }
+
+    pub fn to_bits(self) -> u128 {
+        self.0
+    }
+
+    pub fn from_bits(bits: u128) -> Self {
+        Self(bits)
     }
 
     /// The same query as the parity model gets it, which can be harmed where the model is not.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::{Fingerprint, Time};
 
 /// A server queues no more jobs than this. Only very long deadlines let a queue come near it.
 pub const QUEUED_PER_LANE: usize = 256;
@@ -176,8 +176,10 @@ pub enum ToServer<I> {
     /// An older frontend doubts one of this server's outputs, so it is to load its models again.
     Reload,
     Disputed(Dispute),
-    /// The frontend that outvoted it on this bundle has seen it mended, or borne out.
-    Acquitted(Digest),
+    /// On this input of this bundle, a frontend has seen it mended or borne out.
+    Acquitted(Digest, Fingerprint),
+    /// Asks for one of the inputs that it was outvoted on. If it has any, it [appeals](Update::Appeals).
+    Summons(Digest),
     /// The store has ended this bundle's version, and the server seems not to have heard. It lets go
     /// of it until it has read the store itself.
     Recall(Recall),
@@ -200,13 +202,26 @@ impl Recall {
 }
 
 /// Another server's output for some input differed from this one's.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Dispute {
     pub bundle: Digest,
     /// The [distance](crate::Code::distance) between the two.
     pub by: f32,
-    /// A third server has sided with the other.
-    pub is_outvoted: bool,
+    /// The input, if a third server has sided with the other.
+    pub outvoted_on: Option<Evidence>,
+}
+
+/// An input that a server has run, and got wrong. It keeps it, in case the frontend stops.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Evidence {
+    pub name: Fingerprint,
+    /// As [`Code::to_bytes`](crate::Code::to_bytes) gives it.
+    pub input: Arc<[u8]>,
+}
+
+impl Evidence {
+    /// No larger input fits in a server's message.
+    pub const MOST_BYTES: usize = 4_000_000;
 }
 
 /// Every message from a server carries its load, so that routing needs no traffic of its own.
@@ -270,6 +285,8 @@ pub enum Update<O> {
     /// It has been outvoted on this bundle, and not [acquitted](ToServer::Acquitted). This comes before
     /// each [`Serving`](Self::Serving) that has the bundle, so that no frontend needs the store to know.
     WasOutvoted(Digest),
+    /// An input that it was outvoted on, for the frontend that [asked](ToServer::Summons) to try again.
+    Appeals(Digest, Arc<[u8]>),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

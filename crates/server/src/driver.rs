@@ -28,6 +28,10 @@ use crate::settings::Settings;
 /// long. Any longer, and a burst would delay every message.
 const TURN: Duration = Duration::from_micros(250);
 
+const OUTVOTED: &str = "it was outvoted, and gets no queries until it gives what most servers in \
+    service give on that input, which takes two of them; if it is sound but of another processor, \
+    restart such servers with `--tolerance`, and otherwise replace it";
+
 /// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
 /// for exactly as long as queued jobs need it.
 #[derive(Clone)]
@@ -128,12 +132,18 @@ impl Driver {
                 }
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
                     let model = self.models.iter().find(|it| it.bundle.digest() == dispute.bundle);
-                    let is_heeded = model.is_some_and(|it| it.heeds(dispute));
+                    let is_heeded = model.is_some_and(|it| it.heeds(&dispute));
                     self.counts.disputes += u64::from(is_heeded);
-                    if !(is_heeded && dispute.is_outvoted) {
+                    let Some(evidence) = dispute.outvoted_on.filter(|_| is_heeded) else {
                         continue;
-                    }
-                    Event::Outvoted(dispute.bundle)
+                    };
+                    Event::Outvoted(dispute.bundle, evidence)
+                }
+                Heard::Message(peer, ToServer::Acquitted(bundle, input)) => {
+                    let message = ToServer::Acquitted(bundle, input);
+                    self.core.handle(Event::Message { peer: PeerId(peer), message }, now());
+                    self.report_standing();
+                    continue;
                 }
                 Heard::Message(_, ToServer::Recall(recall)) => {
                     if self.models.iter().any(|it| it.bundle.digest() == recall.bundle) {
@@ -186,21 +196,32 @@ impl Driver {
     }
 
     fn serve(&mut self, models: Vec<Arc<Model>>) {
-        let (mut bundles, mut withdrawn) = (Vec::new(), Withdrawn::new());
-        (self.counts.versions, self.counts.withdrawn) = Default::default();
-        for Model { bundle, examiner, .. } in models.iter().map(Arc::as_ref) {
-            let name = (bundle.manifest().model.clone(), bundle.manifest().version.clone());
-            if let Some(why) = examiner.trouble() {
-                withdrawn.insert(bundle.digest_hex().into(), why);
-                self.counts.withdrawn.push(name);
-            } else {
-                bundles.push(bundle.digest());
-                self.counts.versions.push(name);
-            }
-        }
-        self.core.handle(Event::Serving(bundles), now());
-        self.findings.send_modify(|findings| findings.withdrawn = withdrawn);
+        let sound = models.iter().filter(|it| it.examiner.trouble().is_none());
+        self.core.handle(Event::Serving(sound.map(|it| it.bundle.digest()).collect()), now());
         self.models = models;
+        self.report_standing();
+    }
+
+    /// A model that was outvoted is offered, so that it can be tried, but it is not in service.
+    fn report_standing(&mut self) {
+        let mut withdrawn = Withdrawn::new();
+        (self.counts.versions, self.counts.withdrawn) = Default::default();
+        for Model { bundle, examiner, .. } in self.models.iter().map(Arc::as_ref) {
+            let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
+            let trouble = examiner.trouble();
+            if trouble.is_none() {
+                self.counts.versions.push((model.clone(), version.clone()));
+            }
+            let outvoted = self.core.is_outvoted(bundle.digest()).then(|| OUTVOTED.to_owned());
+            let Some(why) = trouble.or(outvoted) else { continue };
+            let digest: String = bundle.digest_hex().into();
+            if why == OUTVOTED && self.findings.borrow().withdrawn.get(&digest) != Some(&why) {
+                tracing::warn!("version {version} of {model} stays out: {why}");
+            }
+            withdrawn.insert(digest, why);
+            self.counts.withdrawn.push((model.clone(), version.clone()));
+        }
+        self.findings.send_modify(|findings| findings.withdrawn = withdrawn);
     }
 
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
@@ -209,7 +230,8 @@ impl Driver {
             ToServer::Reload => ToServer::Reload,
             ToServer::Recall(recall) => ToServer::Recall(recall),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
-            ToServer::Acquitted(bundle) => ToServer::Acquitted(bundle),
+            ToServer::Acquitted(bundle, input) => ToServer::Acquitted(bundle, input),
+            ToServer::Summons(bundle) => ToServer::Summons(bundle),
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();

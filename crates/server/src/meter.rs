@@ -25,6 +25,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             | Update::Collected { .. }
             | Update::Tolerates(_)
             | Update::WasOutvoted(_)
+            | Update::Appeals(..)
             | Update::Heartbeat => {}
         },
     }

@@ -33,10 +33,10 @@ impl Model {
     }
 
     /// Takes a frontend's word that we differ from other servers, unless our tolerance explains it.
-    pub(crate) fn heeds(&self, Dispute { by, is_outvoted, .. }: Dispute) -> bool {
+    pub(crate) fn heeds(&self, &Dispute { by, ref outvoted_on, .. }: &Dispute) -> bool {
         if self.tolerance.explains(by) {
             return false;
-        } else if is_outvoted {
+        } else if outvoted_on.is_some() {
             let how = format!(
                 "two other servers agree on an output, and its own is off by {by:.1e} of the \
                  largest value (if its processor is of another kind, see `--tolerance`)"

@@ -31,6 +31,8 @@ impl SendQueue {
             Update::Done { job, .. } if bytes > self.room => {
                 Some(Message { update: Update::Dropped { job, why: DropReason::Busy }, ..message })
             }
+            // The frontend will ask for it again.
+            _ if bytes > self.room => None,
             _ => {
                 self.room -= bytes;
                 self.waiting.push_back((peer, message));
@@ -58,6 +60,7 @@ impl SendQueue {
 fn bytes_of(message: &Message) -> usize {
     match &message.update {
         Update::Done { output, .. } => output.bytes(),
+        Update::Appeals(_, input) => input.len(),
         _ => 0,
     }
 }

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Dispute, DropReason, Job, JobId, Keep, Load, Opening, Recall, Tag, ToFrontend, ToServer,
-    Update, Version,
+    Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Recall, Tag, ToFrontend,
+    ToServer, Update, Version,
 };
-use tailcut_core::{Digest, Output, Role, SizeId, Time};
+use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
 use crate::LinkError;
 
@@ -51,6 +51,8 @@ const DISPUTED: u8 = 30;
 const TOLERATES: u8 = 31;
 const WAS_OUTVOTED: u8 = 32;
 const ACQUITTED: u8 = 33;
+const SUMMONS: u8 = 34;
+const APPEALS: u8 = 35;
 const RECALL: u8 = 40;
 /// In place of a flag that only release 0.2 has a use for.
 const UNUSED: u8 = 0;
@@ -59,7 +61,11 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Run(_) | Self::Cancel(_) | Self::Collect(_) => Version::V3,
-            Self::Reload | Self::Disputed(_) | Self::Acquitted(_) | Self::Recall(_) => Version::V4,
+            Self::Reload
+            | Self::Disputed(_)
+            | Self::Acquitted(..)
+            | Self::Summons(_)
+            | Self::Recall(_) => Version::V4,
         }
     }
 
@@ -101,8 +107,13 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.0);
             }
             Self::Reload => out.put_u8(RELOAD),
-            Self::Acquitted(bundle) => {
+            Self::Acquitted(bundle, input) => {
                 out.put_u8(ACQUITTED);
+                out.put_slice(&bundle.0);
+                out.put_u128_le(input.to_bits());
+            }
+            Self::Summons(bundle) => {
+                out.put_u8(SUMMONS);
                 out.put_slice(&bundle.0);
             }
             Self::Recall(Recall { bundle, order, signature }) => {
@@ -111,11 +122,15 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(*order);
                 out.put_slice(signature);
             }
-            Self::Disputed(Dispute { bundle, by, is_outvoted }) => {
+            Self::Disputed(Dispute { bundle, by, outvoted_on }) => {
                 out.put_u8(DISPUTED);
                 out.put_slice(&bundle.0);
                 out.put_f32_le(*by);
-                out.put_u8((*is_outvoted).into());
+                out.put_u8(outvoted_on.is_some().into());
+                if let Some(Evidence { name, input }) = outvoted_on {
+                    out.put_u128_le(name.to_bits());
+                    out.put_slice(input);
+                }
             }
         }
     }
@@ -153,7 +168,10 @@ impl Decode for ToServer<Bytes> {
             }),
             COLLECT => Self::Collect(get_tag(rest)?),
             RELOAD => Self::Reload,
-            ACQUITTED if version >= Version::V4 => Self::Acquitted(get_digest(rest)?),
+            ACQUITTED if version >= Version::V4 => {
+                Self::Acquitted(get_digest(rest)?, get_fingerprint(rest)?)
+            }
+            SUMMONS if version >= Version::V4 => Self::Summons(get_digest(rest)?),
             RECALL if version >= Version::V4 => {
                 let mut recall = Recall::unsigned(get_digest(rest)?);
                 recall.order = rest.try_get_u64_le()?;
@@ -163,7 +181,14 @@ impl Decode for ToServer<Bytes> {
             DISPUTED if version >= Version::V4 => Self::Disputed(Dispute {
                 bundle: get_digest(rest)?,
                 by: rest.try_get_f32_le()?,
-                is_outvoted: get_flag(rest)?,
+                outvoted_on: if get_flag(rest)? {
+                    Some(Evidence {
+                        name: get_fingerprint(rest)?,
+                        input: std::mem::take(rest).into(),
+                    })
+                } else {
+                    None
+                },
             }),
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
@@ -175,7 +200,7 @@ impl Decode for ToServer<Bytes> {
 impl Encode for ToFrontend<Output> {
     fn since(&self) -> Version {
         match self.update {
-            Update::Tolerates(_) | Update::WasOutvoted(_) => Version::V4,
+            Update::Tolerates(_) | Update::WasOutvoted(_) | Update::Appeals(..) => Version::V4,
             _ => Version::V3,
         }
     }
@@ -228,6 +253,11 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(WAS_OUTVOTED);
                 out.put_slice(&bundle.0);
             }
+            Update::Appeals(bundle, input) => {
+                out.put_u8(APPEALS);
+                out.put_slice(&bundle.0);
+                out.put_slice(input);
+            }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
@@ -274,6 +304,9 @@ impl Decode for ToFrontend<Output> {
             },
             TOLERATES if version >= Version::V4 => Update::Tolerates(rest.try_get_f32_le()?),
             WAS_OUTVOTED if version >= Version::V4 => Update::WasOutvoted(get_digest(rest)?),
+            APPEALS if version >= Version::V4 => {
+                Update::Appeals(get_digest(rest)?, std::mem::take(rest).into())
+            }
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };
@@ -296,6 +329,10 @@ fn get_output(has_others: bool, rest: &mut &[u8]) -> Result<Output, LinkError> {
 
 fn get_tag(rest: &mut &[u8]) -> Result<Tag, LinkError> {
     Ok(Tag(rest.try_get_u128_le()?.to_le_bytes()))
+}
+
+fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
+    Ok(Fingerprint::from_bits(rest.try_get_u128_le()?))
 }
 
 fn put_load(out: &mut Vec<u8>, load: &Load) {

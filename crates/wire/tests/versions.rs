@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use tailcut_core::protocol::{
-    Dispute, DropReason, JobId, Recall, ToFrontend, ToServer, Update, Version,
+    Dispute, DropReason, Evidence, JobId, Recall, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -152,10 +152,19 @@ fn a_frontend_speaks_version_3_to_a_server_of_release_0_2() {
 
 #[test]
 fn a_server_of_release_0_2_hears_of_no_dispute_as_it_would_leave_for_good() {
-    let dispute = Dispute { bundle: Digest([0xab; 32]), by: 1.0, is_outvoted: true };
-    let recall = Request::Recall(Recall::unsigned(dispute.bundle));
-    let acquitted = Request::Acquitted(dispute.bundle);
-    for message in [Request::Reload, Request::Disputed(dispute), recall, acquitted] {
+    let (bundle, name) = (Digest([0xab; 32]), tailcut_core::Fingerprint::new(7u8));
+    let outvoted_on = Some(Evidence { name, input: [1, 2, 3].into() });
+    for message in [
+        Request::Reload,
+        Request::Disputed(Dispute { bundle, by: 1.0, outvoted_on }),
+        Request::Disputed(Dispute { bundle, by: 1.0, outvoted_on: None }),
+        Request::Recall(Recall::unsigned(bundle)),
+        Request::Acquitted(bundle, name),
+        Request::Summons(bundle),
+    ] {
+        let mut bytes = Vec::new();
+        message.encode(Version::V4, &mut bytes);
+        assert_eq!(Request::decode(Version::V4, &bytes).unwrap(), message);
         let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER]), message).unwrap();
         assert_eq!(wrote, said(3, &[]));
     }
@@ -175,9 +184,12 @@ fn a_frontend_of_release_0_2_blames_no_input_for_a_backends_fault() {
 
 #[test]
 fn a_frontend_of_release_0_2_hears_of_no_tolerance_and_no_verdict() {
-    for update in [Update::Tolerates(0.5), Update::WasOutvoted(Digest([0xab; 32]))] {
+    let bundle = Digest([0xab; 32]);
+    let appeal = Update::Appeals(bundle, vec![1; Evidence::MOST_BYTES].into());
+    for update in [Update::Tolerates(0.5), Update::WasOutvoted(bundle), appeal] {
         let (reply, mut bytes) = (Reply { update, ..old(HEARTBEAT) }, Vec::new());
         reply.encode(Version::V4, &mut bytes);
+        assert!(bytes.len() <= Reply::MAX_BYTES);
         assert_eq!(Reply::decode(Version::V4, &bytes).unwrap(), reply);
         let (_, wrote) = converse::<Request>(Link::accepted, said(3, &[]), reply).unwrap();
         assert_eq!(wrote, said(3, &["0400 00 00  06"]));

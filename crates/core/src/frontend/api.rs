@@ -192,7 +192,9 @@ impl Cause {
 pub enum Refusal {
     #[error("the model servers are full, or this frontend is; retry later, or add more of them")]
     Overloaded,
-    #[error("no model server with this version is reachable; retry later, or check the servers")]
+    #[error(
+        "no model server with this version is reachable and in service; retry later, or see `tailcut status`"
+    )]
     Unavailable,
     #[error("no answer was ready by the deadline; retry, or allow a longer `timeout`")]
     Deadline,

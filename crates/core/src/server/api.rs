@@ -1,6 +1,6 @@
 //! What a driver hands to a [`Server`](super::Server), and what it gets back.
 
-use crate::protocol::{DropReason, ToFrontend, ToServer};
+use crate::protocol::{DropReason, Evidence, ToFrontend, ToServer};
 use crate::{Digest, Role};
 
 /// One connection from a frontend. The driver never reuses an id.
@@ -22,7 +22,7 @@ pub enum Event<I, O> {
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),
     /// A frontend has outvoted it on this bundle. The others hear that when it next offers the bundle.
-    Outvoted(Digest),
+    Outvoted(Digest, Evidence),
     /// The driver is awake: for [`Server::next_tick`](super::Server::next_tick), or for other events.
     Tick,
 }

@@ -1,6 +1,7 @@
 //! A model server's decisions: what to queue, start and drop, and when to say that it is alive.
 
 mod api;
+mod charges;
 mod lanes;
 mod retained;
 #[cfg(test)]
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, Event, PeerId};
+use charges::Charges;
 use lanes::{Held, Lanes, is_same_model};
 use retained::Retained;
 use times::Kind;
@@ -30,8 +32,7 @@ const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 /// [`next_tick`](Self::next_tick).
 pub struct Server<I, O> {
     bundles: Vec<Digest>,
-    /// Those that it has been outvoted on.
-    outvoted: Vec<Digest>,
+    charges: Charges,
     peers: Vec<Peer>,
     queue: VecDeque<Queued<I>>,
     /// The most that queued inputs may weigh, and how to weigh one.
@@ -92,7 +93,7 @@ impl<I, O: Clone> Server<I, O> {
     fn on(lanes: Lanes) -> Self {
         Self {
             bundles: Vec::new(),
-            outvoted: Vec::new(),
+            charges: Charges::default(),
             peers: Vec::new(),
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
@@ -155,14 +156,17 @@ impl<I, O: Clone> Server<I, O> {
                 self.bundles = bundles;
                 self.announce_to_all(now);
             }
-            Event::Message { message: ToServer::Acquitted(bundle), .. } => {
-                if self.outvoted.contains(&bundle) {
-                    self.outvoted.retain(|&it| it != bundle);
+            Event::Message { message: ToServer::Acquitted(bundle, input), .. } => {
+                if self.charges.remove(bundle, input) {
                     self.announce_to_all(now);
                 }
             }
-            Event::Outvoted(bundle) if self.outvoted.contains(&bundle) => {}
-            Event::Outvoted(bundle) => self.outvoted.push(bundle),
+            Event::Message { peer, message: ToServer::Summons(bundle) } => {
+                if let Some(input) = self.charges.next_input(bundle) {
+                    self.tell(peer, Update::Appeals(bundle, input), now);
+                }
+            }
+            Event::Outvoted(bundle, evidence) => self.charges.add(bundle, evidence),
             Event::Tick => self.tick(now),
         }
     }
@@ -185,6 +189,11 @@ impl<I, O: Clone> Server<I, O> {
     /// Whether it holds no job and has nothing left to say.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
+    }
+
+    /// Whether no frontend is to use it for this bundle, though it offer it.
+    pub fn is_outvoted(&self, bundle: Digest) -> bool {
+        self.charges.has(bundle)
     }
 
     /// The outputs that are kept for collection.
@@ -344,8 +353,8 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn announce(&mut self, peer: PeerId, now: Time) {
-        for bundle in self.outvoted.clone() {
-            if self.bundles.contains(&bundle) {
+        for bundle in self.bundles.clone() {
+            if self.is_outvoted(bundle) {
                 self.tell(peer, Update::WasOutvoted(bundle), now);
             }
         }

@@ -1,4 +1,6 @@
 use super::*;
+use crate::Fingerprint;
+use crate::protocol::Evidence;
 
 const BUNDLE: Digest = Digest([1; 32]);
 const OTHER: Digest = Digest([2; 32]);
@@ -52,22 +54,50 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             Update::Collected { found: None, .. } => "not found".into(),
             Update::Heartbeat => "heartbeat".into(),
             Update::WasOutvoted(_) => "was outvoted".into(),
+            Update::Appeals(_, input) => format!("appeals {}", input[0]),
             Update::Tolerates(distance) => format!("tolerates {distance}"),
         },
     };
     std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()
 }
 
+fn outvoted(input: u8) -> Event<u64, ()> {
+    Event::Outvoted(BUNDLE, Evidence { name: Fingerprint::new(input), input: [input].into() })
+}
+
+fn acquitted(input: u8) -> Event<u64, ()> {
+    Event::Message { peer: PEER, message: ToServer::Acquitted(BUNDLE, Fingerprint::new(input)) }
+}
+
+#[test]
+fn it_appeals_on_each_input_in_turn_until_it_is_acquitted_on_that_one() {
+    let mut server = server(1);
+    let summon = |server: &mut Server<u64, ()>, bundle| {
+        for _ in 0..3 {
+            server.handle(Event::Message { peer: PEER, message: ToServer::Summons(bundle) }, at(0));
+        }
+        drain(server, 0)
+    };
+    [1, 1, 2].into_iter().for_each(|input| server.handle(outvoted(input), at(0)));
+    assert_eq!(summon(&mut server, BUNDLE), ["appeals 1", "appeals 2", "appeals 1"]);
+    assert!(summon(&mut server, OTHER).is_empty());
+    [1, 3].into_iter().for_each(|input| server.handle(acquitted(input), at(0)));
+    assert_eq!(summon(&mut server, BUNDLE), ["appeals 2"; 3]);
+    assert!(server.is_outvoted(BUNDLE));
+    server.handle(acquitted(2), at(0));
+    assert_eq!(summon(&mut server, BUNDLE), ["serving"]);
+}
+
 #[test]
 fn one_that_was_outvoted_says_so_to_every_frontend_before_it_offers_that_bundle() {
     let mut server = server(1);
-    server.handle(Event::Outvoted(BUNDLE), at(0));
+    server.handle(outvoted(1), at(0));
     server.handle(Event::Serving(vec![OTHER]), at(0));
     assert_eq!(drain(&mut server, 0), ["serving"]);
     server.handle(Event::Serving(vec![BUNDLE, OTHER]), at(0));
     server.handle(Event::Connected(PeerId(1)), at(0));
     assert_eq!(drain(&mut server, 0), ["was outvoted", "serving"].repeat(2));
-    server.handle(Event::Message { peer: PEER, message: ToServer::Acquitted(BUNDLE) }, at(0));
+    server.handle(acquitted(1), at(0));
     assert_eq!(drain(&mut server, 0), ["serving"; 2]);
 }
 

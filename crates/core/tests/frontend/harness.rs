@@ -81,6 +81,14 @@ impl Code for Multiply {
         Fingerprint::new((*input as u64) << 8 | u64::from(self.version))
     }
 
+    fn to_bytes(&self, input: &i64) -> Arc<[u8]> {
+        input.to_le_bytes().into()
+    }
+
+    fn to_input(&self, bytes: &[u8]) -> Option<i64> {
+        Some(i64::from_le_bytes(bytes.try_into().ok()?))
+    }
+
     fn encode(&self, _: SizeId, members: &[i64]) -> i64 {
         members.iter().sum()
     }
@@ -124,6 +132,10 @@ pub struct Harness {
     pub reloaded: Vec<usize>,
     pub outvoted: Vec<usize>,
     pub acquitted: Vec<usize>,
+    /// The inputs of the first version that servers keep, having been outvoted on them.
+    pub charges: Vec<(usize, i64)>,
+    /// Whether they add to those when they are outvoted again, as no older release does.
+    pub keeps_evidence: bool,
     pub shared: Vec<Suspect>,
     pub causes: BTreeMap<i64, Cause>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
@@ -163,6 +175,8 @@ impl Harness {
             reloaded: Vec::new(),
             outvoted: Vec::new(),
             acquitted: Vec::new(),
+            charges: Vec::new(),
+            keeps_evidence: false,
             shared: Vec::new(),
             causes: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -228,6 +242,15 @@ impl Harness {
         self.handle(Event::Message { link, message: ToFrontend { load: self.load, update } });
     }
 
+    /// The server offers both versions, and first says if it was outvoted.
+    pub fn offer(&mut self, link: LinkId) {
+        if self.charges.iter().any(|it| it.0 == self.servers[&link]) {
+            self.tell(link, Update::WasOutvoted(self.versions[0].digest()));
+        }
+        let bundles = self.versions.iter().map(|code| code.digest()).collect();
+        self.tell(link, Update::Serving { lanes: LANES, bundles });
+    }
+
     /// Runs the clock to `ms`, with every server alive but those in `frozen`.
     pub fn run_until(&mut self, ms: u64, frozen: &[LinkId]) {
         while self.now < Time::ZERO + Duration::from_millis(ms) {
@@ -287,8 +310,7 @@ impl Harness {
                 }
                 Action::Connect { link, address } => {
                     self.servers.insert(link, address.parse().unwrap());
-                    let bundles = self.versions.iter().map(|code| code.digest()).collect();
-                    self.tell(link, Update::Serving { lanes: LANES, bundles });
+                    self.offer(link);
                 }
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {
@@ -309,12 +331,34 @@ impl Harness {
                     panic!("it is not sent from here")
                 }
                 Action::Send { link, message: ToServer::Disputed(dispute) } => {
-                    let told =
-                        if dispute.is_outvoted { &mut self.outvoted } else { &mut self.reloaded };
-                    told.push(self.servers[&link])
+                    let server = self.servers[&link];
+                    let Some(evidence) = dispute.outvoted_on else {
+                        self.reloaded.push(server);
+                        continue;
+                    };
+                    self.outvoted.push(server);
+                    let charge = (server, self.versions[0].to_input(&evidence.input).unwrap());
+                    if self.keeps_evidence && !self.charges.contains(&charge) {
+                        self.charges.push(charge);
+                    }
                 }
-                Action::Send { link, message: ToServer::Acquitted(_) } => {
-                    self.acquitted.push(self.servers[&link])
+                Action::Send { link, message: ToServer::Acquitted(_, name) } => {
+                    let (server, code) = (self.servers[&link], self.versions[0].clone());
+                    self.acquitted.push(server);
+                    let is_it =
+                        |it: &(usize, i64)| (it.0, code.fingerprint(&it.1)) == (server, name);
+                    if let Some(at) = self.charges.iter().position(is_it) {
+                        self.charges.remove(at);
+                        self.offer(link);
+                    }
+                }
+                Action::Send { link, message: ToServer::Summons(bundle) } => {
+                    let server = self.servers[&link];
+                    if let Some(at) = self.charges.iter().position(|it| it.0 == server) {
+                        let input = self.versions[0].to_bytes(&self.charges[at].1);
+                        self.charges[at..].rotate_left(1);
+                        self.tell(link, Update::Appeals(bundle, input));
+                    }
                 }
                 Action::Share(suspects) => self.shared = suspects,
                 Action::CrossedFloor(_) | Action::Differed { .. } | Action::Shunned { .. } => {}

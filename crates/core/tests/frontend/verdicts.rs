@@ -10,7 +10,7 @@ use tailcut_core::Code;
 use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
 use tailcut_core::protocol::Update;
 
-use crate::confessions::confess;
+use crate::confessions::{confess, confess_on};
 use crate::harness::{Harness, LANES, Outcome, Sent};
 
 pub fn fleet(servers: usize) -> Harness {
@@ -19,7 +19,7 @@ pub fn fleet(servers: usize) -> Harness {
     h
 }
 
-fn end_jobs(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) {
+pub fn end_jobs(h: &mut Harness, doubles: impl Fn(usize, i64) -> bool) {
     while let Some(sent) = h.sent.pop() {
         let factor = if doubles(sent.server, sent.job.input) { 2 } else { 1 };
         h.reply(&sent, sent.job.bundle, factor * sent.job.input);
@@ -263,12 +263,11 @@ fn a_server_stops_saying_so_once_its_accuser_has_seen_it_mended() {
     assert!(serve(h, 50, |server, _| server == 4).0 > 0, "it is still out");
 }
 
-/// The input has gone with the frontend that had it.
 #[test]
 fn a_verdict_on_a_rare_input_outlives_its_frontend() {
     let (first, h) = (accuser(5, 4), &mut fleet(5));
     let evidence = *first.outcomes.last_key_value().unwrap().0;
-    confess(h, 4);
+    confess_on(h, 4, evidence);
     let (doubled, _) = serve(h, 200, |server, input| server == 4 && input == evidence);
     for client in 0..20 {
         h.query_with(client, |query| query.input = evidence);

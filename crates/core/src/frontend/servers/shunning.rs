@@ -64,6 +64,18 @@ impl Servers {
             .is_some_and(|it| it.offered.contains(&bundle) && !it.confessed[0].contains(&bundle))
     }
 
+    /// Those that have a say in its appeal, each with a link if it can be asked. One that is out of
+    /// reach counts too, so that losing servers acquits nobody.
+    pub fn jury(&self, of: Culprit) -> impl Iterator<Item = (ServerId, Option<LinkId>)> {
+        let links = self.links.iter().filter(move |it| {
+            it.server_id != of.server
+                && self.is_listed(it.server_id)
+                && !self.shunned.contains(&Culprit { server: it.server_id, ..of })
+                && (!it.is_up() || it.offered.contains(&of.bundle))
+        });
+        links.map(|it| (it.server_id, (it.is_up() && !it.is_suspect()).then_some(it.id)))
+    }
+
     pub fn open_link(&self, server: ServerId) -> Option<LinkId> {
         Some(self.links.iter().find(|it| it.server_id == server && it.is_up())?.id)
     }

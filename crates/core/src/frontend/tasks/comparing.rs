@@ -12,7 +12,7 @@ use crate::frontend::servers::{Flight, Ring};
 use crate::frontend::trust::{
     Case, Culprit, Dissent, Finding, Probation, Suspect, Verdict, Witness,
 };
-use crate::protocol::{Dispute, Job, JobId, LinkId, ToServer};
+use crate::protocol::{Dispute, Evidence, Job, JobId, LinkId, ToServer};
 use crate::{Code, Digest, Role, Time};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -76,7 +76,7 @@ impl<C: Code, T> Tasks<C, T> {
                 let servers = witnesses.clone().filter_map(|it| self.servers.info(it).cloned());
                 let differed =
                     Action::Differed { servers: servers.collect(), code: case.code.clone() };
-                witnesses.for_each(|link| self.dispute(link, case.code.digest(), by, false));
+                witnesses.for_each(|link| self.dispute(link, case.code.digest(), by, None));
                 self.actions.push_back(differed);
                 self.ask_a_third(case, now);
             }
@@ -112,14 +112,16 @@ impl<C: Code, T> Tasks<C, T> {
         if by <= odd.tolerance {
             return;
         }
+        let (code, is_news) = (case.code.clone(), case.on_trial.is_none());
+        let verdict = Verdict::new(case, odd.server, now);
         // No client's receipt can make a server pause. It is told if it gets our own job wrong too.
         if odd.ran_our_job {
-            self.dispute(odd.link, bundle, by, true);
+            self.dispute(odd.link, bundle, by, Some(verdict.evidence(&code)));
         }
-        if case.on_trial.is_none() {
-            self.report(odd, case.code.clone());
+        if is_news {
+            self.report(odd, code);
         }
-        self.probation.add(Verdict::new(case, odd.server, now));
+        self.probation.add(verdict);
         self.apply_probation(now);
     }
 
@@ -128,15 +130,15 @@ impl<C: Code, T> Tasks<C, T> {
         self.actions.extend(server.map(|server| Action::Shunned { server, code }));
     }
 
-    fn dispute(&mut self, link: LinkId, bundle: Digest, by: f32, is_outvoted: bool) {
-        let message = ToServer::Disputed(Dispute { bundle, by, is_outvoted });
+    fn dispute(&mut self, link: LinkId, bundle: Digest, by: f32, outvoted_on: Option<Evidence>) {
+        let message = ToServer::Disputed(Dispute { bundle, by, outvoted_on });
         self.actions.push_back(Action::Send { link, message });
     }
 
     /// The server pauses when it is told, so it is not while the version needs it to vote again.
-    fn confirm(&mut self, bundle: Digest, (odd, by): Dissent) {
+    fn confirm(&mut self, bundle: Digest, evidence: Evidence, (odd, by): Dissent) {
         if self.servers.holding(bundle) >= 2 {
-            self.dispute(odd.link, bundle, by, true);
+            self.dispute(odd.link, bundle, by, Some(evidence));
         }
     }
 
@@ -144,13 +146,14 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn count_vote(&mut self, link: LinkId, job: JobId, output: C::Output, now: Time) {
         let Some(verdict) = self.probation.awaiting(link, job) else { return };
         let bundle = verdict.bundle;
-        let accused = Vec::from_iter(verdict.accused());
+        let charges = Vec::from_iter(verdict.charges());
         if let Some((version, witness)) = self.versions.get(bundle).zip(self.servers.witness(link))
             && let Some(dissent) = verdict.count(&version.code, witness, output, now)
         {
-            self.confirm(bundle, dissent);
+            let evidence = verdict.evidence(&version.code);
+            self.confirm(bundle, evidence, dissent);
         }
-        self.probation.acquitted.extend(accused);
+        self.probation.acquitted.extend(charges);
         self.review_probation(now);
     }
 
@@ -166,11 +169,11 @@ impl<C: Code, T> Tasks<C, T> {
         for mut verdict in std::mem::take(&mut self.probation.verdicts) {
             let bundle = verdict.bundle;
             let Some(code) = self.versions.get(bundle).map(|it| it.code.clone()) else { continue };
-            self.probation.acquitted.extend(verdict.accused());
+            self.probation.acquitted.extend(verdict.charges());
             if let Some(heir) = verdict.review(&code, &self.servers, &accused) {
                 accused.extend(verdict.accused());
                 self.report(heir.0, code.clone());
-                self.confirm(bundle, heir);
+                self.confirm(bundle, verdict.evidence(&code), heir);
             }
             if !verdict.is_spent() && !verdict.is_stranded(&code, &self.servers, &accused) {
                 for link in verdict.due(&self.servers, now) {
@@ -183,30 +186,31 @@ impl<C: Code, T> Tasks<C, T> {
         self.tell_the_acquitted();
         self.probation.review(&self.servers);
         self.apply_probation(now);
+        self.summon(&accused, now);
     }
 
     /// Of those that were accused before this review, it tells the ones that are no longer, and
     /// again if the link is lost before they have heard.
     fn tell_the_acquitted(&mut self) {
-        let accused = Vec::from_iter(self.probation.accused());
+        let charges = Vec::from_iter(self.probation.verdicts.iter().flat_map(Verdict::charges));
         let Probation { acquitted, told, .. } = &mut self.probation;
-        told.retain(|&(culprit, link)| {
+        told.retain(|&(charge @ (culprit, _), link)| {
             let is_lost = self.servers.info(link).is_none();
-            acquitted.extend(is_lost.then_some(culprit));
+            acquitted.extend(is_lost.then_some(charge));
             !is_lost
                 && !self.servers.is_blameless(link, culprit.bundle)
                 && self.servers.is_listed(culprit.server)
                 && self.versions.get(culprit.bundle).is_some()
         });
-        acquitted.retain(|&culprit| {
-            if accused.contains(&culprit) || !self.servers.is_listed(culprit.server) {
+        acquitted.retain(|&charge @ (culprit, input)| {
+            if charges.contains(&charge) || !self.servers.is_listed(culprit.server) {
                 return false;
             }
             let Some(link) = self.servers.open_link(culprit.server) else { return true };
-            let message = ToServer::Acquitted(culprit.bundle);
+            let message = ToServer::Acquitted(culprit.bundle, input);
             self.actions.push_back(Action::Send { link, message });
-            told.retain(|it| it.0 != culprit);
-            told.push((culprit, link));
+            told.retain(|it| it.0.0 != culprit);
+            told.push((charge, link));
             false
         });
     }
@@ -216,9 +220,9 @@ impl<C: Code, T> Tasks<C, T> {
         let (verdicts, servers) = (&self.probation.verdicts, &self.servers);
         let held = verdicts.iter().flat_map(|it| it.held(servers, now)).collect();
         let sought = verdicts.iter().flat_map(|it| it.sought(servers));
-        let told = self.probation.told.iter().map(|(culprit, _)| culprit);
+        let told = self.probation.told.iter().map(|(charge, _)| charge);
         let sought =
-            sought.chain(told.chain(&self.probation.acquitted).map(|it| it.server)).collect();
+            sought.chain(told.chain(&self.probation.acquitted).map(|it| it.0.server)).collect();
         let shunned = self.probation.shunned().collect();
         for Culprit { bundle, .. } in self.servers.shun(shunned, held, sought) {
             for member in self.groups.spoil(bundle) {
@@ -240,7 +244,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.spot_checks.expect(job, case);
     }
 
-    fn ask(
+    pub(super) fn ask(
         &mut self,
         link: LinkId,
         bundle: Digest,

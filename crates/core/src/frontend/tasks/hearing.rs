@@ -28,6 +28,7 @@ impl<C: Code, T> Tasks<C, T> {
                     self.apply_probation(now);
                 }
             }
+            Update::Appeals(bundle, input) => self.open_appeal(link, bundle, &input, now),
             Update::Done { job, bundle, output, queued, ran } => {
                 if let Some(fault) = self.fault_in(link, job, bundle, &output) {
                     return self.cut_off(link, fault, now);
@@ -36,6 +37,8 @@ impl<C: Code, T> Tasks<C, T> {
                 self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
                 if self.probation.awaiting(link, job).is_some() {
                     self.count_vote(link, job, output, now);
+                } else if let Some(appeal) = self.probation.court.take(job) {
+                    self.pursue(appeal, link, Some(output), now);
                 } else if self.servers.is_shunned(link, bundle) && !self.spot_checks.is_trial(job) {
                     // It has been outvoted since it was sent the job.
                     self.job_dropped(link, &flight, DropReason::Faulty, now);
@@ -245,6 +248,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn gave_no_output(&mut self, link: LinkId, flight: &Flight, is_lost: bool, now: Time) {
         self.check_with(flight, None, now);
         self.spot_checks.forget(flight.job);
+        self.abstain(link, flight.job, is_lost, now);
         if let Some(verdict) = self.probation.awaiting(link, flight.job) {
             verdict.forget(link, is_lost, now);
         }

@@ -10,6 +10,7 @@
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
 //!    with a refusal. A reconstruction is [checked](checking) afterwards.
 
+mod appealing;
 mod checking;
 mod comparing;
 mod copies;

@@ -1,6 +1,7 @@
 //! What is not taken on trust: that an input is harmless, and that a server's outputs are right.
 
 mod answers;
+mod appeal;
 mod failures;
 mod pen;
 mod probation;
@@ -9,6 +10,7 @@ mod strikes;
 mod takers;
 mod verdict;
 
+pub use appeal::{Appeal, Step};
 pub use failures::Failures;
 pub use pen::{Fence, Pen};
 pub use probation::{Culprit, Probation};

@@ -3,16 +3,17 @@
 //! Their own checks passed while they were wrong, so neither a pause nor a restart shows that they
 //! are mended. The frontend that outvoted one keeps the [verdict](super::verdict), and has every
 //! frontend shun it for as long as that stands. Then each has it run queries that others have
-//! answered. The server says itself that it was outvoted, until that frontend acquits it. So it stays
-//! out whatever the store does, and if that frontend is lost with the input.
+//! answered. The server keeps the input too, and says that it was outvoted until it is acquitted on that.
+//! So it stays out whatever the store does, and can [appeal](super::appeal) if that frontend is lost.
 
 use serde::{Deserialize, Serialize};
 
+use super::appeal::Court;
 use super::verdict::Verdict;
 use crate::frontend::servers::Servers;
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId};
-use crate::{Code, Digest};
+use crate::{Code, Digest, Fingerprint};
 
 /// It must be right this many times in a row, since it may be wrong only now and then.
 const TRIALS: u32 = 100;
@@ -26,6 +27,9 @@ pub struct Culprit {
     pub bundle: Digest,
 }
 
+/// With the input that it got wrong.
+pub type Charge = (Culprit, Fingerprint);
+
 struct Record {
     culprit: Culprit,
     /// Whether another frontend has a verdict against it.
@@ -37,15 +41,22 @@ pub struct Probation<C: Code> {
     /// Oldest first.
     pub verdicts: Vec<Verdict<C>>,
     /// Those that a verdict may have let go, and that have yet to be told so.
-    pub acquitted: Vec<Culprit>,
+    pub acquitted: Vec<Charge>,
     /// Those that have been told on this link, and have yet to show that they heard.
-    pub told: Vec<(Culprit, LinkId)>,
+    pub told: Vec<(Charge, LinkId)>,
+    pub court: Court<C>,
     records: Vec<Record>,
 }
 
 impl<C: Code> Probation<C> {
     pub fn new() -> Self {
-        Self { verdicts: Vec::new(), acquitted: Vec::new(), told: Vec::new(), records: Vec::new() }
+        Self {
+            verdicts: Vec::new(),
+            acquitted: Vec::new(),
+            told: Vec::new(),
+            court: Court::new(),
+            records: Vec::new(),
+        }
     }
 
     pub fn has(&self, culprit: Culprit) -> bool {

@@ -10,23 +10,24 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::answers::FRESH_FOR;
-use super::probation::Culprit;
+use super::probation::{Charge, Culprit};
 use super::spot_checks::{Case, Witness};
 use crate::frontend::servers::Servers;
 use crate::point::ServerId;
-use crate::protocol::{JobId, LinkId};
-use crate::{Code, Digest, Role, Time};
+use crate::protocol::{Evidence, JobId, LinkId};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// The input has had answers, but may have turned harmful. After this many servers in a row have
 /// been lost with it, no other is asked for so long.
-const MISHAPS: (usize, Duration) = (3, Duration::from_secs(300));
+pub const MISHAPS: (usize, Duration) = (3, Duration::from_secs(300));
 /// We link to so many of the latest newcomers, though they be none of our subset.
 const MOST_SOUGHT: usize = 16;
 
 pub struct Verdict<C: Code> {
     pub bundle: Digest,
     pub input: C::Input,
+    name: Fingerprint,
     right: C::Output,
     votes: FxHashMap<ServerId, Vote<C>>,
     /// Those that it keeps out, unless they are with the majority.
@@ -67,6 +68,7 @@ impl<C: Code> Verdict<C> {
         Self {
             bundle: case.code.digest(),
             input: case.code.detach(&case.input),
+            name: case.code.fingerprint(&case.input),
             right,
             votes: case.answers.into_iter().map(vote).collect(),
             suspects: vec![odd],
@@ -89,6 +91,15 @@ impl<C: Code> Verdict<C> {
     /// There are none while it is overturned.
     pub fn accused(&self) -> impl Iterator<Item = Culprit> {
         self.suspects.iter().filter(|&&it| !self.agrees(it)).map(|&it| self.culprit(it))
+    }
+
+    pub fn charges(&self) -> impl Iterator<Item = Charge> {
+        self.accused().map(|it| (it, self.name))
+    }
+
+    /// What a server keeps when it is told.
+    pub fn evidence(&self, code: &C) -> Evidence {
+        Evidence { name: self.name, input: code.to_bytes(&self.input) }
     }
 
     /// Whether every suspect has been mended.
