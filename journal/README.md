@@ -473,4 +473,5 @@ The rows and scripts beside an entry have its number.
 - [767](767-fresh-seeds-again.md) Five thousand more fresh seeds
 - [783](783-commands-killed-raced-and-starved-of-etcd.md) Commands that were killed, raced, and starved of etcd
 - [825](825-a-soak-and-a-search-for-disagreements.md) A soak, odd limits, and a search for disagreements
+- [980](980-the-promises-checked-a-third-time.md) The promises, checked a third time
 - [981](981-the-cost-of-slice-once-more.md) What the mends cost on `slice`, once more
