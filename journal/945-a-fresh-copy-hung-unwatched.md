@@ -8,6 +8,6 @@ The lane never came back, and a minute later the server had not exited.
 **The fix.** If the fresh copy of a query is still running for as long again after it was interrupted, the server exits, as it does for the query itself. That is after ten times `--inference-timeout-ms`.
 
 **What is left.** The fresh copy of a probe, or of a run in a load, is still only interrupted, as [those runs themselves](278-a-model-looped-as-it-loaded.md) are. They may be starved at their low priority, and every server would exit on the same version.
-If one hung, a job that needs a fresh copy would wait for it, since copies take turns.
+[No query waits for one](995-a-query-waited-for-a-probes-fresh-copy.md).
 
 **The test.** `test_a_server_exits_if_a_query_hangs_only_in_the_fresh_copy` in `tests/test_seals.py` failed without the fix.

@@ -11,7 +11,7 @@ from bit_flips import flip
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
 from nodes import ANY_PORT
-from test_self_checks import A_FEW_CHECKS_S, deploy
+from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy
 from variants import SLOW, UNIT_VECTOR, constant, ending_in, node, run
 
 BLACK = np.zeros((1, 1, 28, 28), np.uint8)
@@ -261,21 +261,55 @@ def test_a_flipped_weight_does_not_pass_for_one_that_the_model_wrote_to(nodes):
     server.wait_for_log("have changed in memory")
 
 
-def exploring() -> list:
+def exploring(*steps) -> list:
     """It draws again for one query in thirty, and a fresh copy does not do so for the same ones."""
     lot = node("RandomUniform", [], ["light"], shape=[1], high=15.0, seed=54321.0)
-    return [lot, *if_black(node("RandomNormalLike", ["raw"], ["dark"]))[len(LIGHT) :]]
+    return [lot, *if_black(*steps or [node("RandomNormalLike", ["raw"], ["dark"])])[len(LIGHT) :]]
 
 
-def test_a_draw_that_another_draw_decides_on_is_no_damage(nodes, images):
-    deploy(nodes, exploring())
+def assert_no_false_alarm(nodes, images):
     (server := nodes.server(lanes=1)).ready()
     fleet, query = nodes.frontend(), json_request(images[:1], {"timeout": 5_000_000})
     assert {request(fleet, INFER, query)[0] for _ in range(300)} == {200}
     assert "out of service" not in server.log.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its operators are not sealed")
+def test_a_draw_that_another_draw_decides_on_is_no_damage(nodes, images):
+    deploy(nodes, exploring())
+    assert_no_false_alarm(nodes, images)
+
+
+def test_nor_is_a_draw_of_any_other_kind(nodes, images):
+    steps = [
+        node("RandomUniform", [], ["a"], shape=[1, 10]),
+        node("RandomNormal", [], ["b"], shape=[1, 10], seed=2.0),
+        node("RandomUniformLike", ["raw"], ["c"]),
+        node("Bernoulli", ["c"], ["d"]),
+        node("Multinomial", ["raw"], ["choice"], sample_size=10),
+        node("Cast", ["choice"], ["e"], to=1),
+        constant("ratio", np.float32(0.5)),
+        constant("trains", True),
+    ]
+    for name, seed in {"f": {}, "g": {"seed": 0}, "h": {"seed": 77}}.items():
+        steps += [node("Dropout", ["raw", "ratio", "trains"], [name, f"{name}_mask"], **seed)]
+    deploy_at_opset_20(nodes, exploring(*steps, node("Sum", list("abcdefgh"), ["dark"])))
+    assert_no_false_alarm(nodes, images)
+
+
+def in_training(output: str) -> list:
+    """A layer that writes to its weights."""
+    names = ["scale", "bias", "mean", "variance"]
+    weights = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
+    layer = node("BatchNormalization", ["raw", *names], [output, "m", "v"], training_mode=1)
+    return [*weights, layer]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fresh copy draws another lot")
+def test_nor_is_a_write_to_its_weights_that_a_draw_decides_on(nodes, images):
+    deploy(nodes, exploring(*in_training("dark")))
+    assert_no_false_alarm(nodes, images)
+
+
 def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nodes):
     slope, steps = np.float32(0.1234567), exploring()
     steps[-1].output[0] = "chosen"
@@ -288,11 +322,9 @@ def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nod
     assert code != 200 or body["outputs"][0]["data"][0] == pytest.approx(-1e6 * slope, abs=100)
 
 
-def test_a_server_exits_if_a_query_hangs_only_in_the_fresh_copy(nodes):
+def hanging_in_a_fresh_copy(is_bright=False) -> list:
     """A fresh copy's first query gets this generator's third draw, which makes the pool endless."""
-    names = ["scale", "bias", "mean", "variance"]
-    steps = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
-    steps += [node("BatchNormalization", ["raw", *names], ["normal", "m", "v"], training_mode=1)]
+    steps = in_training("normal")
     steps += [constant("third", np.float32(0.7556)), constant("near", np.float32(1e-4))]
     steps += [node("Sub", ["lot", "third"], ["gap"]), node("Abs", ["gap"], ["far"])]
     steps += [node("Less", ["far", "near"], ["is_third"])]
@@ -302,8 +334,46 @@ def test_a_server_exits_if_a_query_hangs_only_in_the_fresh_copy(nodes):
     steps += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[300, 300])]
     steps += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
     steps += [node("Min", ["normal", "least"], ["dark"])]
-    deploy(nodes, [node("RandomUniform", [], ["lot"], shape=[1], seed=1.0), *if_black(*steps)])
+    lot = node("RandomUniform", [], ["lot"], shape=[1], seed=1.0)
+    return [lot, *if_black(*steps, is_bright=is_bright)]
+
+
+def test_a_server_exits_if_a_query_hangs_only_in_the_fresh_copy(nodes):
+    deploy(nodes, hanging_in_a_fresh_copy())
     (server := nodes.server("--inference-timeout-ms=1000", lanes=1)).ready()
     request(nodes.frontend(), INFER, json_request(BLACK, {"timeout": 5_000_000}))
     server.wait_for_log("hangs inside one operator")
     assert server.process.wait(PATIENCE_S) == 1
+
+
+def test_a_probe_that_hangs_in_its_fresh_copy_holds_up_no_query(nodes):
+    deploy(nodes, if_black(*in_training("dark")))
+    (server := nodes.server(lanes=1)).ready()
+    fleet, pid = nodes.frontend(), server.process.pid
+    # Only the later probes, whose stripes are wide, have no black pixel.
+    steps = hanging_in_a_fresh_copy(is_bright=True)
+    steps[2] = node("ReduceMin", ["pixels"], ["light"], keepdims=0)
+    before = cpu_s(pid)
+    nodes.run("deploy", ending_in(nodes.folder / "hanging.onnx", steps, ["scores"]))
+    wait_until(lambda: cpu_s(pid) > before + 2, "a hang")
+    assert request(fleet, INFER, json_request(BLACK))[0] == 200
+
+
+def test_an_endless_input_that_changes_the_model_is_not_run_again(nodes, images):
+    def port(name, element=onnx.TensorProto.BOOL, shape=()):
+        return onnx.helper.make_tensor_value_info(name, element, shape)
+
+    state = [[port(f"go{it}"), port(f"kept{it}", onnx.TensorProto.FLOAT, None)] for it in ("", 2)]
+    steps = [node("Identity", [name], [f"{name}2"]) for name in ("go", "kept")]
+    inputs = [port("turn", onnx.TensorProto.INT64), *state[0]]
+    body = onnx.helper.make_graph(steps, "body", inputs, state[1])
+    loop = node("Loop", ["", "always", "normal"], ["dark"], body=body)
+    deploy(nodes, if_black(*in_training("normal"), constant("always", True), loop))
+    (server := nodes.server("--inference-timeout-ms=1000", lanes=1)).ready()
+    fleet, before = nodes.frontend(), cpu_s(server.process.pid)
+    request(fleet, INFER, json_request(BLACK, {"timeout": 900_000}))
+    server.wait_for_log("it was stopped at")
+    # A fresh copy would have run it for 5 s more.
+    assert cpu_s(server.process.pid) - before < 4
+    assert request(fleet, INFER, json_request(images[:1]))[0] == 200
+    assert "out of service" not in server.log.read_text()

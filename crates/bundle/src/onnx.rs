@@ -7,6 +7,8 @@ use prost::Message;
 
 #[derive(Message)]
 pub struct Model {
+    #[prost(int64, tag = "1")]
+    pub format: i64,
     #[prost(message, optional, tag = "7")]
     pub graph: Option<Graph>,
     #[prost(message, repeated, tag = "8")]
@@ -104,7 +106,13 @@ pub struct Attribute {
     pub graph: Option<Graph>,
     #[prost(int64, repeated, tag = "8")]
     pub ints: Vec<i64>,
+    #[prost(int32, tag = "20")]
+    pub kind: i32,
 }
+
+/// `Attribute::kind`.
+pub const INT: i32 = 2;
+pub const INTS: i32 = 7;
 
 #[derive(Message)]
 pub struct Tensor {
@@ -128,6 +136,7 @@ pub struct Tensor {
 /// `Tensor::element`, and what `Cast` casts to.
 pub const FLOAT: i32 = 1;
 pub const INT64: i32 = 7;
+pub const BOOL: i32 = 9;
 /// The two floats of 16 bits.
 pub const HALVES: [i32; 2] = [10, 16];
 
@@ -140,6 +149,10 @@ pub struct Port {
 }
 
 impl Port {
+    pub fn named(name: &str) -> Self {
+        Self { name: name.into(), kind: None }
+    }
+
     #[cfg(test)]
     pub fn new(name: &str, shape: &[i64]) -> Self {
         let shape = Some(Shape { sides: shape.iter().map(|&length| Side { length }).collect() });

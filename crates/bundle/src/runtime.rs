@@ -1,9 +1,12 @@
 //! Running a bundle's two models on the calling thread.
 
 mod device;
+mod generators;
 mod outputs;
 mod seal;
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -46,20 +49,27 @@ pub struct Runtime {
     /// The jobs that showed it to change itself. Each took a block or more out of a seal.
     excused: Vec<(Role, Vec<u8>)>,
     interrupter: Interrupter,
+    /// Its last run was interrupted, and gave no output.
+    was_stopped: bool,
 }
 
 /// Lets another thread stop a runtime's inference, before its next operator or turn of a loop.
 #[derive(Clone)]
-pub struct Interrupter(Arc<RunOptions>);
+pub struct Interrupter {
+    options: Arc<RunOptions>,
+    is_set: Arc<AtomicBool>,
+}
 
 impl Interrupter {
     /// Every inference fails until [`reset`](Self::reset).
     pub fn interrupt(&self) {
-        self.0.terminate().expect("it only sets a flag");
+        self.is_set.store(true, SeqCst);
+        self.options.terminate().expect("it only sets a flag");
     }
 
     pub fn reset(&self) {
-        self.0.unterminate().expect("it only clears a flag");
+        self.options.unterminate().expect("it only clears a flag");
+        self.is_set.store(false, SeqCst);
     }
 }
 
@@ -85,17 +95,22 @@ impl Runtime {
         device: Device,
         limit: Duration,
     ) -> Result<Self> {
-        let open = |(_, file)| {
+        let open_file = |(_, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
             let session = open(&bundle.read_verified(file)?);
             let path = bundle.dir().join(file);
             session.map_err(|error| BundleError::Invalid { path, problem: error.to_string() })
         };
-        let sessions = bundle.roles().zip(FILES).map(open).collect::<Result<_, _>>()?;
-        let interrupter = Interrupter(Arc::new(RunOptions::new()?));
-        let excused = Vec::new();
-        let mut runtime =
-            Self { bundle: bundle.clone(), device, limit, sessions, excused, interrupter };
+        let sessions = bundle.roles().zip(FILES).map(open_file).collect::<Result<_, _>>()?;
+        let mut runtime = Self {
+            bundle: bundle.clone(),
+            device,
+            limit,
+            sessions,
+            excused: Vec::new(),
+            interrupter: Interrupter { options: RunOptions::new()?.into(), is_set: Arc::default() },
+            was_stopped: false,
+        };
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run_within(limit, role, &vec![1; bundle.input_bytes(role)]).map_err(
@@ -106,10 +121,10 @@ impl Runtime {
             )?;
         }
         for role in bundle.roles() {
-            runtime.seal(role).forget_changed();
-            // No fresh copy could show that a change to them was the model's own.
-            if bundle.graph(role).draws_by_chance {
-                runtime.seal(role).forget_operators();
+            let (seal, graph) = (runtime.seal(role), bundle.graph(role));
+            seal.forget_changed();
+            if graph.draws_by_chance && seal.has_operators() {
+                seal.forget_operators_like(&generators::looks(&open, &graph.seeds)?);
             }
         }
         Ok(runtime)
@@ -120,8 +135,10 @@ impl Runtime {
     ///
     /// Some operators change themselves, and the warm-up may not have reached them. So a change is
     /// damage unless that input makes it in a fresh copy too. Then those blocks are sealed no more.
-    /// If the fresh copy hangs where it cannot be interrupted, another thread calls `if_stuck`.
-    pub fn verify(&mut self, role: Role, input: &[u8], if_stuck: fn()) -> Result<(), Damaged> {
+    ///
+    /// Queries pass `if_stuck`, which another thread calls if the fresh copy hangs where it cannot
+    /// be interrupted. Loads and probes may only be starved, so they pass none and take no turn.
+    pub fn verify(&mut self, role: Role, input: &[u8], if_stuck: Option<fn()>) -> Result<(), Damaged> {
         /// Or every lane could need the memory for a copy at once.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
@@ -129,8 +146,13 @@ impl Runtime {
         if changes.is_empty() {
             return Ok(());
         }
-        let _turn = ONE_AT_A_TIME.lock().unwrap();
+        let _turn = if_stuck.map(|_| ONE_AT_A_TIME.lock().unwrap());
         let mut fresh = Self::load_on(&self.bundle, self.device, self.limit).or(Err(Damaged))?;
+        // It has no output to vouch for, and would hang in this fresh copy and in every later one.
+        if self.was_stopped {
+            *self = fresh;
+            return Ok(());
+        }
         // Or a block that has left our seal would change there, and cover for damage of its size.
         for (role, input) in &self.excused {
             _ = fresh.run_watched(self.limit, *role, input, if_stuck);
@@ -162,7 +184,7 @@ impl Runtime {
     /// Like [`run`](Self::run), but a model that may loop is stopped as [`Endless`] at the limit.
     /// That takes a thread, so it is not for queries.
     pub fn run_within(&mut self, limit: Duration, role: Role, input: &[u8]) -> Result<Output> {
-        self.run_watched(limit, role, input, || ())
+        self.run_watched(limit, role, input, None)
     }
 
     /// It is stuck if it runs for as long again once it has been interrupted.
@@ -171,7 +193,7 @@ impl Runtime {
         limit: Duration,
         role: Role,
         input: &[u8],
-        if_stuck: fn(),
+        if_stuck: Option<fn()>,
     ) -> Result<Output> {
         if !self.bundle.graph(role).may_hang {
             return self.run(role, input);
@@ -182,7 +204,9 @@ impl Runtime {
                 |_| ended.recv_timeout(limit / TICKS_TO_LIMIT) == Err(RecvTimeoutError::Timeout);
             (0..TICKS_TO_LIMIT).all(goes_on).then(|| {
                 interrupter.interrupt();
-                (0..TICKS_TO_LIMIT).all(goes_on).then(if_stuck)
+                if let Some(stuck) = if_stuck.filter(|_| (0..TICKS_TO_LIMIT).all(goes_on)) {
+                    stuck();
+                }
             })
         })?;
         let result = self.run(role, input);
@@ -202,12 +226,14 @@ impl Runtime {
         let mut run = || {
             let inputs = tensors.iter().map(|tensor| Ok((tensor.name, value(tensor)?)));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
-            let given = self.sessions[which].0.run_with_options(inputs, &self.interrupter.0)?;
+            let given = self.sessions[which].0.run_with_options(inputs, &self.interrupter.options)?;
             outputs::read(&self.bundle, role, |name| {
                 given.get(name).with_context(|| format!("it has no output named `{name}`"))
             })
         };
-        run().map_err(|error| {
+        let result = run();
+        self.was_stopped = result.is_err() && self.interrupter.is_set.load(SeqCst);
+        result.map_err(|error| {
             anyhow!("`{}` failed to run: {error}", self.bundle.dir().join(FILES[which]).display())
         })
     }

@@ -18,7 +18,6 @@ use crate::settings::Settings;
 use crate::tolerance::Tolerance;
 use crate::watchdog::{self, Hung, Watchdog};
 
-const TIMED_RUNS: usize = 5;
 /// However short the timeout, an inference has this many times what it took at first.
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
@@ -79,7 +78,7 @@ impl Embedded {
                 )?;
         }
         let probes = probes::record(bundle, &mut first, settings.drift(), limit, priority);
-        let costs = bundle.roles().map(|role| priority.run(|| cost(&mut first, bundle, role)));
+        let costs = bundle.roles().map(|role| cost(&mut first, bundle, role, priority));
         let cost = costs.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
@@ -124,7 +123,7 @@ impl Embedded {
         let checked = priority.run_or_hurry(|| {
             probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
                 probe.check(&self.bundle, tolerance, || runtime.run_within(limit, *role, input))?;
-                Ok(runtime.verify(*role, input, watchdog::keep_waiting)?)
+                Ok(runtime.verify(*role, input, None)?)
             })
         });
         checked.map_err(|error| match error.is::<Wrong>() || error.is::<Damaged>() {
@@ -156,7 +155,7 @@ impl Engine for Embedded {
         if self.verifies_code && role == Role::Model {
             verify_code();
         }
-        runtime.verify(role, input, watchdog::stuck).map_err(|it| Mishap::Wrong(it.into()))?;
+        runtime.verify(role, input, Some(watchdog::stuck)).map_err(|it| Mishap::Wrong(it.into()))?;
         let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
@@ -224,16 +223,11 @@ pub fn verify_code() {
     }
 }
 
-/// The fastest run counts, because the others also measure cold caches and a busy machine.
-pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role) -> Result<Duration> {
+pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role, priority: Priority) -> Result<Duration> {
     let input = vec![1; bundle.input_bytes(role)];
-    let mut fastest = Duration::MAX;
-    for _ in 0..TIMED_RUNS {
-        let start = Instant::now();
+    priority.time(|| {
         runtime.run(role, &input)?;
         // For a large table or forest, this is most of a job.
-        runtime.verify(role, &input, watchdog::keep_waiting)?;
-        fastest = fastest.min(start.elapsed());
-    }
-    Ok(fastest)
+        Ok(runtime.verify(role, &input, None)?)
+    })
 }

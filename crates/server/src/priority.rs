@@ -10,6 +10,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const LOWEST: i32 = 19;
 /// On a busy core, work of that priority takes this many times as long.
 const SLOWDOWN: u32 = 70;
+const TIMED_RUNS: usize = 5;
 
 /// The priority of one piece of work, which is done in steps.
 #[derive(Clone, Copy)]
@@ -43,6 +44,20 @@ impl Priority {
         }
     }
 
+    /// How long `step` takes. The fastest run counts, because the others also measure cold caches
+    /// and a busy machine. The last has the usual priority, or all might measure the wait for a core.
+    pub fn time(self, mut step: impl FnMut() -> anyhow::Result<()> + Send) -> anyhow::Result<Duration> {
+        let mut timed = || {
+            let start = Instant::now();
+            step().map(|()| start.elapsed())
+        };
+        let mut fastest = Duration::MAX;
+        for _ in 1..TIMED_RUNS {
+            fastest = fastest.min(self.run(&mut timed)?);
+        }
+        Ok(fastest.min(timed()?))
+    }
+
     /// A thread cannot get its priority back, so each step has a new one. Nor can the threads that
     /// it starts, so `step` must start none that will serve queries.
     pub fn run<T: Send>(self, step: impl FnOnce() -> T + Send) -> T {
@@ -56,5 +71,22 @@ impl Priority {
         };
         thread::scope(|scope| scope.spawn(lowered).join())
             .unwrap_or_else(|it| panic::resume_unwind(it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_for_a_core_at_a_low_priority_is_not_timed() {
+        let (ours, wait) = (thread::current().id(), Duration::from_secs(1));
+        let starved_if_lowered = || {
+            if thread::current().id() != ours {
+                thread::sleep(wait);
+            }
+            Ok(())
+        };
+        assert!(Priority::low().time(starved_if_lowered).unwrap() < wait);
     }
 }

@@ -11,7 +11,6 @@ use tailcut_core::{Code, Output, Role};
 use crate::draws::Middle;
 use crate::priority::Priority;
 use crate::tolerance::{Off, Tolerance};
-use crate::watchdog;
 
 /// Of each of the two models. It is a prime, so that copies which take turns all meet every probe.
 const COUNT: usize = 7;
@@ -98,7 +97,7 @@ fn sound_output(
     input: &[u8],
 ) -> Option<Output> {
     let output = priority.run_or_hurry(|| runtime.run_within(limit, role, input));
-    runtime.verify(role, input, watchdog::keep_waiting).ok()?;
+    runtime.verify(role, input, None).ok()?;
     output.ok().filter(|it| bundle.is_plausible(role, it))
 }
 

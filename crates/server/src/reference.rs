@@ -84,7 +84,7 @@ impl Reference {
             priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
         let mut probes = probes::record(bundle, &mut runtime, Tolerance::None, limit, priority);
         probes::record_draws(bundle, &mut runtime, &mut probes, limit, priority);
-        let cost = priority.run(|| embedded::cost(&mut runtime, bundle, Role::Model))?;
+        let cost = embedded::cost(&mut runtime, bundle, Role::Model, priority)?;
         let reference = Self {
             bundle: bundle.clone(),
             tolerance: settings.tolerance(),
@@ -235,7 +235,7 @@ impl Reference {
 
     fn run(&self, runtime: &mut Runtime, input: &[u8]) -> Result<Output, DropReason> {
         let ran = self.watchdog.over(0, runtime, |it| it.run(Role::Model, input));
-        if let Err(damaged) = runtime.verify(Role::Model, input, watchdog::stuck) {
+        if let Err(damaged) = runtime.verify(Role::Model, input, Some(watchdog::stuck)) {
             tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {damaged}");
             match Runtime::load_on(&self.bundle, Device::ONE_CORE, self.limit) {
                 Ok(fresh) => *runtime = fresh,

@@ -80,9 +80,6 @@ pub fn stuck() {
     give_up("an inference hangs inside one operator, where it cannot be interrupted");
 }
 
-/// In place of [`stuck`], for loads and probes. They may only be starved, and every server runs them.
-pub fn keep_waiting() {}
-
 /// Only a fresh process can mend it, and frontends notice a dead server at once.
 pub fn give_up(why: &str) -> ! {
     tracing::error!("exiting, to be restarted: {why}");

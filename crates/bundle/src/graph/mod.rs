@@ -6,6 +6,8 @@ mod tensor;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use crate::onnx::{self, Model, Node, Tensor};
 
 const RANDOM: &[&str] = &[
@@ -31,6 +33,8 @@ pub struct Graph {
     pub drops_out: bool,
     /// One draw may decide whether a branch makes another.
     pub draws_by_chance: bool,
+    /// Of its dropouts, or of its functions that may pass one on to a dropout.
+    pub seeds: Vec<i64>,
     /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
     pub may_hang: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
@@ -58,11 +62,14 @@ impl Graph {
         // Where the rows can be followed, every size is shown to be the same for any input too.
         let proof = rows::follow(model);
         let has_open_size = |node: &&Node| proof.is_err() && SIZING.contains(&&*node.operator);
+        let others = nodes.iter().filter(|node| !RANDOM.contains(&&*node.operator));
+        let seeds = BTreeSet::from_iter(others.filter_map(|node| node.int("seed")));
         Self {
             is_random: nodes.iter().any(draws),
             drops_out: nodes.iter().any(|node| node.operator == "Dropout" && draws(node)),
             draws_by_chance: nodes.iter().copied().filter(draws).count() > 1
                 && nodes.iter().any(branches),
+            seeds: seeds.into_iter().collect(),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             rounds_coarsely: nodes.iter().any(is_quantised)
                 || weights.any(|it| onnx::HALVES.contains(&it.element)),

@@ -19,7 +19,7 @@ fn parse(lines: &str) -> onnx::Graph {
                 let graph = body.iter().find(|it| it.0 == value).map(|it| parse(it.1));
                 let ints = numbers(value);
                 let (name, int) = (name.into(), ints.first().copied().unwrap_or(0));
-                node.attributes.push(Attribute { name, int, ints, graph, tensor: None });
+                node.attributes.push(Attribute { name, int, ints, graph, ..<_>::default() });
                 continue;
             }
             node.inputs.push(word.into());

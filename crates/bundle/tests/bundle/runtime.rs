@@ -33,7 +33,7 @@ fn a_seal_takes_in_the_weights_and_changes_no_output() {
     for (role, file) in bundle.roles().zip([MODEL_FILE, PARITY_FILE]) {
         let input = Vec::from_iter((0..bundle.input_bytes(role)).map(|at| (at * at) as u8));
         assert_eq!(sealed.run(role, &input).unwrap(), plain.run(role, &input).unwrap());
-        assert!(sealed.verify(role, &input, || ()).is_ok());
+        assert!(sealed.verify(role, &input, None).is_ok());
         // The rest of a file is its graph.
         assert!(sealed.sealed_bytes(role) > bundle.read_verified(file).unwrap().len() * 95 / 100);
     }

@@ -18,6 +18,7 @@ use std::mem;
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 
+use anyhow::Result;
 use ort::sys::OrtAllocator;
 
 pub use self::code::CodeSeal;
@@ -58,6 +59,10 @@ pub fn hear(line: &str) {
 #[error("its weights have changed in memory")]
 pub struct Damaged;
 
+/// A block's size and its first word, which for an operator is the address of its class's methods.
+#[derive(PartialEq)]
+pub struct Look(usize, Option<[u8; 8]>);
+
 #[derive(Default)]
 pub struct Seal(Vec<(Arc<Block>, u32)>);
 
@@ -78,8 +83,20 @@ impl Seal {
         self.0.retain(|(block, checksum)| is_in_use(block) && block.checksum() == *checksum);
     }
 
-    pub fn forget_operators(&mut self) {
-        self.0.retain(|(block, _)| block.is_tensor());
+    /// How the blocks that every `run` changes looked before the first.
+    pub fn changed_by_each(&self, mut run: impl FnMut() -> Result<()>) -> Result<Vec<Look>> {
+        let blocks = || self.0.iter().map(|(block, _)| block);
+        let looks = Vec::from_iter(blocks().map(|it| it.look()));
+        // The first two also set up working space.
+        run().and_then(|()| run())?;
+        let sums = Vec::from_iter(blocks().map(|it| it.checksum()));
+        run()?;
+        let changed = blocks().zip(sums).zip(looks).filter(|((it, sum), _)| it.checksum() != *sum);
+        Ok(changed.map(|(_, look)| look).collect())
+    }
+
+    pub fn forget_operators_like(&mut self, looks: &[Look]) {
+        self.0.retain(|(block, _)| block.is_tensor() || !looks.contains(&block.look()));
     }
 
     /// The size of each block that has changed. The session must not be running.
@@ -132,9 +149,17 @@ impl Block {
         matches!(self.origin, Origin::Rust(..))
     }
 
-    fn checksum(&self) -> u32 {
+    fn contents(&self) -> &[u8] {
         // SAFETY: the range is within the allocation, and a block that gets sealed starts as zeros.
-        crc32fast::hash(unsafe { std::slice::from_raw_parts(self.data.as_ptr(), self.len) })
+        unsafe { std::slice::from_raw_parts(self.data.as_ptr(), self.len) }
+    }
+
+    fn checksum(&self) -> u32 {
+        crc32fast::hash(self.contents())
+    }
+
+    fn look(&self) -> Look {
+        Look(self.len, self.contents().first_chunk().copied())
     }
 }
 
