@@ -8,3 +8,5 @@
 A sound file with a flat area and more stray bytes than that is still refused, since it cannot be told from one with a hole.
 
 **The test.** Two cases of `test_a_jpeg_with_a_flat_area_may_have_stray_bytes_before_its_end` in `tests/test_hostile_photos.py` failed without the fix.
+
+**The attack.** We sent 96 sound JPEGs with flat areas above, below or on both sides, and up to 240 stray bytes. They were grey or coloured, and some were progressive or had restart markers. All were answered. No new holes were tried.

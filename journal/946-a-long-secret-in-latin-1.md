@@ -9,3 +9,5 @@
 **What is left.** Text that is not plain UTF-8 still passes if it is mostly in another alphabet, if it is long and has control bytes, or if it is short and does not end a line. The README and SECURITY.md now say that such text may pass.
 
 **The test.** The case `long latin-1` of `test_a_secret_beside_the_model_does_not_pass_for_weights` in `tests/test_whole_models.py` failed without the fix.
+
+**The attack.** We deployed 21 kinds of made-up weights of 4 to 32 bits, and the new rule refused none. Four were refused by the older rule for plain UTF-8, since they were so narrow that every byte was a letter or the end of a line. No new secrets were tried.

@@ -9,3 +9,5 @@ Each refusal came at its deadline, since that does not wait for the decoder.
 The cost is that most photos are advised a longer `timeout` than they need. It is still advice: that machine took four times the estimate or more for one decoding.
 
 **The test.** `test_the_timeout_that_would_do_allows_for_two_decodings_on_a_slow_core` in `tests/test_photo_deadlines.py` failed without the fix. It checks the sum, since a test cannot choose how slow its core is.
+
+**The attack.** It was only read, and we found nothing.

@@ -7,3 +7,5 @@
 **The fix.** Each draw is a step, with a second try, as each probe is. The cost is a thread for each draw in the first 20 s.
 
 **The test.** `test_nor_do_the_draws_of_a_random_model_that_is_meant_for_a_backend` in `tests/test_canaries.py`. It failed before.
+
+**The attack.** It was only read. The timed runs that follow the draws were still one step, [which made a model seem slow](997-a-models-cost-took-in-the-wait-for-a-core.md).

@@ -374,6 +374,6 @@ def test_an_endless_input_that_changes_the_model_is_not_run_again(nodes, images)
     request(fleet, INFER, json_request(BLACK, {"timeout": 900_000}))
     server.wait_for_log("it was stopped at")
     # A fresh copy would have run it for 5 s more.
-    assert cpu_s(server.process.pid) - before < 4
+    assert cpu_s(server.process.pid) - before < 3
     assert request(fleet, INFER, json_request(images[:1]))[0] == 200
     assert "out of service" not in server.log.read_text()

@@ -138,7 +138,12 @@ impl Runtime {
     ///
     /// Queries pass `if_stuck`, which another thread calls if the fresh copy hangs where it cannot
     /// be interrupted. Loads and probes may only be starved, so they pass none and take no turn.
-    pub fn verify(&mut self, role: Role, input: &[u8], if_stuck: Option<fn()>) -> Result<(), Damaged> {
+    pub fn verify(
+        &mut self,
+        role: Role,
+        input: &[u8],
+        if_stuck: Option<fn()>,
+    ) -> Result<(), Damaged> {
         /// Or every lane could need the memory for a copy at once.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
@@ -226,7 +231,8 @@ impl Runtime {
         let mut run = || {
             let inputs = tensors.iter().map(|tensor| Ok((tensor.name, value(tensor)?)));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
-            let given = self.sessions[which].0.run_with_options(inputs, &self.interrupter.options)?;
+            let given =
+                self.sessions[which].0.run_with_options(inputs, &self.interrupter.options)?;
             outputs::read(&self.bundle, role, |name| {
                 given.get(name).with_context(|| format!("it has no output named `{name}`"))
             })

@@ -155,7 +155,9 @@ impl Engine for Embedded {
         if self.verifies_code && role == Role::Model {
             verify_code();
         }
-        runtime.verify(role, input, Some(watchdog::stuck)).map_err(|it| Mishap::Wrong(it.into()))?;
+        runtime
+            .verify(role, input, Some(watchdog::stuck))
+            .map_err(|it| Mishap::Wrong(it.into()))?;
         let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
@@ -223,7 +225,12 @@ pub fn verify_code() {
     }
 }
 
-pub fn cost(runtime: &mut Runtime, bundle: &Bundle, role: Role, priority: Priority) -> Result<Duration> {
+pub fn cost(
+    runtime: &mut Runtime,
+    bundle: &Bundle,
+    role: Role,
+    priority: Priority,
+) -> Result<Duration> {
     let input = vec![1; bundle.input_bytes(role)];
     priority.time(|| {
         runtime.run(role, &input)?;

@@ -46,7 +46,10 @@ impl Priority {
 
     /// How long `step` takes. The fastest run counts, because the others also measure cold caches
     /// and a busy machine. The last has the usual priority, or all might measure the wait for a core.
-    pub fn time(self, mut step: impl FnMut() -> anyhow::Result<()> + Send) -> anyhow::Result<Duration> {
+    pub fn time(
+        self,
+        mut step: impl FnMut() -> anyhow::Result<()> + Send,
+    ) -> anyhow::Result<Duration> {
         let mut timed = || {
             let start = Instant::now();
             step().map(|()| start.elapsed())

@@ -43,8 +43,12 @@ fn model(seeds: &[i64]) -> Model {
         let (kept, mask) = (format!("kept{int}"), format!("mask{int}"));
         node("Dropout", &["a", "", "trains"], &[&kept, &mask], vec![seed])
     }));
-    let trains =
-        Tensor { name: "trains".into(), element: onnx::BOOL, small_ints: vec![1], ..<_>::default() };
+    let trains = Tensor {
+        name: "trains".into(),
+        element: onnx::BOOL,
+        small_ints: vec![1],
+        ..<_>::default()
+    };
     let outputs = nodes.iter().flat_map(|node| &node.outputs).map(|it| Port::named(it)).collect();
     Model {
         format: 8,
