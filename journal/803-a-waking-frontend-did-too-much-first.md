@@ -20,3 +20,16 @@ We froze a frontend 14 times before 220 requests of the audit's kinds, a tenth o
 **The test.** `waits_for_a_core_do_not_end_the_sorting` in `triage.rs` and `the_deadline_of_a_connections_first_call_shows_at_a_glance` in `glance.rs` failed without their fixes. The other two changes only save time, and have none.
 
 **The attack.** Six times, 400 new connections waited at a frozen frontend, a third of them with compressed bodies, and SIGTERM came just before or after it woke. Each had one response, every patient one an answer, and every stale one a refusal. Three times, 40 TLS handshakes waited likewise, and all were answered. We did not narrow the open case.
+
+**Did it make a large backlog worse?** The outside checker's waking frontend had 18,693 late refusals on `ee4d70b`, with the seed 63564, where three earlier builds had 8,683 to 12,415.
+We ran that scene and seed four times on a build with this mend and [801](801-the-gate-kept-requests-past-their-deadline.md), in turns with `1dee20e`. The cores were shared, and only the old build had link-time optimisation.
+
+| | Late refusals | Median lateness | The latest |
+|---|--:|--:|--:|
+| `1dee20e` | 12,064 to 14,283, mean 13,453 | 23 to 34 ms | 88 to 152 ms |
+| With these mends | 11,007 to 16,116, mean 14,032 | 23 to 32 ms | 119 to 226 ms |
+| The checker's own run | 18,693 | 33 ms | 183 ms |
+
+The count and the median did not change beyond the noise. The seed is no explanation either: it freezes for 4.1 s in all, and the earlier ones for 3.6 to 4.2 s by our reckoning.
+One build's count varies by 5,000 on one seed, so a slow spell of the machine is the likeliest cause, though we did not see 18,693 again.
+**The very latest refusals may be later,** as they were in all four pairs, by 24 to 74 ms. These runs cannot tell whether that comes from the mends or from the build, so nothing was changed.

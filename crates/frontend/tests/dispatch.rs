@@ -395,6 +395,22 @@ async fn a_backlog_of_queries_does_not_keep_the_thread_from_its_sockets() {
 }
 
 #[tokio::test]
+async fn a_query_that_is_given_up_on_early_for_our_own_queue_is_not_told_deadline() {
+    let timeout = Duration::from_secs(2);
+    let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Mute)], None).await;
+    let mut asked = Vec::new();
+    // Three slow rounds in a row make a standing queue.
+    for pixel in 0..3 {
+        asked.push((Instant::now() + timeout, frontend.ask(pixel, timeout)));
+        std::thread::sleep(Duration::from_millis(50));
+        frontend.dispatcher.catch_up().await;
+    }
+    let (deadline, last) = asked.pop().unwrap();
+    let refusal = last.await.unwrap_err().refusal;
+    assert!(refusal == Refusal::Overloaded || deadline <= Instant::now(), "{refusal:?}");
+}
+
+#[tokio::test]
 async fn a_batch_that_is_larger_than_its_tenants_share_takes_turns() {
     let frontend = Frontend::start(Policy::Plain, &[Fake::start(Conduct::Honest)], None).await;
     frontend.dispatcher.set_shares(&[(Tenant::default(), 0.25)]);

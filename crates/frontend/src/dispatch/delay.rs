@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::frontend::{Cause, Miss};
 
 /// Every request takes a moment to come in.
-const NEGLIGIBLE: Duration = Duration::from_millis(2);
+pub(super) const NEGLIGIBLE: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Delay {

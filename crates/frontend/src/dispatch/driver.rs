@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::audit::{Audit, Written};
+use super::delay::NEGLIGIBLE;
 use super::encoder::Encoder;
 use super::pacer::{Links, Pacer};
 use super::report::Reporter;
@@ -52,6 +53,8 @@ pub struct Client {
     pub bundle: Arc<Bundle>,
     pub ticket: Ticket,
     pub delay: Option<Delay>,
+    /// Its true deadline, if our own queue made us give the core a much earlier one.
+    pub cut_short_of: Option<Time>,
     pub counted: Option<Admitted>,
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
 }
@@ -262,7 +265,11 @@ impl Driver {
         if let Some(tracer) = &mut self.tracer {
             tracer.admitted(&mut query.client.ticket, now);
         }
-        query.deadline = query.deadline - self.lag.way_back();
+        let way_back = self.lag.way_back();
+        // Any less is like the margin that the core keeps from every query.
+        let is_much = way_back > NEGLIGIBLE.max((query.deadline - now) / 32);
+        query.client.cut_short_of = is_much.then_some(query.deadline);
+        query.deadline = query.deadline - way_back;
         self.handle(Event::Query(query), now);
     }
 
@@ -413,6 +420,11 @@ impl Driver {
     }
 
     fn explain(&self, miss: Miss, client: &Client) -> Miss {
+        if miss.refusal == Refusal::Deadline && client.cut_short_of.is_some_and(|it| now() < it) {
+            // Other causes stand: a stalled server may mean that the input is harmful.
+            let cause = if miss.cause == Cause::SlowModel { Cause::Socket } else { miss.cause };
+            return Refusal::Overloaded.because(cause);
+        }
         let model = || self.core.service_time(client.bundle.digest()).unwrap_or_default();
         client.delay.map_or(miss, |delay| delay.explain(miss, model()))
     }

@@ -124,6 +124,7 @@ impl Dispatcher {
                 ticket: Ticket::new(request.trace_parent),
                 on_sent,
                 delay: request.delay,
+                cut_short_of: None,
                 counted: None,
             },
             code: bundle,
