@@ -30,3 +30,17 @@ Their servers now go on differing on the inputs that they keep, as sound process
 Seven tests there fail if no appeal is heard. Others fail if outvoted servers have a say, or if those out of reach do not count.
 On real processes, a mended server came back after its accuser had stopped, in a test in `tests/test_verdicts.py` that failed before.
 Two that were wrong alike stayed out after their accuser and two of three sound servers had been killed: all 1,745 requests were right, and all 50 were refused once the third was killed.
+
+**The attack.** It was made in the core's harness and by reading, not on real processes.
+Sound servers that [paused or left the fleet](1015-absent-servers-let-a-wrong-one-back.md) let two that were wrong alike acquit a third. The first is mended, and the second is open.
+A [257th charge was lost](1016-a-charge-was-lost-for-want-of-room.md), which is mended, and [a harmful input earns no strike](1017-an-appeal-earns-no-strike.md), which is open. Inputs of over 4 MB now have a test that is expected to fail.
+By reading only: an input that a server makes up ends no other charge, since the frontend names it itself. A member that lies can acquit a server outright, as it could before.
+An appeal's outputs go to no client, and nothing was found that logs its input or writes it to a disk.
+
+Someone who did not write the change read the tests that it changed, and found each change right.
+
+- `a_mended_server_serves_again_though_its_accuser_has_gone` and `most_of_a_fleet_serves_again_once_the_rest_agree_with_it` have the bodies that they had as known issues. The case that the second was meant to show is still a known issue.
+- `an_acquittal_on_one_input_leaves_a_lost_verdict_on_another` keeps its assertion, and adds that the other acquittal came. The harness now decides when the server is free, so the server's own unit test is needed beside it.
+- `half_of_a_fleet_is_no_majority` and the known issue about a mix of processors keep their sizes, seeds and limits. Their servers must differ on the kept inputs, or they would be mended ones that should come back. The second now asks for more than it did, so that it still fails says nothing of its old case.
+- `a_verdict_on_a_rare_input_outlives_its_frontend` is stricter, as the server now appeals on the very input. `an_acquittal_is_sent_again_until_its_server_has_heard_it` sends the same messages as before.
+- The wire's two tests keep every message and assertion, and add the new messages, a round trip and a bound on size.

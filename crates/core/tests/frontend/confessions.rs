@@ -1,9 +1,11 @@
 //! Servers that say they were outvoted, when the frontend that had the input has gone.
 
+use std::sync::Arc;
+
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::Code;
-use tailcut_core::frontend::Event;
+use tailcut_core::frontend::{Event, Ring, ServerInfo};
 use tailcut_core::protocol::{LinkId, Update};
 
 use crate::harness::{Harness, LANES};
@@ -145,6 +147,51 @@ fn servers_that_are_out_of_reach_count_against_an_appeal() {
     assert!(h.acquitted.is_empty());
 }
 
+/// Server 7 appeals while the five sound ones are `away`, beside two that are wrong alike and have not
+/// been found out. Those two then leave, and the sound ones are back.
+fn stays_out_while_sound_ones_are(away: impl Fn(&mut Harness)) {
+    let (h, is_wrong) = (&mut fleet(8), |server, input| server >= 5 && input == evidence(7));
+    confess(h, 7);
+    serve(h, 300, is_wrong);
+    away(h);
+    serve(h, 1000, is_wrong);
+    list(h, &[0, 1, 2, 3, 4, 7]);
+    serve(h, 100, is_wrong);
+    (0..5).for_each(|server| h.offer(link_to(h, server)));
+    assert_eq!(in_service(h, is_wrong), 5, "it is back");
+}
+
+#[test]
+fn so_do_servers_that_drain_or_pause_or_have_yet_to_load() {
+    let nothing = || Update::Serving { lanes: LANES, bundles: vec![] };
+    stays_out_while_sound_ones_are(|h| (0..5).for_each(|it| h.tell(link_to(h, it), nothing())));
+}
+
+#[test]
+fn but_not_servers_that_the_version_is_not_placed_on() {
+    let h = &mut fleet(8);
+    let [placed, other] = h.versions.each_ref().map(|it| it.digest());
+    let names = Vec::<Arc<str>>::from_iter((0..8).map(|it| it.to_string().into()));
+    let info =
+        |it: &Arc<str>| ServerInfo { name: it.clone(), address: it.clone(), rack: it.clone() };
+    let ring = Ring::new(names.iter().map(info).collect(), vec!["f".into()]);
+    let homes = vec![(placed, names[5..].iter().cloned().collect())];
+    h.handle(Event::Fleet(Arc::new(ring.with_homes(homes))));
+    for server in 0..5 {
+        h.tell(link_to(h, server), Update::Serving { lanes: LANES, bundles: vec![other] });
+    }
+    confess(h, 7);
+    serve(h, 300, |_, _| false);
+    assert_eq!(h.acquitted, [7]);
+}
+
+/// No later majority hears the case again, as nobody keeps the input.
+#[test]
+#[should_panic(expected = "it is back")]
+fn known_issue_an_acquittal_by_servers_that_are_wrong_alike_ends_with_their_majority() {
+    stays_out_while_sound_ones_are(|h| list(h, &[5, 6, 7]));
+}
+
 #[test]
 fn outvoted_servers_do_not_bear_each_other_out_whichever_sound_ones_leave() {
     let (h, is_wrong) = (&mut fleet(14), |server, input| server >= 8 && input == evidence(0));
@@ -206,6 +253,31 @@ fn evidence_that_turns_harmful_ends_one_server_in_five_minutes() {
         }
     }
     assert_eq!(ended, 1);
+}
+
+/// It harms all but the culprit. An accuser would stop at three, but an appeal earns no strike.
+#[test]
+#[should_panic(expected = "it ended")]
+fn known_issue_evidence_that_turns_harmful_ends_few_servers_however_many_frontends_try_it() {
+    let (mut ended, mut suspects) = (0, Vec::new());
+    for _ in 0..8 {
+        let h = &mut fleet(5);
+        h.handle(Event::Suspects(suspects.clone()));
+        h.query(1);
+        end_jobs(h, |_, _| false);
+        confess(h, 4);
+        while let Some(sent) = h.sent.pop() {
+            if sent.server == 4 {
+                h.complete(&sent);
+            } else {
+                ended += 1;
+                h.handle(Event::LinkDown(sent.link));
+            }
+        }
+        h.run_until(h.now_ms() + 100, &[]);
+        suspects.append(&mut h.shared);
+    }
+    assert!(ended <= 3, "it ended {ended}");
 }
 
 /// A frontend that starts beside these servers, which keep the inputs that they were outvoted on.

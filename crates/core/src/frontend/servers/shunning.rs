@@ -65,15 +65,19 @@ impl Servers {
     }
 
     /// Those that have a say in its appeal, each with a link if it can be asked. One that is out of
-    /// reach counts too, so that losing servers acquits nobody.
+    /// reach counts too, and so does one that should offer the bundle and does not.
     pub fn jury(&self, of: Culprit) -> impl Iterator<Item = (ServerId, Option<LinkId>)> {
+        let homes = self.ring.homes.iter().find(|it| it.0 == of.bundle);
+        let is_home = move |it: &Link| homes.is_none_or(|homes| homes.1.contains(&it.server.name));
+        let offers = move |it: &Link| it.offered.contains(&of.bundle);
         let links = self.links.iter().filter(move |it| {
             it.server_id != of.server
                 && self.is_listed(it.server_id)
                 && !self.shunned.contains(&Culprit { server: it.server_id, ..of })
-                && (!it.is_up() || it.offered.contains(&of.bundle))
+                && (!it.is_up() || offers(it) || is_home(it))
         });
-        links.map(|it| (it.server_id, (it.is_up() && !it.is_suspect()).then_some(it.id)))
+        let can_run = move |it: &Link| it.is_up() && offers(it) && !it.is_suspect();
+        links.map(move |it| (it.server_id, can_run(it).then_some(it.id)))
     }
 
     pub fn open_link(&self, server: ServerId) -> Option<LinkId> {
