@@ -48,7 +48,7 @@ Four answers were late, and all were excused, three because their door was froze
 The three that are left ask for [as much CPU as there is, or more](806-late-refusals-stayed-late.md#what-is-beyond-the-cpu). **The waking frontend did worse than in any listed run,** and refused requests with a `timeout` of 60 ms late too.
 Its freezes are drawn from the seed, and 806 saw 15,000 to 17,000 on this machine before its changes and after, so we cannot say that the code got worse.
 
-**One call on a saturated gRPC connection was refused as `deadline` with 12 of its 100 ms left** (P18), where the checker allows 11. One of its 32 rows had no answer yet. The frontend keeps a margin of 3 ms for such a call, and more if it writes the response on another thread.
+**One call on a saturated gRPC connection was refused as `deadline` with 12 of its 100 ms left** (P18), where the checker allows 11. One of its 32 rows had no answer yet. The frontend keeps a margin of 3 ms for such a call, and more if it writes the response on another thread. [A likelier cause](1010-our-own-queue-passed-for-a-deadline.md) was found and mended afterwards.
 It may also count the time from up to 6 ms too soon and still say `deadline` ([316](316-deadline-said-untruly.md)). We think that these added up, but did not confirm it.
 
 ## The drills

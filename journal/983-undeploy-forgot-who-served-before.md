@@ -1,6 +1,6 @@
 # 983. `undeploy` forgot which version had served before
 
-**How it showed.** In the audit, version 11 had replaced 10. `undeploy fashion/11 --force` began to move back to 10, and was rolled back because a backend misbehaved.
+**How it showed.** In [the audit](980-the-promises-checked-a-third-time.md), version 11 had replaced 10. `undeploy fashion/11 --force` began to move back to 10, and was rolled back because a backend misbehaved.
 The same command then gave the traffic to 9. After a bad canary it could as well have picked that canary.
 
 **The cause.** Only the latest rollout's outcome said which version had served before, and a rollout that was rolled back replaced it. The last version by name was left.

@@ -457,6 +457,15 @@ The rows and scripts beside an entry have its number.
 - [965](965-a-firewall-that-rejects.md) A firewall that rejects makes a live node look dead
 - [966](966-draws-stayed-at-the-lowest-priority.md) A random model's draws stayed at the lowest priority
 - [983](983-undeploy-forgot-who-served-before.md) `undeploy` forgot which version had served before
+- [985](985-an-acquittal-cleared-another-inputs-verdict.md) An acquittal cleared another input's verdict
+- [995](995-a-query-waited-for-a-probes-fresh-copy.md) A query waited for a probe's fresh copy
+- [996](996-an-endless-input-was-run-again.md) An endless input was run again in every fresh copy
+- [997](997-a-models-cost-took-in-the-wait-for-a-core.md) A model's cost took in the wait for a core
+- [1005](1005-an-older-release-drops-who-served-before.md) An older release drops which versions served before
+- [1010](1010-our-own-queue-passed-for-a-deadline.md) A frontend's own queue passed for a deadline
+- [1015](1015-absent-servers-let-a-wrong-one-back.md) Absent servers let a wrong one back
+- [1016](1016-a-charge-was-lost-for-want-of-room.md) A charge was lost for want of room
+- [1017](1017-an-appeal-earns-no-strike.md) An appeal earns no strike
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
