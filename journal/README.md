@@ -466,6 +466,7 @@ The rows and scripts beside an entry have its number.
 - [1015](1015-absent-servers-let-a-wrong-one-back.md) Absent servers let a wrong one back
 - [1016](1016-a-charge-was-lost-for-want-of-room.md) A charge was lost for want of room
 - [1017](1017-an-appeal-earns-no-strike.md) An appeal earns no strike
+- [1020](1020-a-test-of-rollouts-failed-once.md) A test of rollouts failed once
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
