@@ -12,4 +12,4 @@ The same command then gave the traffic to 9. After a bad canary it could as well
 **The attack.** On a real server and frontend, with the stored copy of 10 damaged and then mended, the second `undeploy` went to 9 before the fix. It now goes to 10, and the next one to 9.
 The right version also took over after two canaries that were rolled back, after a finished rollout was undone, and with no servers. Before the fix, each of those chose a version that had been turned down.
 A predecessor that was undeployed and deployed again no longer counts as one. Release 0.2 and `8b21706` read the new record. When they undeploy a predecessor they drop the whole list, so it never names a version that has gone.
-But a canary that was turned down can then take over ([1005](1005-an-older-release-drops-who-served-before.md)), as it can if no predecessor is left. The guide now says so, and that names are compared as text.
+But a canary that was turned down could then take over, as it could if no predecessor was left. [1005](1005-an-older-release-drops-who-served-before.md) mends both.

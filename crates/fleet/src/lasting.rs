@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::store::Entries;
 use crate::{Model, Settings};
 
+/// A rollout begins, is promoted or turned back, and ends, and each of those is an epoch.
+const EPOCHS_OF_A_ROLLOUT: u64 = 3;
+
 /// By model.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Lasting(BTreeMap<String, Kept>);
@@ -23,9 +26,20 @@ struct Kept {
     most_rebuilt: Option<f32>,
     /// [`Settings::undeployed`], to tell whether an older release has undeployed the model since.
     undeployed: bool,
+    /// As a command of this release last wrote them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    predecessors: Option<Predecessors>,
     /// A later release's fields, so that we do not do the same to it.
     #[serde(flatten)]
     unknown: serde_json::Map<String, serde_json::Value>,
+}
+
+/// [`Model::predecessors`], and the state of the record that they are true of.
+#[derive(Serialize, Deserialize)]
+struct Predecessors {
+    epoch: u64,
+    current: String,
+    versions: Vec<String>,
 }
 
 impl Lasting {
@@ -64,6 +78,26 @@ impl Lasting {
         let kept = self.0.entry(model.to_owned()).or_default();
         kept.undeployed = settings.undeployed;
         *kept.rank.get_or_insert(next)
+    }
+
+    /// For a model that is being written, and so has a rank.
+    pub fn keep_predecessors(&mut self, model: &Model) {
+        let (epoch, current) = (model.epoch, model.current.clone());
+        let versions = Vec::from_iter(model.predecessors().cloned());
+        self.0.entry(model.name.clone()).or_default().predecessors =
+            (!versions.is_empty()).then_some(Predecessors { epoch, current, versions });
+    }
+
+    /// Gives them back if they were dropped, unless a whole rollout could have come since the copy.
+    pub fn restore_predecessors(&self, model: &mut Model) {
+        if let Some(copy) = self.0.get(&model.name).and_then(|kept| kept.predecessors.as_ref())
+            && model.predecessors().next().is_none()
+            && model.current == copy.current
+            && model.epoch.checked_sub(copy.epoch).is_some_and(|age| age < EPOCHS_OF_A_ROLLOUT)
+        {
+            let deployed = copy.versions.iter().filter(|it| model.versions.contains_key(*it));
+            model.earlier = deployed.cloned().collect();
+        }
     }
 
     pub fn keep_settings(&mut self, model: &str, settings: &Settings) {

@@ -25,9 +25,13 @@ pub struct Model {
     pub rollout: Option<Rollout>,
     /// How the latest rollout ended.
     pub outcome: Option<Outcome>,
-    /// What [`Model::predecessors`] were before that. An older release drops it.
+    /// What [`Model::predecessors`] were before that. An older release drops it, and
+    /// [`Lasting`](crate::lasting::Lasting) has a copy that is good for a while.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<String>,
+    /// The versions that no rollout has tried. An older release drops it, so it names none wrongly.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub untried: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +133,7 @@ impl Model {
             rollout: None,
             outcome: None,
             earlier: Vec::new(),
+            untried: BTreeSet::new(),
         }
     }
 
@@ -141,10 +146,17 @@ impl Model {
         last.into_iter().chain(self.earlier.iter().filter(move |it| Some(*it) != last))
     }
 
+    /// Whether it is certain that this stored version has never been turned down.
+    pub fn is_untried(&self, version: &str) -> bool {
+        // Each deployment takes an epoch, and here that leaves none for a rollout.
+        self.untried.contains(version) || self.epoch <= self.versions.len() as u64
+    }
+
     /// With `current` serving and no rollout under way.
     pub fn settled(&self, current: &str, outcome: Option<Outcome>) -> Self {
         let earlier = self.predecessors().filter(|it| *it != current).cloned().collect();
-        Self { current: current.to_owned(), rollout: None, outcome, earlier, ..self.clone() }
+        let untried = self.untried.iter().filter(|it| *it != current).cloned().collect();
+        Self { current: current.into(), rollout: None, outcome, earlier, untried, ..self.clone() }
     }
 
     /// The one that has been deployed for longest, if the ranks tell.

@@ -65,6 +65,9 @@ impl<'a> Reading<'a> {
             own.defaults.most_rebuilt = dropped_most_rebuilt(store, name, own).await?;
         }
         lasting.reconcile(&mut models, &mut settings);
+        if let Some(model) = models.get_mut(name) {
+            lasting.restore_predecessors(model);
+        }
         Ok(Self {
             store,
             name,
@@ -111,6 +114,7 @@ impl<'a> Reading<'a> {
         let revised = is_back.then(|| self.revise(&mut settings)).transpose()?;
         model.rank = self.lasting.rank(self.name, &settings);
         model.epoch += u64::from(self.model.as_ref() != Some(&model));
+        self.lasting.keep_predecessors(&model);
         let json = serde_json::to_string(&model)?;
         let mut writes = vec![(Section::Models, self.name, Some(&*json))];
         writes.extend(revised.as_deref().map(|json| (Section::Settings, self.name, Some(json))));

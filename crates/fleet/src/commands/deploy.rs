@@ -135,6 +135,9 @@ pub async fn deploy_to(
         check_unused(&reading, bundle)?;
         let first = || Model::new(name, version_name, version.clone());
         let mut model = reading.model()?.unwrap_or_else(first);
+        if !model.versions.contains_key(version_name) {
+            model.untried.insert(version_name.clone());
+        }
         let entry = model.versions.entry(version_name.clone()).or_insert_with(|| version.clone());
         // A place that another `deploy` has named meanwhile beats one that we only remembered.
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {

@@ -15,7 +15,7 @@ pub struct Args {
     /// One version, or a model with all of its versions. The files stay in the bundle store
     #[arg(value_name = "MODEL[/VERSION]")]
     target: String,
-    /// Remove it though it is serving. A version's traffic first moves to another, if there is one
+    /// Remove it though it is serving. A version's traffic first moves to the one that served before
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -57,6 +57,7 @@ impl Args {
             let Some(model) = model else { bail!(no_such_model(store, name).await) };
             let digest = model.version(version)?.digest.clone();
             match model.successor(version) {
+                None if model.versions.len() > 1 => bail!(no_successor(&model)),
                 None => {
                     self.check_forced(name)?;
                     if step_to_removal(reading).await? {
@@ -131,6 +132,18 @@ fn readable(reading: &Reading) -> Option<Model> {
     reading.model().ok().flatten()
 }
 
+fn no_successor(model: &Model) -> String {
+    let Model { name, current, versions, .. } = model;
+    let others = Vec::from_iter(versions.keys().filter(|it| *it != current).map(String::as_str));
+    format!(
+        "version `{current}` of `{name}` is serving, and it is not clear which should take over: \
+         no other is known to have served before it, and one may have been rolled back\n\
+         hint: first run `tailcut rollout start VERSION --model {name}`, with `--detach` if no \
+         server is running, for one of: {}",
+        others.join(", ")
+    )
+}
+
 async fn no_such_model(store: &dyn Store, name: &str) -> anyhow::Error {
     let error = Model::find(store, Some(name)).await.err();
     error.unwrap_or_else(|| anyhow::anyhow!("`{name}` was deployed just now"))
@@ -158,8 +171,9 @@ async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces
     let order = |model: Option<Model>| {
         let model = model.context(GONE)?;
         // The other end of a rollout was checked when that began.
-        if let (None, Some(successor)) = (&model.rollout, model.successor(version))
+        if let Some(successor) = model.successor(version)
             && model.current == version
+            && model.rollout.as_ref().is_none_or(|rollout| rollout.to != successor)
         {
             known.check(&model, successor, OTHER_TENSORS)?;
         }

@@ -126,12 +126,22 @@ impl Model {
         Ok(self)
     }
 
-    /// The version that takes over if this live one is undeployed: the other end of the rollout,
-    /// else the one that served before, else the last by name.
+    /// The version that takes over if this live one is undeployed: the other end of the rollout, else
+    /// the one that served before, else the only one that may, if it is untried. It never guesses.
     pub fn successor(&self, version: &str) -> Option<&str> {
-        let next = self.rollout.as_ref().map(|rollout| &rollout.to);
+        let next = self.rollout.as_ref().filter(|_| !self.is_rolling_back()).map(|it| &it.to);
         let candidates = [&self.current].into_iter().chain(next).chain(self.predecessors());
-        candidates.chain(self.versions.keys().rev()).map(String::as_str).find(|it| *it != version)
+        candidates.chain(self.only_choice()).map(String::as_str).find(|it| *it != version)
+    }
+
+    fn only_choice(&self) -> Option<&String> {
+        let turned_down = match &self.outcome {
+            Some(Outcome::RolledBack { version, .. }) => Some(version),
+            _ => None,
+        };
+        let mut rest =
+            self.versions.keys().filter(|it| !self.is_live(it) && Some(*it) != turned_down);
+        rest.next().filter(|it| rest.next().is_none() && self.is_untried(it))
     }
 
     /// Moves all traffic from `version` to its successor, with no canary.
@@ -159,6 +169,7 @@ impl Model {
         ensure!(!self.is_live(version), "version `{version}` has just begun to serve again");
         self.versions.remove(version);
         self.earlier.retain(|it| it != version);
+        self.untried.remove(version);
         // `rollout rollback` would go back to it.
         self.outcome.take_if(|it| matches!(it, Outcome::Finished { from, .. } if from == version));
         Ok(self)
@@ -169,6 +180,7 @@ impl Model {
     }
 
     fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {
+        self.untried.remove(&to);
         let (phase, began, witnesses) = (Phase::Loading, self.epoch + 1, [].into());
         self.rollout = Some(Rollout { to, phase, plan, began, servers, reverts, witnesses });
     }

@@ -387,11 +387,20 @@ fn a_rollout_that_is_rolled_back_does_not_change_who_takes_over() {
     let trying_3 = stored(on_2.clone().start("3", at_once, 10).unwrap());
     let stopped = run_to_end(stored(trying_3.clone().roll_back(10).unwrap()));
     assert_eq!(stopped.successor("2"), Some("1"), "not the canary that was turned down");
-    assert_eq!(stopped.without("1").unwrap().successor("2"), Some("3"));
+    assert_eq!(stopped.without("1").unwrap().successor("2"), None);
 
     let undone = run_to_end(stored(run_to_end(trying_3).roll_back(10).unwrap()));
     assert_eq!((&*undone.current, undone.successor("2")), ("2", Some("1")));
 
     let not_vacated = run_to_end(stored(on_2.vacate("2", 10).roll_back(10).unwrap()));
     assert_eq!((&*not_vacated.current, not_vacated.successor("2")), ("2", Some("1")));
+}
+
+#[test]
+fn nor_does_one_that_is_still_rolling_back() {
+    let at_once = Plan { hold_s: Some(0), ..Plan::DEFAULT };
+    let on_2 = run_to_end(stored(deployed().start("2", at_once, 10).unwrap()));
+    let stopping = stored(on_2.start("3", at_once, 10).unwrap().roll_back(10).unwrap());
+    assert_eq!(stopping.clone().vacate("2", 0).current, "1");
+    assert_eq!((stopping.successor("2"), stopping.successor("3")), (Some("1"), Some("2")));
 }

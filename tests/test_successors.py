@@ -1,0 +1,83 @@
+"""Which version gets the traffic of one that is undeployed."""
+
+import pytest
+
+from fleets import TAILCUT, copy_of
+from test_commands import OLD_BUNDLE, models
+from test_upgrade import previous  # noqa: F401
+
+
+def deploy(nodes, versions, program=TAILCUT):
+    for version in versions:
+        bundle = copy_of(OLD_BUNDLE, nodes.folder / version, version=version)
+        nodes.run("deploy", bundle, program=program)
+
+
+def turn_down(nodes, version, program=TAILCUT):
+    nodes.run("rollout", "start", version, "--manual", program=program)
+    nodes.run("rollout", "rollback", program=program)
+
+
+def assert_stays(nodes, version):
+    refused = nodes.run("undeploy", f"fashion/{version}", "--force", check=False)
+    assert models(nodes)[0]["current"] == version
+    assert refused.returncode and "rollout start VERSION" in refused.stderr
+
+
+def test_the_previous_release_cannot_drop_which_version_served_before(nodes, previous):  # noqa: F811
+    deploy(nodes, "1234")
+    nodes.server().ready()
+    nodes.frontend()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    turn_down(nodes, "3")
+    nodes.run("undeploy", "fashion/4", program=previous)
+    assert "to version `1`" in nodes.run("undeploy", "fashion/2", check=False).stderr
+
+
+def test_nothing_is_guessed_after_rollouts_by_the_previous_release(nodes, previous):  # noqa: F811
+    """Version 2 serves at the end as it did when we last wrote, but 3 has served since 1 did."""
+    deploy(nodes, "1234")
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.run("rollout", "promote")
+    for version in "32":
+        nodes.run("rollout", "start", version, "--hold-s=0", program=previous)
+    turn_down(nodes, "4", previous)
+    assert_stays(nodes, "2")
+    nodes.run("rollout", "start", "3", "--hold-s=0")
+    nodes.run("undeploy", "fashion/2")
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_canary_that_was_rolled_back_does_not_take_over_as_the_last(nodes, previous, is_older):  # noqa: F811
+    program = previous if is_older else TAILCUT
+    deploy(nodes, "123", program)
+    nodes.server().ready()
+    for version in "23":
+        turn_down(nodes, version, program)
+    assert_stays(nodes, "1")
+    nodes.run("undeploy", "fashion/3", program=program)
+    assert_stays(nodes, "1")
+
+
+def test_nor_does_one_whose_rollback_has_not_ended(nodes):
+    deploy(nodes, "12")
+    nodes.run("rollout", "start", "2", "--detach")
+    nodes.run("rollout", "rollback", "--detach")
+    assert_stays(nodes, "1")
+
+
+def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes):
+    deploy(nodes, "123")
+    assert_stays(nodes, "1")
+    nodes.run("rollout", "start", "2", "--detach")
+    nodes.run("undeploy", "fashion/1", "--force")
+    assert models(nodes)[0]["current"] == "2"
+    nodes.run("undeploy", "fashion/2", "--force")
+    assert models(nodes)[0]["current"] == "3"
+
+
+def test_the_only_other_version_takes_over_if_the_previous_release_only_stored_it(nodes, previous):  # noqa: F811
+    deploy(nodes, "12", previous)
+    nodes.run("undeploy", "fashion/1", "--force")
+    assert models(nodes)[0]["current"] == "2"
