@@ -178,7 +178,6 @@ def test_nodes_that_are_cut_off_from_a_store_that_is_wiped_are_not_forgotten(nod
         assert undeploy.returncode or answer(fleet, images[:1]) != "1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead node's port refuses too")
 def test_nodes_behind_a_firewall_that_rejects_are_not_taken_for_dead(nodes, images):
     """A closed port in their traces stands for a firewall between them and the command."""
     for bundle in [DEMO_BUNDLE, SECOND]:

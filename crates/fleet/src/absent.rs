@@ -4,7 +4,7 @@
 //! node also leaves a trace, which outlasts its lease, and by which the others can look for it. No
 //! length of silence tells the two apart, so it stays until the node is shown or said to be dead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::process::Process;
 use crate::store::{Entries, Entry, Section, Store};
 use crate::{Member, Report};
 
@@ -28,6 +29,7 @@ const REMOVALS_AT_ONCE: usize = 64;
 #[derive(Serialize, Deserialize)]
 pub struct Trace {
     pub last_seen: Member,
+    pub process: Option<Process>,
     /// Differs each time, so that a node which has just come back is not forgotten.
     #[serde(default)]
     pub nonce: u32,
@@ -45,6 +47,8 @@ pub struct RollCall {
     pub absent: Vec<Member>,
     /// The traces of all but the present, as they are stored.
     traces: Entries,
+    /// Of all that have a trace, by their keys.
+    processes: BTreeMap<String, Process>,
 }
 
 impl RollCall {
@@ -60,12 +64,11 @@ impl RollCall {
         let mut known = BTreeSet::from_iter(present.iter().map(|it| it.member.key()));
         present.retain(|node| !node.member.leaving);
 
-        let (mut seen, mut traces) = (Vec::new(), Entries::new());
+        let (mut seen, mut traces, mut processes) = (Vec::new(), Entries::new(), BTreeMap::new());
         for (key, json) in entries {
-            if let Ok(Trace { last_seen, .. }) = serde_json::from_str(json)
-                && !known.contains(&last_seen.key())
-                && !last_seen.leaving
-            {
+            let Ok(Trace { last_seen, process, .. }) = serde_json::from_str(json) else { continue };
+            processes.extend(process.map(|process| (last_seen.key(), process)));
+            if !known.contains(&last_seen.key()) && !last_seen.leaving {
                 traces.insert(key.clone(), json.clone());
                 seen.push(last_seen);
             }
@@ -75,7 +78,21 @@ impl RollCall {
         let has_heir = |node: &Member| has_own_address(node) && taken.contains(&node.address);
         let absent = seen.filter(|it| known.insert(it.key()) && !it.leaving && !has_heir(it));
         let absent = absent.collect();
-        Self { present, absent, traces }
+        Self { present, absent, traces, processes }
+    }
+
+    /// All but those that are shown to be dead. A port that refuses is not enough, since a firewall
+    /// can do that for a node that runs. But it is all that we have of one that left no trace.
+    pub async fn those_that_may_run(&self, nodes: Vec<Member>) -> Vec<Member> {
+        let we = &Process::ours();
+        let may_run = |node: Member| async move {
+            if !refuses(&node).await {
+                return true;
+            }
+            let Some(process) = self.processes.get(&node.key()) else { return false };
+            !process.has_ended(&node.address, we).await
+        };
+        those_that(nodes, may_run).await
     }
 
     /// Removes the traces of the nodes that have gone, but for those that `may_run`.
@@ -111,13 +128,12 @@ pub async fn those_that<F: Future<Output = bool>>(
     nodes.into_iter().zip(passed).filter_map(|(node, passed)| passed.then_some(node)).collect()
 }
 
-/// False only if the node's machine says that nothing listens at its address any more.
-pub async fn may_be_running(node: Member) -> bool {
-    if !has_own_address(&node) {
-        return true;
+async fn refuses(node: &Member) -> bool {
+    if !has_own_address(node) {
+        return false;
     }
     let knock = timeout(KNOCK_TIMEOUT, TcpStream::connect(&node.address)).await;
-    !matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+    matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
 }
 
 /// A frontend may be known only as `0.0.0.0`, which is every machine's name for itself.
@@ -137,7 +153,7 @@ mod tests {
         let trace = async |name: &str, nonce| {
             let last_seen = Member::server(name, name, "rack");
             let key = Trace::key_of(&last_seen);
-            let json = serde_json::to_string(&Trace { last_seen, nonce }).unwrap();
+            let json = serde_json::to_string(&Trace { last_seen, process: None, nonce }).unwrap();
             store.put(Section::Reports, &key, &json, Lease::NONE).await.unwrap();
         };
         trace("back", 0).await;

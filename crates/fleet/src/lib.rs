@@ -15,6 +15,7 @@ mod lasting;
 mod member;
 mod model;
 mod node;
+mod process;
 mod reading;
 mod recall;
 mod recall_key;

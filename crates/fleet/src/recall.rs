@@ -14,7 +14,7 @@ use tailcut_secure::Dialer;
 use tailcut_wire::Link;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::absent::{RollCall, Trace, may_be_running, those_that};
+use crate::absent::{RollCall, Trace, those_that};
 use crate::reading::Reading;
 use crate::recall_key::RecallKey;
 use crate::status::warnings;
@@ -45,7 +45,7 @@ impl Holdouts {
             bail!(
                 "the order is stored and the rest of the fleet follows it, but {frontends} may go \
                  on answering from what was withdrawn, with {servers}: they have not confirmed it, \
-                 and may be cut off or frozen\n\
+                 and may be cut off, frozen or behind a firewall\n\
                  hint: stop them, or let them reach the store. If they are down for good, the work is \
                  done: run this again with `--forget-absent`, or delete the store's key for each, \
                  such as `reports/{trace}`"
@@ -124,13 +124,13 @@ pub async fn recall(
     let has_heard = |node: &Report| first.is_known_to(node) || now.is_known_to(node);
     let (heard, behind): (Vec<_>, Vec<_>) = roll.present.iter().cloned().partition(has_heard);
     let unheard = behind.into_iter().map(|node| node.member).chain(roll.absent.iter().cloned());
-    let mut may_run = those_that(unheard.collect(), may_be_running).await;
+    let mut may_run = roll.those_that_may_run(unheard.collect()).await;
     let (mut servers, mut frontends): (Vec<_>, Vec<_>) =
         may_run.iter().cloned().partition(|it| it.kind == Kind::Server);
     if !frontends.is_empty() {
         // A server of an older release keeps a version for as long as such a frontend uses it.
         let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
-        servers.extend(those_that(older.map(|node| node.member).collect(), may_be_running).await);
+        servers.extend(roll.those_that_may_run(older.map(|node| node.member).collect()).await);
     }
     let (recalls, alive) = (&now.recalls(store)?, &OnceLock::new());
     let absent = &roll.absent;

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Host;
 use super::follower::State;
-use crate::absent::{RollCall, may_be_running, those_that};
+use crate::absent::RollCall;
 use crate::backoff::jittered;
 use crate::store::Store;
 use crate::{Member, Report};
@@ -37,11 +37,11 @@ pub async fn follow(store: Arc<dyn Store>, host: Arc<dyn Host>, states: watch::R
 }
 
 async fn all_have_heard(store: &dyn Store, ours: &Report, moved_at: Instant) -> Result<bool> {
-    let RollCall { present, mut absent, .. } =
-        RollCall::take(store, Member::FRONTEND_KEYS, &[]).await?;
+    let roll = RollCall::take(store, Member::FRONTEND_KEYS, &[]).await?;
+    let mut absent = roll.absent.clone();
     absent.retain(|_| moved_at.elapsed() < WAIT_FOR_THE_ABSENT);
     let has_heard = |frontend: &Report| {
         ours.elsewhere.iter().all(|it| frontend.settings_epoch(it) >= ours.settings_epoch(it))
     };
-    Ok(present.iter().all(has_heard) && those_that(absent, may_be_running).await.is_empty())
+    Ok(roll.present.iter().all(has_heard) && roll.those_that_may_run(absent).await.is_empty())
 }

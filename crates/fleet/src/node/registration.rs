@@ -13,6 +13,7 @@ use super::contact::{Contact, Standing};
 use super::follower::State;
 use crate::absent::Trace;
 use crate::backoff::{Backoff, jittered};
+use crate::process::Process;
 use crate::store::{Lease, Section, Store};
 use crate::{Findings, Member, Report};
 
@@ -38,7 +39,8 @@ impl Registration {
     /// A node that says goodbye takes its trace with it.
     async fn leave_trace(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
         let lease = if me.leaving { self.lease } else { Lease::NONE };
-        let trace = Trace { last_seen: me.clone(), nonce: rand::random() };
+        let process = Some(Process::ours());
+        let trace = Trace { last_seen: me.clone(), process, nonce: rand::random() };
         store
             .put(Section::Reports, &Trace::key_of(me), &serde_json::to_string(&trace)?, lease)
             .await?;

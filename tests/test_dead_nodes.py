@@ -1,0 +1,81 @@
+"""What shows that a node which has vanished is dead. Its trace says where it ran."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from fleets import DEMO_BUNDLE, wait_until
+from test_cut_off import island, wait_for_leases_to_end
+from test_withdrawals import answer, cut_off
+
+UNDEPLOY = ["undeploy", "fashion", "--force"]
+ANOTHER_BOOT = {"scope": "another boot"}
+ANOTHER_MACHINE = ANOTHER_BOOT | {"host": "another host"}
+
+
+def traces(nodes):
+    return list(nodes.folder.glob("store/reports/[fs]*seen*"))
+
+
+def traced_island(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server, fleet = island(nodes)
+    wait_until(lambda: len(traces(nodes)) == 2, "the traces")
+    return server, fleet
+
+
+def rewrite_traces(nodes, process, **member):
+    for key in traces(nodes):
+        lease, text = key.read_text().split("\n", 1)
+        trace = json.loads(text)
+        trace["process"] = trace.get("process", {}) | process
+        trace["last_seen"] |= member
+        key.write_text(f"{lease}\n{json.dumps(trace)}")
+
+
+def crash(server, fleet):
+    for pid in [server.pid, *fleet.pids("frontends")]:
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("where", [{}, ANOTHER_BOOT])
+def test_nodes_that_crashed_on_this_machine_leave_no_doubt(nodes, where):
+    crash(*traced_island(nodes))
+    rewrite_traces(nodes, where)
+    assert "warning" not in nodes.run(*UNDEPLOY).stderr
+    wait_for_leases_to_end(nodes)
+    assert "warning" not in nodes.run(*UNDEPLOY).stderr
+    assert not traces(nodes)
+
+
+def test_a_refusal_from_another_machine_may_be_its_firewalls(nodes, images):
+    """A closed port in their traces stands for the firewall."""
+    server, fleet = traced_island(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        rewrite_traces(nodes, ANOTHER_MACHINE, address="127.0.0.1:1")
+        doubt = nodes.run(*UNDEPLOY, check=False)
+        assert answer(fleet, images[:1]) == "1"
+        assert doubt.returncode and "--forget-absent" in doubt.stderr
+        assert len(traces(nodes)) == 2
+        crash(server, fleet)
+    nodes.run(*UNDEPLOY, "--forget-absent")
+    assert not traces(nodes)
+
+
+def test_nodes_that_were_started_again_after_a_crash_elsewhere_leave_no_doubt(nodes):
+    """As in containers, they keep their names."""
+    nodes.run("deploy", DEMO_BUNDLE)
+
+    def start():
+        (server := nodes.server("--name=one")).ready()
+        return server.process, nodes.frontend(flags=["--name=one"])
+
+    first = start()
+    wait_until(lambda: len(traces(nodes)) == 2, "the traces")
+    crash(*first)
+    rewrite_traces(nodes, ANOTHER_MACHINE)
+    start()
+    assert "warning" not in nodes.run(*UNDEPLOY).stderr
