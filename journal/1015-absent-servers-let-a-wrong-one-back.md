@@ -9,7 +9,7 @@ The cost is that a mended server waits while half of those are paused, loading o
 
 **What is left.** The same happens if the sound servers leave the fleet, as killed ones do when their leases end. A frontend also hears only its own servers, so one whose servers are mostly wrong alike can acquit for all.
 Either takes two more servers that are wrong in the same way and have not been found out, and that frontend's clients get their wrong answers anyway. But the acquittal outlasts them, until a spot check finds the server again.
-The server would have to keep the input after its acquittal, and be tried again whenever the fleet changed. That was not tried. Appeals stay, since without them a whole fleet of sound servers could stay out.
+The server would have to keep the input after its acquittal, and be tried again whenever the fleet changed. [It now is](1030-an-acquittal-outlasted-its-majority.md). Appeals stay, since without them a whole fleet of sound servers could stay out.
 
 **The test.** In `crates/core/tests/frontend/confessions.rs`, `so_do_servers_that_drain_or_pause_or_have_yet_to_load` failed before, and `but_not_servers_that_the_version_is_not_placed_on` guards the cost.
-`known_issue_an_acquittal_by_servers_that_are_wrong_alike_ends_with_their_majority` is expected to fail. None of it was tried on real processes.
+The test of what was left was expected to fail until then. None of it was tried on real processes.

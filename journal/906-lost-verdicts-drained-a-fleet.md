@@ -32,8 +32,8 @@ On real processes, a mended server came back after its accuser had stopped, in a
 Two that were wrong alike stayed out after their accuser and two of three sound servers had been killed: all 1,745 requests were right, and all 50 were refused once the third was killed.
 
 **The attack.** It was made in the core's harness and by reading, not on real processes.
-Sound servers that [paused or left the fleet](1015-absent-servers-let-a-wrong-one-back.md) let two that were wrong alike acquit a third. The first is mended, and the second is open.
-A [257th charge was lost](1016-a-charge-was-lost-for-want-of-room.md), which is mended, and [a harmful input earns no strike](1017-an-appeal-earns-no-strike.md), which is open. Inputs of over 4 MB now have a test that is expected to fail.
+Sound servers that [paused or left the fleet](1015-absent-servers-let-a-wrong-one-back.md) let two that were wrong alike acquit a third. The first is mended, and the second [no longer lasts](1030-an-acquittal-outlasted-its-majority.md).
+A [257th charge was lost](1016-a-charge-was-lost-for-want-of-room.md), which is mended, and [a harmful input earned no strike](1017-an-appeal-earns-no-strike.md), which is too. Inputs of over 4 MB now have a test that is expected to fail.
 By reading only: an input that a server makes up ends no other charge, since the frontend names it itself. A member that lies can acquit a server outright, as it could before.
 An appeal's outputs go to no client, and nothing was found that logs its input or writes it to a disk.
 

@@ -70,3 +70,8 @@ def test_a_mended_server_serves_again_though_its_accuser_has_gone(nodes, images)
     # Trials take 100 jobs, and spot checks one in 1,000.
     enough = runs() + 500
     wait_until(lambda: is_right(fleet, batch) and runs() > enough, "queries")
+
+    # It has kept the input. No query is sent meanwhile, so no spot check can find it.
+    meddler.by = 99
+    assert nodes.server().ready()
+    wait_until(lambda: "out of service" in warnings(), "a rehearing")

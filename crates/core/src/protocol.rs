@@ -286,6 +286,8 @@ pub enum Update<O> {
     /// each [`Serving`](Self::Serving) that has the bundle, so that no frontend needs the store to know.
     WasOutvoted(Digest),
     /// An input that it was outvoted on, for the frontend that [asked](ToServer::Summons) to try again.
+    /// An empty one comes unasked after each [`Serving`](Self::Serving), and says that it is on parole:
+    /// it has been acquitted on every input, and keeps some.
     Appeals(Digest, Arc<[u8]>),
     /// Nothing has finished, but the server is alive.
     Heartbeat,

@@ -360,6 +360,11 @@ impl<I, O: Clone> Server<I, O> {
         }
         let lanes = self.lanes.count() as u16;
         self.tell(peer, Update::Serving { lanes, bundles: self.bundles.clone() }, now);
+        for bundle in self.bundles.clone() {
+            if self.charges.is_on_parole(bundle) {
+                self.tell(peer, Update::Appeals(bundle, Default::default()), now);
+            }
+        }
     }
 
     /// Any message shows that we are alive, so each one puts off the peer's next heartbeat.

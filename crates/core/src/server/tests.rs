@@ -54,6 +54,7 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             Update::Collected { found: None, .. } => "not found".into(),
             Update::Heartbeat => "heartbeat".into(),
             Update::WasOutvoted(_) => "was outvoted".into(),
+            Update::Appeals(_, input) if input.is_empty() => "on parole".into(),
             Update::Appeals(_, input) => format!("appeals {}", input[0]),
             Update::Tolerates(distance) => format!("tolerates {distance}"),
         },
@@ -85,7 +86,11 @@ fn it_appeals_on_each_input_in_turn_until_it_is_acquitted_on_that_one() {
     assert_eq!(summon(&mut server, BUNDLE), ["appeals 2"; 3]);
     assert!(server.is_outvoted(BUNDLE));
     server.handle(acquitted(2), at(0));
-    assert_eq!(summon(&mut server, BUNDLE), ["serving"]);
+    assert!(!server.is_outvoted(BUNDLE));
+    let said = summon(&mut server, BUNDLE);
+    assert_eq!(said, ["serving", "on parole", "appeals 1", "appeals 2", "appeals 1"]);
+    server.handle(outvoted(2), at(0));
+    assert_eq!(summon(&mut server, BUNDLE), ["appeals 2"; 3]);
 }
 
 #[test]
@@ -98,7 +103,7 @@ fn one_that_was_outvoted_says_so_to_every_frontend_before_it_offers_that_bundle(
     server.handle(Event::Connected(PeerId(1)), at(0));
     assert_eq!(drain(&mut server, 0), ["was outvoted", "serving"].repeat(2));
     server.handle(acquitted(1), at(0));
-    assert_eq!(drain(&mut server, 0), ["serving"; 2]);
+    assert_eq!(drain(&mut server, 0), ["serving", "on parole"].repeat(2));
 }
 
 #[test]

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::Code;
-use tailcut_core::frontend::{Event, Ring, ServerInfo};
+use tailcut_core::frontend::{Event, Policy, Ring, ServerInfo};
 use tailcut_core::protocol::{LinkId, Update};
 
 use crate::harness::{Harness, LANES};
 use crate::verdicts::{accuser, end_jobs, fleet, in_service, list, serve};
 
-fn link_to(h: &Harness, server: usize) -> LinkId {
+pub fn link_to(h: &Harness, server: usize) -> LinkId {
     *h.servers.iter().rfind(|it| *it.1 == server).unwrap().0
 }
 
 /// What the server was outvoted on. No client sends it, and each wrong one below is wrong on it.
-fn evidence(server: usize) -> i64 {
+pub fn evidence(server: usize) -> i64 {
     999_960 + server as i64
 }
 
@@ -185,10 +185,8 @@ fn but_not_servers_that_the_version_is_not_placed_on() {
     assert_eq!(h.acquitted, [7]);
 }
 
-/// No later majority hears the case again, as nobody keeps the input.
 #[test]
-#[should_panic(expected = "it is back")]
-fn known_issue_an_acquittal_by_servers_that_are_wrong_alike_ends_with_their_majority() {
+fn an_acquittal_by_servers_that_are_wrong_alike_ends_with_their_majority() {
     stays_out_while_sound_ones_are(|h| list(h, &[5, 6, 7]));
 }
 
@@ -255,10 +253,9 @@ fn evidence_that_turns_harmful_ends_one_server_in_five_minutes() {
     assert_eq!(ended, 1);
 }
 
-/// It harms all but the culprit. An accuser would stop at three, but an appeal earns no strike.
+/// It harms all but the culprit. An accuser would stop at three too.
 #[test]
-#[should_panic(expected = "it ended")]
-fn known_issue_evidence_that_turns_harmful_ends_few_servers_however_many_frontends_try_it() {
+fn evidence_that_turns_harmful_ends_few_servers_however_many_frontends_try_it() {
     let (mut ended, mut suspects) = (0, Vec::new());
     for _ in 0..8 {
         let h = &mut fleet(5);
@@ -278,6 +275,59 @@ fn known_issue_evidence_that_turns_harmful_ends_few_servers_however_many_fronten
         suspects.append(&mut h.shared);
     }
     assert!(ended <= 3, "it ended {ended}");
+}
+
+/// They all begin at once, and the store takes half a second. So each loses one before it has heard.
+#[test]
+fn nor_does_each_frontend_go_on_ending_one_every_five_minutes() {
+    let mut frontends =
+        Vec::from_iter((0..20).map(|seed| Harness::seeded(seed, &["f"], Policy::Plain, 5, 5)));
+    for h in &mut frontends {
+        h.shows_checks = true;
+        confess(h, 4);
+    }
+    let mut ended = 0;
+    for input in 0..3600 {
+        let shared = Vec::from_iter(frontends.iter().map(|h| h.shared.clone()));
+        for (index, h) in frontends.iter_mut().enumerate() {
+            let others = shared.iter().enumerate().filter(|it| it.0 != index);
+            h.handle(Event::Suspects(others.flat_map(|it| it.1.clone()).collect()));
+            h.pause(500);
+            h.query(input);
+            while let Some(sent) = h.sent.pop() {
+                if sent.server != 4 && sent.job.input == evidence(4) {
+                    ended += usize::from(input > 10);
+                    h.handle(Event::LinkDown(sent.link));
+                } else {
+                    h.complete(&sent);
+                }
+            }
+        }
+    }
+    assert!(ended <= 10, "it ended {ended} more in half an hour");
+}
+
+#[test]
+fn evidence_that_was_in_quarantine_is_heard_later_and_its_strikes_are_cleared() {
+    let mut suspects = Vec::new();
+    for _ in 0..3 {
+        let h = &mut fleet(5);
+        serve(h, 1, |_, _| false);
+        confess(h, 4);
+        while let Some(sent) = h.sent.pop() {
+            if sent.server == 4 { h.complete(&sent) } else { h.handle(Event::LinkDown(sent.link)) }
+        }
+        h.run_until(h.now_ms() + 100, &[]);
+        suspects.append(&mut h.shared);
+    }
+    let h = &mut fleet(5);
+    h.handle(Event::Suspects(suspects));
+    confess(h, 4);
+    serve(h, 900, |_, _| false);
+    assert!(h.acquitted.is_empty() && h.shared.is_empty());
+    serve(h, 6500, |_, _| false);
+    assert_eq!(h.acquitted, [4]);
+    assert_eq!(h.shared.len(), 1, "the others are not told that it has been answered");
 }
 
 /// A frontend that starts beside these servers, which keep the inputs that they were outvoted on.

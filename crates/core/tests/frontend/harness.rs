@@ -134,6 +134,8 @@ pub struct Harness {
     pub acquitted: Vec<usize>,
     /// The inputs of the first version that servers keep, having been outvoted on them.
     pub charges: Vec<(usize, i64)>,
+    /// Those that they have been acquitted on.
+    pub past_charges: Vec<(usize, i64)>,
     /// Whether they add to those when they are outvoted again, as no older release does.
     pub keeps_evidence: bool,
     pub shared: Vec<Suspect>,
@@ -150,15 +152,19 @@ impl Harness {
 
     /// The same in a fleet of these `frontends`, of which it is "f".
     pub fn among(frontends: &[&str], policy: Policy, servers: usize, racks: usize) -> Self {
+        Self::seeded(1, frontends, policy, servers, racks)
+    }
+
+    pub fn seeded(
+        seed: u64,
+        frontends: &[&str],
+        policy: Policy,
+        servers: usize,
+        racks: usize,
+    ) -> Self {
         let margin = Duration::from_millis(2);
-        let config = Config {
-            name: "f".into(),
-            policy,
-            spare: 0.25,
-            margin,
-            agreement_floor: None,
-            seed: 1,
-        };
+        let config =
+            Config { name: "f".into(), policy, spare: 0.25, margin, agreement_floor: None, seed };
         let mut harness = Self {
             frontend: Frontend::new(config),
             versions: [1, 2].map(|version| Arc::new(Multiply::new(version))),
@@ -176,6 +182,7 @@ impl Harness {
             outvoted: Vec::new(),
             acquitted: Vec::new(),
             charges: Vec::new(),
+            past_charges: Vec::new(),
             keeps_evidence: false,
             shared: Vec::new(),
             causes: BTreeMap::new(),
@@ -242,13 +249,18 @@ impl Harness {
         self.handle(Event::Message { link, message: ToFrontend { load: self.load, update } });
     }
 
-    /// The server offers both versions, and first says if it was outvoted.
+    /// The server offers both versions, and says if it was outvoted or is on parole.
     pub fn offer(&mut self, link: LinkId) {
-        if self.charges.iter().any(|it| it.0 == self.servers[&link]) {
+        let has = |charges: &[(usize, i64)]| charges.iter().any(|it| it.0 == self.servers[&link]);
+        let (is_out, has_past) = (has(&self.charges), has(&self.past_charges));
+        if is_out {
             self.tell(link, Update::WasOutvoted(self.versions[0].digest()));
         }
         let bundles = self.versions.iter().map(|code| code.digest()).collect();
         self.tell(link, Update::Serving { lanes: LANES, bundles });
+        if has_past && !is_out {
+            self.tell(link, Update::Appeals(self.versions[0].digest(), Arc::default()));
+        }
     }
 
     /// Runs the clock to `ms`, with every server alive but those in `frozen`.
@@ -339,6 +351,7 @@ impl Harness {
                     self.outvoted.push(server);
                     let charge = (server, self.versions[0].to_input(&evidence.input).unwrap());
                     if self.keeps_evidence && !self.charges.contains(&charge) {
+                        self.past_charges.retain(|&it| it != charge);
                         self.charges.push(charge);
                     }
                 }
@@ -348,15 +361,17 @@ impl Harness {
                     let is_it =
                         |it: &(usize, i64)| (it.0, code.fingerprint(&it.1)) == (server, name);
                     if let Some(at) = self.charges.iter().position(is_it) {
-                        self.charges.remove(at);
+                        self.past_charges.push(self.charges.remove(at));
                         self.offer(link);
                     }
                 }
                 Action::Send { link, message: ToServer::Summons(bundle) } => {
                     let server = self.servers[&link];
-                    if let Some(at) = self.charges.iter().position(|it| it.0 == server) {
-                        let input = self.versions[0].to_bytes(&self.charges[at].1);
-                        self.charges[at..].rotate_left(1);
+                    let is_out = self.charges.iter().any(|it| it.0 == server);
+                    let kept = if is_out { &mut self.charges } else { &mut self.past_charges };
+                    if let Some(at) = kept.iter().position(|it| it.0 == server) {
+                        let input = self.versions[0].to_bytes(&kept[at].1);
+                        kept[at..].rotate_left(1);
                         self.tell(link, Update::Appeals(bundle, input));
                     }
                 }

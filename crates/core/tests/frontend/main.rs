@@ -10,6 +10,7 @@ mod copies;
 mod evidence;
 mod harness;
 mod network;
+mod parole;
 mod planning;
 mod probation;
 mod racks;

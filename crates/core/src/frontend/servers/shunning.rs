@@ -64,20 +64,37 @@ impl Servers {
             .is_some_and(|it| it.offered.contains(&bundle) && !it.confessed[0].contains(&bundle))
     }
 
-    /// Those that have a say in its appeal, each with a link if it can be asked. One that is out of
-    /// reach counts too, and so does one that should offer the bundle and does not.
-    pub fn jury(&self, of: Culprit) -> impl Iterator<Item = (ServerId, Option<LinkId>)> {
-        let homes = self.ring.homes.iter().find(|it| it.0 == of.bundle);
+    /// The servers that a majority is counted among. One that is out of reach counts too, and so does
+    /// one that should offer the bundle and does not.
+    fn electorate(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
+        let homes = self.ring.homes.iter().find(|it| it.0 == bundle);
         let is_home = move |it: &Link| homes.is_none_or(|homes| homes.1.contains(&it.server.name));
-        let offers = move |it: &Link| it.offered.contains(&of.bundle);
-        let links = self.links.iter().filter(move |it| {
+        self.links.iter().filter(move |it| {
+            self.is_listed(it.server_id)
+                && (!it.is_up() || it.offered.contains(&bundle) || is_home(it))
+        })
+    }
+
+    /// The fewest that are a majority of them all, outvoted or not.
+    pub fn majority(&self, bundle: Digest) -> usize {
+        self.electorate(bundle).count() / 2 + 1
+    }
+
+    /// Those of them that have a say in its appeal, each with a link if it can be asked.
+    pub fn jury(&self, of: Culprit) -> impl Iterator<Item = (ServerId, Option<LinkId>)> {
+        let links = self.electorate(of.bundle).filter(move |it| {
             it.server_id != of.server
-                && self.is_listed(it.server_id)
                 && !self.shunned.contains(&Culprit { server: it.server_id, ..of })
-                && (!it.is_up() || offers(it) || is_home(it))
         });
-        let can_run = move |it: &Link| it.is_up() && offers(it) && !it.is_suspect();
+        let can_run =
+            move |it: &Link| it.is_up() && it.offered.contains(&of.bundle) && !it.is_suspect();
         links.map(move |it| (it.server_id, can_run(it).then_some(it.id)))
+    }
+
+    /// Each listed server's link, and how many bundles it is in service for. It shows a change of jury.
+    pub fn roll_call(&self) -> impl Iterator<Item = (LinkId, usize)> {
+        let links = self.links.iter().filter(|it| self.is_listed(it.server_id));
+        links.map(|it| (it.id, if it.is_up() { it.bundles.len() } else { 0 }))
     }
 
     pub fn open_link(&self, server: ServerId) -> Option<LinkId> {

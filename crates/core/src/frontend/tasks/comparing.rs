@@ -107,7 +107,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn outvote(&mut self, case: Case<C>, odd: Witness, by: f32, now: Time) {
+    pub(super) fn outvote(&mut self, case: Case<C>, odd: Witness, by: f32, now: Time) {
         let bundle = self.versions.get_or_add(&case.code).code.digest();
         if by <= odd.tolerance {
             return;

@@ -1,68 +1,100 @@
-//! A new trial for a server whose accuser has gone, on the input that the server has kept.
+//! A new trial for a server, on an input that it was outvoted on and has kept.
 //!
-//! It is acquitted if it gives what most of the servers in service give, and two at least. Whoever
-//! sent that input would get that output anyway. Outvoted servers have no say in it, or the loss of
-//! sound ones would let wrong ones back.
+//! One whose accuser has gone is acquitted if it gives what most of the servers in service give, and
+//! two at least. Whoever sent that input would get that output anyway. Outvoted servers have no say in
+//! it, or the loss of sound ones would let wrong ones back.
+//!
+//! One that has been acquitted is on [parole](super::parole). In a rehearing it is outvoted again if
+//! most of all the servers agree on another output. There the outvoted ones count in its favour, as
+//! they could in the [verdict](super::verdict)'s own vote, or the two would undo each other for ever.
 
 use std::time::Duration;
 
+use rand::Rng;
+
+use super::parole::Paroles;
 use super::probation::Culprit;
 use super::spot_checks::Witness;
 use super::verdict::MISHAPS;
 use crate::frontend::servers::Servers;
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId};
-use crate::{Code, Role, Time};
+use crate::{Code, Fingerprint, Role, Time};
 
 const SUMMON_EVERY: Duration = Duration::from_secs(1);
 const FEWEST_BACKERS: usize = 2;
+/// Frontends come back to a harmful input at times so far apart that each can warn the next.
+const SPREAD: Duration = Duration::from_secs(60);
 
-/// Hears one appeal at a time.
+/// Hears one appeal or rehearing at a time.
 pub struct Court<C: Code> {
     pub appeal: Option<Appeal<C>>,
+    pub paroles: Paroles,
     summoned: Option<LinkId>,
+    /// Whether the last summons was for a rehearing. Those take turns with appeals.
+    is_rehearing: bool,
     turn: usize,
     summon_at: Time,
+    /// What goes wrong in a rehearing puts off no appeal.
+    rehear_at: Time,
 }
 
 /// One server at a time runs the input, beginning with the culprit, in case it has turned harmful.
 pub struct Appeal<C: Code> {
     pub culprit: Culprit,
     pub input: C::Input,
+    pub name: Fingerprint,
     pub job: JobId,
-    /// The culprit's output, and its tolerance.
-    plea: Option<(C::Output, f32)>,
+    is_rehearing: bool,
     asked: Vec<ServerId>,
-    backers: Vec<ServerId>,
+    /// The outputs so far, with those that agree together. The very first is the culprit's own.
+    sides: Vec<Vec<Testimony<C>>>,
 }
 
-pub enum Step {
+type Testimony<C> = (Witness, <C as Code>::Output);
+
+pub enum Step<C: Code> {
     Ask(LinkId),
     Acquit,
+    /// With the culprit, its [distance](Code::distance) from the majority, and that majority.
+    Convict(Witness, f32, Vec<Testimony<C>>),
     Dismiss,
 }
 
 impl<C: Code> Court<C> {
     pub fn new() -> Self {
-        Self { appeal: None, summoned: None, turn: 0, summon_at: Time::ZERO }
+        Self {
+            appeal: None,
+            paroles: Paroles::default(),
+            summoned: None,
+            is_rehearing: false,
+            turn: 0,
+            summon_at: Time::ZERO,
+            rehear_at: Time::ZERO,
+        }
     }
 
-    /// The next of these to ask for its evidence, if it is time.
+    /// The next server to ask for its evidence, if it is time. Its case must be `is_open`.
     pub fn summon(
         &mut self,
-        culprits: impl Iterator<Item = Culprit>,
+        is_open: impl Fn(Culprit) -> bool,
         servers: &Servers,
         now: Time,
     ) -> Option<(LinkId, Culprit)> {
         if self.appeal.is_some() || now < self.summon_at {
             return None;
         }
-        let can_win = culprits.filter(|it| servers.holding(it.bundle) >= FEWEST_BACKERS);
+        let can_be_heard = |it| is_open(it) && servers.holding(it.bundle) >= FEWEST_BACKERS;
+        let appellants = servers.confessors().filter(|&it| can_be_heard(it));
         let ready =
-            Vec::from_iter(can_win.filter_map(|it| Some((servers.ready_for_trial(it)?, it))));
-        let (link, culprit) = ready[self.turn.checked_rem(ready.len())?];
+            Vec::from_iter(appellants.filter_map(|it| Some((servers.ready_for_trial(it)?, it))));
+        let may_rehear = now >= self.rehear_at && (ready.is_empty() || !self.is_rehearing);
+        let rehearing = may_rehear.then(|| self.paroles.next(can_be_heard, servers, now)).flatten();
+        let (link, culprit) =
+            rehearing.or_else(|| Some(ready[self.turn.checked_rem(ready.len())?]))?;
         (self.summoned, self.summon_at) = (Some(link), now + SUMMON_EVERY);
-        self.turn += 1;
+        self.is_rehearing = rehearing.is_some();
+        self.turn += usize::from(!self.is_rehearing);
         Some((link, culprit))
     }
 
@@ -71,49 +103,74 @@ impl<C: Code> Court<C> {
         self.summoned.take_if(|it| *it == link).is_some()
     }
 
+    /// `job` is the culprit's own run of the input.
+    pub fn open(&mut self, culprit: Culprit, input: C::Input, name: Fingerprint, job: JobId) {
+        let (is_rehearing, asked, sides) = (self.is_rehearing, Vec::new(), Vec::new());
+        self.appeal = Some(Appeal { culprit, input, name, job, is_rehearing, asked, sides });
+    }
+
     /// The appeal that waits for this job.
     pub fn take(&mut self, job: JobId) -> Option<Appeal<C>> {
         self.appeal.take_if(|it| it.job == job)
     }
 
-    /// After an acquittal there may be more to come.
+    /// After one decision there may be more to come.
     pub fn hurry(&mut self, now: Time) {
         self.summon_at = now;
     }
 
-    /// A server has been lost with an appeal's input.
-    pub fn rest(&mut self, now: Time) {
-        self.summon_at = now + MISHAPS.1;
+    /// The input that it summoned is in quarantine.
+    pub fn adjourn(&mut self, rng: &mut impl Rng, now: Time) {
+        let next_at = if self.is_rehearing { &mut self.rehear_at } else { &mut self.summon_at };
+        *next_at = now + SUMMON_EVERY + SPREAD.mul_f32(rng.random());
+    }
+
+    /// A server has been lost with that input.
+    pub fn rest(&mut self, rng: &mut impl Rng, now: Time) {
+        self.adjourn(rng, now + MISHAPS.1);
     }
 }
 
 impl<C: Code> Appeal<C> {
-    /// `job` is the culprit's own run of the input.
-    pub fn new(culprit: Culprit, input: C::Input, job: JobId) -> Self {
-        Self { culprit, input, job, plea: None, asked: Vec::new(), backers: Vec::new() }
+    /// Whether the culprit has run the input, so that the job is another server's.
+    pub fn is_with_the_jury(&self) -> bool {
+        !self.sides.is_empty()
     }
 
     /// Takes the output of its job.
     pub fn count(&mut self, code: &C, witness: Witness, output: C::Output) {
-        let Some((plea, tolerance)) = &self.plea else {
-            self.plea = Some((output, witness.tolerance));
-            return;
+        let bears_out = |(first, its): &Testimony<C>| {
+            code.is_same(Role::Model, &output, its)
+                || code.distance(&output, its) <= first.tolerance
         };
-        if code.is_same(Role::Model, &output, plea) || code.distance(&output, plea) <= *tolerance {
-            self.backers.push(witness.server);
+        match self.sides.iter_mut().find(|side| bears_out(&side[0])) {
+            Some(side) => side.push((witness, output)),
+            None => self.sides.push(vec![(witness, output)]),
         }
     }
 
-    pub fn next_step(&mut self, servers: &Servers) -> Step {
+    pub fn next_step(&mut self, code: &C, servers: &Servers) -> Step<C> {
+        let Some((ours, others)) = self.sides.split_first() else { return Step::Dismiss };
         let jury = Vec::from_iter(servers.jury(self.culprit));
-        let needed = FEWEST_BACKERS.max(jury.len() / 2 + 1);
-        let backers =
-            self.backers.iter().filter(|&&it| jury.iter().any(|juror| juror.0 == it)).count();
+        let is_juror = |vote: &&Testimony<C>| jury.iter().any(|it| it.0 == vote.0.server);
+        // The votes for a change, and how many it takes.
+        let (votes, majority) = if self.is_rehearing {
+            let others = others.iter().map(|side| Vec::from_iter(side.iter().filter(is_juror)));
+            (others.max_by_key(Vec::len).unwrap_or_default(), servers.majority(self.culprit.bundle))
+        } else {
+            (Vec::from_iter(ours.iter().filter(is_juror)), jury.len() / 2 + 1)
+        };
+        let needed = FEWEST_BACKERS.max(majority);
         let unasked = jury.iter().filter(|it| !self.asked.contains(&it.0));
         let unasked = Vec::from_iter(unasked.filter_map(|&(server, link)| Some((server, link?))));
         match unasked.first() {
-            _ if backers >= needed => Step::Acquit,
-            Some(&(server, link)) if self.plea.is_some() && backers + unasked.len() >= needed => {
+            _ if votes.len() >= needed && self.is_rehearing => {
+                let (culprit, plea) = &ours[0];
+                let by = code.distance(&votes[0].1, plea);
+                Step::Convict(*culprit, by, votes.into_iter().cloned().collect())
+            }
+            _ if votes.len() >= needed => Step::Acquit,
+            Some(&(server, link)) if votes.len() + unasked.len() >= needed => {
                 self.asked.push(server);
                 Step::Ask(link)
             }

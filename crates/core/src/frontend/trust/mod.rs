@@ -3,6 +3,7 @@
 mod answers;
 mod appeal;
 mod failures;
+mod parole;
 mod pen;
 mod probation;
 mod spot_checks;

@@ -12,6 +12,8 @@
 //! A good input is struck whenever it is on a server that fails for any other reason. That costs it
 //! little, so nothing here tries to find out who was to blame.
 
+mod appeals;
+
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -310,6 +312,11 @@ impl Strikes {
         self.answers.add(input, now);
         self.own_answers.add(input.salted(tenant.0), now);
         self.takers.clear(input);
+        self.clear_strikes(input, now);
+    }
+
+    /// Some server has answered it, whether or not for a client.
+    pub fn clear_strikes(&mut self, input: Fingerprint, now: Time) {
         if let Some(record) =
             self.records.get_mut(&input).filter(|it| it.strikes() + it.lost_in_trust.len() > 0)
         {

@@ -59,7 +59,7 @@ impl<C: Code> Vote<C> {
 pub type Dissent = (Witness, f32);
 
 impl<C: Code> Verdict<C> {
-    /// The case's answers are those of the two that outvoted the `odd` one.
+    /// The case's answers are those of the two or more that outvoted the `odd` one.
     pub fn new(case: Case<C>, odd: ServerId, now: Time) -> Self {
         let right = case.answers[1].1.clone();
         let vote = |(witness, output): (Witness, _)| {
