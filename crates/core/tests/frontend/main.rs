@@ -1,6 +1,7 @@
 //! Scripted cases for the frontend. Queries are 1, 10, 100 and 1000, so their parity is 1111.
 //! `recovery` and `chaos` play random ones.
 
+mod acquittals;
 mod busy;
 mod chaos;
 mod coding;

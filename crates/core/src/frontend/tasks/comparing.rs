@@ -175,7 +175,8 @@ impl<C: Code, T> Tasks<C, T> {
                 self.report(heir.0, code.clone());
                 self.confirm(bundle, verdict.evidence(&code), heir);
             }
-            if !verdict.is_spent() && !verdict.is_stranded(&code, &self.servers, &accused) {
+            let is_needed = !verdict.is_spent() || self.probation.owes_word_of(&verdict);
+            if is_needed && !verdict.is_stranded(&code, &self.servers, &accused) {
                 for link in verdict.due(&self.servers, now) {
                     let input = verdict.input.clone();
                     verdict.expect(link, self.ask(link, bundle, Role::Model, input, now));
@@ -190,10 +191,11 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Of those that were accused before this review, it tells the ones that are no longer, and
-    /// again if the link is lost before they have heard.
+    /// again if the link is lost before they have heard. They may have been outvoted anew by then, so
+    /// they must first be right on the new link.
     fn tell_the_acquitted(&mut self) {
         let charges = Vec::from_iter(self.probation.verdicts.iter().flat_map(Verdict::charges));
-        let Probation { acquitted, told, .. } = &mut self.probation;
+        let Probation { acquitted, told, verdicts, .. } = &mut self.probation;
         told.retain(|&(charge @ (culprit, _), link)| {
             let is_lost = self.servers.info(link).is_none();
             acquitted.extend(is_lost.then_some(charge));
@@ -203,15 +205,23 @@ impl<C: Code, T> Tasks<C, T> {
                 && self.versions.get(culprit.bundle).is_some()
         });
         acquitted.retain(|&charge @ (culprit, input)| {
-            if charges.contains(&charge) || !self.servers.is_listed(culprit.server) {
+            if charges.contains(&charge)
+                || !self.servers.is_listed(culprit.server)
+                || self.versions.get(culprit.bundle).is_none()
+            {
                 return false;
             }
             let Some(link) = self.servers.open_link(culprit.server) else { return true };
-            let message = ToServer::Acquitted(culprit.bundle, input);
-            self.actions.push_back(Action::Send { link, message });
-            told.retain(|it| it.0.0 != culprit);
-            told.push((charge, link));
-            false
+            // With no verdict, it has given way.
+            let verdict = verdicts.iter().rfind(|it| it.is_about(charge));
+            let is_right = verdict.map_or(Some(true), |it| it.bears_out(culprit.server, link));
+            if is_right == Some(true) {
+                let message = ToServer::Acquitted(culprit.bundle, input);
+                self.actions.push_back(Action::Send { link, message });
+                told.retain(|it| it.0 != charge);
+                told.push((charge, link));
+            }
+            is_right.is_none()
         });
     }
 

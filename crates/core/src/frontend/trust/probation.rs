@@ -83,6 +83,11 @@ impl<C: Code> Probation<C> {
         owing.filter(|&culprit| !self.accused().any(|it| it == culprit))
     }
 
+    /// Whether a server may yet have to be told that this verdict has let it go.
+    pub fn owes_word_of(&self, verdict: &Verdict<C>) -> bool {
+        self.told.iter().map(|it| &it.0).chain(&self.acquitted).any(|&it| verdict.is_about(it))
+    }
+
     /// The verdict that waits for this job's output.
     pub fn awaiting(&mut self, link: LinkId, job: JobId) -> Option<&mut Verdict<C>> {
         self.verdicts.iter_mut().find(|it| it.awaits(link, job))
@@ -99,7 +104,9 @@ impl<C: Code> Probation<C> {
     pub fn add(&mut self, verdict: Verdict<C>) {
         if self.verdicts.len() == MOST_VERDICTS {
             let overturned = self.verdicts.iter().position(|it| it.accused().next().is_none());
-            self.verdicts.remove(overturned.unwrap_or(0));
+            let dropped = self.verdicts.remove(overturned.unwrap_or(0));
+            self.acquitted.retain(|&it| !dropped.is_about(it));
+            self.told.retain(|it| !dropped.is_about(it.0));
         }
         verdict.accused().for_each(|it| self.begin_trials(it));
         self.verdicts.push(verdict);

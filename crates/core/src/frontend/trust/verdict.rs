@@ -97,6 +97,15 @@ impl<C: Code> Verdict<C> {
         self.accused().map(|it| (it, self.name))
     }
 
+    pub fn is_about(&self, (culprit, name): Charge) -> bool {
+        (culprit.bundle, name) == (self.bundle, self.name)
+    }
+
+    /// Whether the server is with the majority, if it has voted on this link.
+    pub fn bears_out(&self, server: ServerId, link: LinkId) -> Option<bool> {
+        self.voted_on.contains(&link).then(|| self.agrees(server))
+    }
+
     /// What a server keeps when it is told.
     pub fn evidence(&self, code: &C) -> Evidence {
         Evidence { name: self.name, input: code.to_bytes(&self.input) }
