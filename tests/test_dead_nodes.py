@@ -11,6 +11,7 @@ from test_cut_off import island, wait_for_leases_to_end
 from test_withdrawals import answer, cut_off
 
 UNDEPLOY = ["undeploy", "fashion", "--force"]
+CONFIGURE = ["configure", "fashion", "--default-min-confidence=0.95"]
 ANOTHER_BOOT = {"scope": "another boot"}
 ANOTHER_MACHINE = ANOTHER_BOOT | {"host": "another host"}
 
@@ -79,3 +80,25 @@ def test_nodes_that_were_started_again_after_a_crash_elsewhere_leave_no_doubt(no
     rewrite_traces(nodes, ANOTHER_MACHINE)
     start()
     assert "warning" not in nodes.run(*UNDEPLOY).stderr
+
+
+@pytest.mark.parametrize("has_lapsed", [False, True])
+def test_no_setting_is_confirmed_while_a_frontend_that_is_cut_off_lacks_it(nodes, has_lapsed):
+    traced_island(nodes)
+    with cut_off(nodes):
+        if has_lapsed:
+            wait_for_leases_to_end(nodes)
+        doubt = nodes.run(*CONFIGURE, check=False)
+        assert doubt.returncode and "may go on answering by the old ones" in doubt.stderr
+        assert "min_confidence 0.95" in nodes.run("configure", "fashion").stdout
+    wait_until(lambda: "frontends 1" in nodes.run("status").stdout, "it to be back")
+    nodes.run(*CONFIGURE)
+
+
+def test_a_dead_frontend_holds_up_a_setting_only_if_nobody_can_tell(nodes):
+    crash(*traced_island(nodes))
+    nodes.run(*CONFIGURE)
+    rewrite_traces(nodes, ANOTHER_MACHINE)
+    assert "--forget-absent" in nodes.run(*CONFIGURE, check=False).stderr
+    nodes.run(*CONFIGURE, "--forget-absent")
+    nodes.run(*CONFIGURE)

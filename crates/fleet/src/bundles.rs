@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
@@ -99,8 +99,10 @@ impl BundleStore {
     /// Stores a bundle durably, or mends a stored copy, and proves it by reading it back.
     pub async fn put(&self, bundle: &Bundle) -> Result<()> {
         let digest = bundle.digest().to_string();
-        for file in bundle.manifest().files.keys().map(String::as_str).chain([MANIFEST_FILE]) {
-            let content = fs::read(bundle.dir().join(file))?;
+        let files = bundle.manifest().files.iter().map(|(file, sha256)| (&**file, sha256));
+        for (file, sha256) in files.chain([(MANIFEST_FILE, &digest)]) {
+            // This may replace the only sound copy, so it is checked as it will be written.
+            let content = read_unchanged(&bundle.dir().join(file), sha256)?;
             let patience_s = content.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S;
             let path = format!("{digest}/{file}").into();
             let stored = self.objects.put(&path, content.into());
@@ -193,6 +195,17 @@ impl BundleStore {
             problem.to_string().lines().next().unwrap_or_default()
         )))
     }
+}
+
+fn read_unchanged(path: &Path, sha256: &str) -> Result<Vec<u8>> {
+    let content = fs::read(path).with_context(|| format!("cannot read `{}`", path.display()))?;
+    ensure!(
+        Digest(Sha256::digest(&content).into()).to_string() == sha256,
+        "`{}` has changed since the bundle was opened, so it was not stored\n\
+         hint: run this again once nothing writes to that folder",
+        path.display()
+    );
+    Ok(content)
 }
 
 /// The bundle in `dir`, if it is whole and is the one that `digest` names.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Entries;
-use crate::{Model, Settings};
+use crate::{Model, Report, Settings};
 
 /// A rollout begins, is promoted or turned back, and ends, and each of those is an epoch.
 const EPOCHS_OF_A_ROLLOUT: u64 = 3;
@@ -78,6 +78,18 @@ impl Lasting {
         let kept = self.0.entry(model.to_owned()).or_default();
         kept.undeployed = settings.undeployed;
         *kept.rank.get_or_insert(next)
+    }
+
+    /// For a model that has no record. One that `was_lost` gets its rank back from the nodes, and any
+    /// other comes after all that they know of, which the store may have lost too.
+    pub fn rank_among(&mut self, model: &str, was_lost: bool, fleet: &[Report]) {
+        let memories = || fleet.iter().flat_map(|node| &node.memories);
+        let is_free = |rank: &u64| self.0.values().all(|kept| kept.rank != Some(*rank));
+        let own = memories().filter(|(name, _)| was_lost && *name == model);
+        let own = own.map(|(_, it)| it.rank).filter(is_free).min();
+        let last =
+            memories().map(|(_, it)| it.rank.saturating_add(1)).fold(self.next_rank(), u64::max);
+        self.0.entry(model.to_owned()).or_default().rank.get_or_insert(own.unwrap_or(last));
     }
 
     /// For a model that is being written, and so has a rank.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::Model;
 use crate::store::{Section, Store};
 use crate::trial::Counts;
 
@@ -72,10 +73,13 @@ pub struct Report {
     /// A random number that tells this process from others of its name. Older releases have none.
     #[serde(default)]
     pub life: Option<u32>,
-    /// For each model, the [`Model::epoch`](crate::Model::epoch) that this node is acting on.
+    /// For each model, the [`Model::epoch`] that this node is acting on.
     pub epochs: BTreeMap<String, u64>,
     /// Likewise for each [`Settings::epoch`](crate::Settings::epoch).
     pub settings: BTreeMap<String, u64>,
+    /// By model. Older releases have none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub memories: BTreeMap<String, Memory>,
     /// The models that are placed on other servers than this one.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub elsewhere: BTreeSet<String>,
@@ -96,6 +100,21 @@ pub struct Report {
     #[serde(default)]
     pub unreached: bool,
     pub release: Release,
+}
+
+/// What `deploy` needs of a model's record, should the store lose it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    /// As in [`Model`].
+    pub rank: u64,
+    /// The name of its [default version](Model::default_version).
+    pub serving: String,
+}
+
+impl Memory {
+    pub(crate) fn of(model: &Model) -> Self {
+        Self { rank: model.rank, serving: model.default_name().to_owned() }
+    }
 }
 
 /// What a server or a frontend has found out in the course of serving.
@@ -150,6 +169,7 @@ impl Report {
             life: None,
             epochs,
             settings,
+            memories: BTreeMap::new(),
             elsewhere,
             loaded,
             problems,

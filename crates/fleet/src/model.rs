@@ -189,9 +189,13 @@ impl Model {
 
     /// The version that answers a query which names none, unless the canary takes it.
     pub fn default_version(&self) -> &Version {
+        &self.versions[self.default_name()]
+    }
+
+    pub(crate) fn default_name(&self) -> &str {
         match &self.rollout {
-            Some(Rollout { to, phase: Phase::Promoting, .. }) => &self.versions[to],
-            _ => &self.versions[&self.current],
+            Some(Rollout { to, phase: Phase::Promoting, .. }) => to,
+            _ => &self.current,
         }
     }
 

@@ -10,7 +10,7 @@ use anyhow::Result;
 use crate::lasting::Lasting;
 use crate::recall_key::RecallKey;
 use crate::store::{Entries, Entry, Section, Store};
-use crate::{Model, Settings};
+use crate::{Model, Report, Settings};
 
 pub(crate) struct Reading<'a> {
     store: &'a dyn Store,
@@ -97,6 +97,18 @@ impl<'a> Reading<'a> {
         match (&self.settings, &self.stored_settings) {
             (None, Some(unreadable)) => Settings::parse(self.name, unreadable),
             (settings, _) => Ok(settings.clone().unwrap_or_default()),
+        }
+    }
+
+    /// Whether the store has lost the model, if nodes ran it just before this was read.
+    pub fn may_be_lost(&self) -> bool {
+        !self.exists() && !self.settings.as_ref().is_some_and(|it| it.undeployed)
+    }
+
+    /// Keeps the models in the order that the nodes know, if this one's record is about to be made.
+    pub fn keep_order_of(&mut self, fleet: &[Report]) {
+        if !self.exists() {
+            self.lasting.rank_among(self.name, self.may_be_lost(), fleet);
         }
     }
 

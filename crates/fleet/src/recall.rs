@@ -15,11 +15,11 @@ use tailcut_wire::Link;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::absent::{RollCall, Trace, those_that};
-use crate::reading::Reading;
+use crate::reading::{Reading, parse_all};
 use crate::recall_key::RecallKey;
 use crate::status::warnings;
-use crate::store::Store;
-use crate::{Kind, Member, Report};
+use crate::store::{Section, Store};
+use crate::{Kind, Member, Model, Report, Settings};
 
 /// How long the nodes have to hear of it from the store, and then a server to let go.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -133,12 +133,12 @@ pub async fn recall(
         servers.extend(roll.those_that_may_run(older.map(|node| node.member).collect()).await);
     }
     let (recalls, alive) = (&now.recalls(store)?, &OnceLock::new());
-    let absent = &roll.absent;
+    let (absent, known) = (&roll.absent, &known_bundles(store).await?);
     let holds_out = |server: Member| async move {
         let mut has_spoken = false;
         // There are no recalls if the store had lost the model.
         let holds_out = recalls.is_empty() || {
-            let told = tell(dialer, &server.address, recalls, &mut has_spoken);
+            let told = tell(dialer, &server.address, recalls, known, &mut has_spoken);
             !matches!(timeout(PATIENCE, told).await, Ok(Ok(())))
         };
         if holds_out && has_spoken && absent.contains(&server) {
@@ -152,7 +152,7 @@ pub async fn recall(
         if let Some(server) = alive.get() {
             bail!(
                 "the order is stored, but no node was forgotten: {} is not down, since {} answers \
-                 and still offers what was withdrawn\n\
+                 and still offers what was withdrawn, or what the store does not know\n\
                  hint: stop it, or let it reach the store. If that is another fleet's server now, \
                  delete the store's key `reports/{}`",
                 server.name,
@@ -173,11 +173,21 @@ pub async fn recall(
     Ok(Holdouts { frontends, servers })
 }
 
-/// Ends once the server has been told, and offers none of these bundles.
+/// Of all the models, whether they are deployed or not.
+async fn known_bundles(store: &dyn Store) -> Result<Vec<Digest>> {
+    let versions = Model::list(store).await?.into_iter().flat_map(|it| it.versions.into_values());
+    let settings = parse_all(&store.list(Section::Settings).await?, Settings::parse);
+    let retired = settings.into_values().flat_map(|it| it.retired.into_values());
+    Ok(versions.map(|it| it.digest).chain(retired).filter_map(|hex| parse_digest(&hex)).collect())
+}
+
+/// Ends once the server has been told, and offers none of these bundles. Nor may it offer one that
+/// is not `known`, which could be a version of the model that the store lost when it was restored.
 async fn tell(
     dialer: &Dialer,
     address: &str,
     recalls: &[Recall],
+    known: &[Digest],
     has_spoken: &mut bool,
 ) -> Result<()> {
     let mut link = Link::dialled(dialer.dial(address).await?);
@@ -187,7 +197,8 @@ async fn tell(
         link.receive(&mut scratch, |message: ToFrontend<Output>| {
             if let Update::Serving { bundles, .. } = message.update {
                 *has_spoken = true;
-                has_let_go = !recalls.iter().any(|it| bundles.contains(&it.bundle));
+                has_let_go = !recalls.iter().any(|it| bundles.contains(&it.bundle))
+                    && bundles.iter().all(|it| known.contains(it));
             }
         })?;
         if link.version().is_some() {

@@ -1,12 +1,13 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::wait_for_nodes;
+use crate::absent::RollCall;
 use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::{Store, StoreArgs};
-use crate::{Defaults, Kind, Model, Placement, Report, Settings};
+use crate::{Defaults, Kind, Member, Model, Placement, Report, Settings};
 
 /// What `--place-on` takes for no placement at all.
 const EVERYWHERE: &str = "all";
@@ -14,6 +15,8 @@ const LONGEST_DEADLINE_MS: f64 = Defaults::LONGEST_DEADLINE_US as f64 / 1e3;
 /// Frontends report a new placement as they begin to connect to its servers. A server that has
 /// only just started takes this long to say that none has.
 const CONNECTING: Duration = Duration::from_secs(6);
+/// Longer than a lease, so a frontend that has died is absent by then, and can be forgotten.
+const CONFIRMING: Duration = Duration::from_secs(15);
 
 // The flags are not simply `--deadline-ms` and so on, or a config file that was written for the
 // frontends would set them too.
@@ -40,6 +43,10 @@ pub struct Args {
     /// Accept a model that is not deployed yet, so that its settings hold from its first query
     #[arg(long)]
     before_deploy: bool,
+    /// The frontends that have vanished are down for good, so stop counting them among those that
+    /// may still answer by the old settings
+    #[arg(long)]
+    forget_absent: bool,
     #[command(flatten)]
     store: StoreArgs,
 }
@@ -101,7 +108,45 @@ impl Args {
         if let Some(names) = warnings::names(nodes.iter().filter(|node| !follows(node))) {
             eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
         }
+        // A move is safe without them, and so is a model that they cannot know of yet.
+        if has_defaults && model.is_some() {
+            let is_late = |node: &Report| !node.is_server() && !node.joining && !follows(node);
+            self.confirm_frontends(store, nodes, is_late).await?;
+        }
         Ok(settings)
+    }
+
+    /// It is they who apply the defaults, and one that is cut off from the store answers on.
+    async fn confirm_frontends(
+        &self,
+        store: &dyn Store,
+        mut before: Vec<Report>,
+        is_late: impl Fn(&Report) -> bool,
+    ) -> Result<()> {
+        before.retain(&is_late);
+        let began = Instant::now();
+        let (roll, mut unconfirmed) = loop {
+            let roll = RollCall::take(store, Member::FRONTEND_KEYS, &before).await?;
+            let behind = roll.present.iter().filter(|node| is_late(node));
+            let behind = behind.map(|node| node.member.clone()).collect();
+            let behind = roll.those_that_may_run(behind).await;
+            if behind.is_empty() || began.elapsed() >= CONFIRMING {
+                break (roll, behind);
+            }
+            tokio::time::sleep(super::LOOK_EVERY).await;
+        };
+        if self.forget_absent {
+            roll.forget_all_but(store, &[]).await?;
+        } else {
+            unconfirmed.extend(roll.those_that_may_run(roll.absent.clone()).await);
+        }
+        let Some(names) = warnings::names_of(unconfirmed.iter()) else { return Ok(()) };
+        bail!(
+            "the settings are stored and the rest of the fleet follows them, but {names} may go on \
+             answering by the old ones: they have not confirmed, and may be cut off or frozen\n\
+             hint: stop them, or let them reach the store. If they are down for good, the work is \
+             done: run this again with `--forget-absent`"
+        )
     }
 
     fn placement(&self) -> Option<Placement> {

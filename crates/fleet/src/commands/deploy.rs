@@ -104,7 +104,7 @@ pub async fn deploy_to(
     let models = Model::list(store).await?;
     let own = models.iter().find(|model| model.name == *name);
     // Here to spare an upload, and again at the write, since an upload can take minutes.
-    check_unused(&Reading::of(store, name).await?, bundle)?;
+    read_and_check(store, bundle).await?;
     let stored_in = match bundle_store {
         Some(url) if url.contains("://") => Some(url.to_owned()),
         Some(dir) => Some(std::path::absolute(dir)?.display().to_string()),
@@ -131,8 +131,7 @@ pub async fn deploy_to(
     let version = Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only };
     let as_read = own.and_then(|model| model.versions.get(version_name));
     loop {
-        let reading = Reading::of(store, name).await?;
-        check_unused(&reading, bundle)?;
+        let reading = read_and_check(store, bundle).await?;
         let first = || Model::new(name, version_name, version.clone());
         let mut model = reading.model()?.unwrap_or_else(first);
         if !model.versions.contains_key(version_name) {
@@ -171,6 +170,40 @@ async fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Resu
          that the nodes see\n\
          hint: mount that here, or for S3 check the AWS_* variables; if it is the right place and \
          has lost bundles, pass `--refill`, and deploy each of them again"
+    )
+}
+
+async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<Reading<'a>> {
+    // These come first, or a model that has only just been deployed could look lost.
+    let fleet = Report::list(store).await?;
+    let mut reading = Reading::of(store, &bundle.manifest().model).await?;
+    check_unused(&reading, bundle)?;
+    if reading.may_be_lost() {
+        check_serving(&fleet, bundle)?;
+    }
+    reading.keep_order_of(&fleet);
+    Ok(reading)
+}
+
+/// A record's first version serves at once, so one that was lost must begin with the same again.
+fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
+    let Manifest { model, version, .. } = bundle.manifest();
+    let running = || fleet.iter().filter(|node| node.epochs.contains_key(model));
+    let serves_it = |node: &Report| match node.memories.get(model) {
+        Some(memory) => memory.serving == *version,
+        None => node.loaded.contains(bundle.digest_hex()),
+    };
+    let Some(names) = warnings::names(running()).filter(|_| !running().any(serves_it)) else {
+        return Ok(());
+    };
+    let serving = running().find_map(|node| node.memories.get(model));
+    let serving =
+        serving.map_or("the serving version".into(), |it| format!("version `{}`", it.serving));
+    bail!(
+        "the store has lost `{model}`, which still runs on {names}, so version `{version}` would \
+         take all of its traffic with no rollout\n\
+         hint: give it its settings again with `tailcut configure {model} --before-deploy`, and \
+         deploy {serving} first; or stop it with `tailcut undeploy {model} --force`"
     )
 }
 

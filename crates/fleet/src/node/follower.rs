@@ -15,6 +15,7 @@ use super::loader::Loader;
 use super::records::Records;
 use super::slots::Slots;
 use super::trials::Trials;
+use crate::member::Memory;
 use crate::{Kind, Member, Model, Placement, Report, Version};
 
 /// How long a starting node that can serve one model waits for the others. A rolling restart should
@@ -238,6 +239,7 @@ impl Follower {
             life: Some(self.life),
             epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
+            memories: models.iter().map(|(name, it)| (name.clone(), Memory::of(it))).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
             trials: self.trials.counts(),
             finishing: finishing.map(|model| model.name.clone()).collect(),

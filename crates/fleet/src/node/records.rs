@@ -149,7 +149,7 @@ impl Records {
     fn adopt(&mut self, models: &Entries, settings: &Entries, lasting: &Entries) {
         let mut fresh_models = parse_all(models, warning(Model::parse));
         let mut fresh_settings = parse_all(settings, warning(Settings::parse));
-        Lasting::parse(lasting).reconcile(&mut fresh_models, &mut fresh_settings);
+        self.reconcile(Lasting::parse(lasting), &mut fresh_models, &mut fresh_settings);
 
         self.recall_key = RecallKey::parse(lasting.get(RecallKey::KEY)).or(self.recall_key.take());
 
@@ -160,6 +160,24 @@ impl Records {
         self.models.retain(|name, _| models.contains_key(name) || !undeployed(name));
         self.settings.extend(fresh_settings);
         self.models.extend(fresh_models);
+    }
+
+    /// While a store that was lost is filled again, one watch may have a model that the other
+    /// lacks. It does not then go last, as a new one would, if its record has the rank that we know.
+    fn reconcile(
+        &self,
+        mut lasting: Lasting,
+        models: &mut BTreeMap<String, Model>,
+        settings: &mut BTreeMap<String, Settings>,
+    ) {
+        let keeps_rank = |Model { name, rank, .. }: &&Model| {
+            !lasting.has_deployment(name)
+                && !settings.get(name).is_some_and(|it| it.undeployed)
+                && self.models.get(name).is_some_and(|known| known.rank == *rank)
+        };
+        let kept = Vec::from_iter(models.values().filter(keeps_rank).cloned());
+        lasting.reconcile(models, settings);
+        models.extend(kept.into_iter().map(|model| (model.name.clone(), model)));
     }
 }
 
@@ -184,5 +202,36 @@ impl Watch {
         self.changes.changed().await.ok()?;
         let before = std::mem::replace(&mut self.view, self.changes.borrow_and_update().clone());
         Some(before.entries.keys().any(|key| !self.view.entries.contains_key(key)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn oldest_after(records: &mut Records, models: &[(&str, u64)], kept: &[(&str, u64)]) -> String {
+        let version = json!({"digest": "", "group_size": 1, "tensors": ""});
+        let record = |&(name, rank): &(&str, u64)| {
+            let model = Model::new(name, "1", serde_json::from_value(version.clone()).unwrap());
+            (name.into(), json!(Model { rank, ..model }).to_string())
+        };
+        let kept = kept.iter().map(|(name, rank)| (name, json!({"rank": rank})));
+        let lasting = [(Lasting::KEY.into(), json!(BTreeMap::from_iter(kept)).to_string())];
+        records.adopt(&models.iter().map(record).collect(), &Entries::new(), &lasting.into());
+        Model::oldest(records.models.values()).unwrap().name.clone()
+    }
+
+    #[test]
+    fn models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again() {
+        let (a, b, new) = (("a", 0), ("b", 1), ("new", 2));
+        let records = &mut Records::default();
+        assert_eq!(oldest_after(records, &[a, b], &[a, b]), "a");
+        assert_eq!(oldest_after(records, &[a, b], &[new]), "a");
+        assert_eq!(oldest_after(records, &[new], &[new]), "a");
+        assert_eq!(oldest_after(records, &[a, new], &[new]), "a");
+        // It was undeployed and deployed again.
+        assert_eq!(oldest_after(records, &[("a", 3), b, new], &[("a", 3), b, new]), "b");
     }
 }

@@ -81,3 +81,20 @@ async fn a_stored_bundle_that_an_older_cache_has_marked_is_kept() {
     outgrow_the_cache(&fleet, &cache).await;
     assert!(stored.join("model.onnx").exists());
 }
+
+#[tokio::test]
+async fn a_folder_that_changes_under_a_second_deploy_does_not_spoil_the_stored_copy() {
+    let fleet = Harness::folder();
+    let bundle = fleet.renamed("1", "fashion", "1");
+    fleet.deploy(&bundle).await.unwrap();
+    for file in ["model.onnx", "parity.onnx", "manifest.json"] {
+        let (path, next_build) = (bundle.dir().join(file), demo("2").dir().join(file));
+        let sound = fs::read(&path).unwrap();
+        fs::copy(next_build, &path).unwrap();
+        let error = fleet.deploy(&bundle).await.unwrap_err().to_string();
+        let stored = fleet.bundle_store().join(bundle.digest_hex()).join(file);
+        assert!(fs::read(stored).unwrap() == sound, "`{file}` was overwritten");
+        assert!(error.contains("has changed since"), "{error}");
+        fs::write(path, sound).unwrap();
+    }
+}

@@ -1,0 +1,127 @@
+"""Commands on a store that has lost what the running nodes still know."""
+
+import json
+import shutil
+from contextlib import contextmanager
+
+import pytest
+
+from clients import request
+from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
+from test_commands import OLD_BUNDLE, PHOTO, models
+from test_cut_off import island, wait_for_leases_to_end
+from test_upgrade import previous  # noqa: F401
+from test_withdrawals import answer, cut_off
+
+
+def lose(nodes):
+    """As after a wipe, once the nodes have registered again."""
+    for section in ["models", "settings", "lasting"]:
+        for key in (nodes.folder / "store" / section).glob("[!.]*"):
+            key.unlink()
+
+
+def wait_for_nodes_to_follow(nodes, count):
+    def follow():
+        status = json.loads(nodes.run("status", "--json").stdout)
+        epochs = {model["name"]: model["epoch"] for model in status["models"]}
+        return count == sum(epochs.items() <= node["epochs"].items() for node in status["nodes"])
+
+    wait_until(follow, "the nodes to follow")
+
+
+def test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_again(nodes):
+    second, new = (copy_of(SECOND, nodes.folder / name, model=name) for name in ["second", "new"])
+    for bundle in [DEMO_BUNDLE, second]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    wait_for_nodes_to_follow(nodes, 2)
+    lose(nodes)
+
+    def classifier(fleet):
+        return request(fleet, "/classify", PHOTO)[1].get("model_name")
+
+    for bundle in [new, second, DEMO_BUNDLE]:
+        nodes.run("deploy", bundle)
+        wait_for_nodes_to_follow(nodes, 2)
+        assert classifier(fleet) == "fashion"
+    assert classifier(nodes.frontend()) == "fashion"
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run("deploy", DEMO_BUNDLE)
+    wait_for_nodes_to_follow(nodes, 3)
+    assert classifier(fleet) == "second"
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous, is_older):  # noqa: F811
+    one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
+    nodes.run("deploy", one)
+    older = {"program": previous} if is_older else {}
+    nodes.start("server", "--listen=127.0.0.1:0", **older).ready()
+    wait_for_nodes_to_follow(nodes, 1)
+    lose(nodes)
+    refused = nodes.run("deploy", two, check=False)
+    assert refused.returncode and not models(nodes)
+    assert ("the serving version" if is_older else "version `1`") + " first" in refused.stderr
+    for bundle in [one, two]:
+        nodes.run("deploy", bundle)
+    assert models(nodes)[0]["current"] == "1"
+
+
+def test_a_lost_model_that_was_undeployed_can_begin_with_any_version(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server()).ready()
+    wait_for_nodes_to_follow(nodes, 1)
+    lose(nodes)
+    nodes.run("undeploy", "fashion", "--force")
+    with frozen(server.process.pid):
+        nodes.run("deploy", SECOND)
+    assert models(nodes)[0]["current"] == "2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new store")
+def test_nor_does_the_next_version_serve_if_no_node_has_reached_the_wiped_store_yet(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    island(nodes)
+    with cut_off(nodes):
+        shutil.rmtree(nodes.folder / "store")
+        nodes.run("deploy", SECOND, check=False)
+        assert not models(nodes)
+
+
+@contextmanager
+def restored_to_before_version_2(nodes):
+    """Its server and its frontend, which serve version 2, are cut off from it."""
+    store, backup = nodes.folder / "store", nodes.folder / "backup"
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    wait_until(lambda: len(list(store.glob("reports/[fs]*seen*"))) == 2, "the traces")
+    shutil.copytree(store, backup, ignore=shutil.ignore_patterns(".*"))
+    nodes.run("deploy", SECOND)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with cut_off(nodes):
+        shutil.rmtree(store)
+        backup.rename(store)
+        wait_for_leases_to_end(nodes)
+        yield fleet
+
+
+def test_no_undeploy_is_confirmed_while_a_version_that_the_store_has_lost_answers(nodes, images):
+    with restored_to_before_version_2(nodes) as fleet:
+        for flags in [[], ["--forget-absent"]]:
+            undeploy = nodes.run("undeploy", "fashion", "--force", *flags, check=False)
+            assert undeploy.returncode or answer(fleet, images[:1]) != "2"
+    wait_for_nodes_to_follow(nodes, 2)
+    nodes.run("undeploy", "fashion", "--force")
+    assert answer(fleet, images[:1]) != "2"
+
+
+def test_another_models_version_is_no_cause_for_doubt(nodes, images):
+    for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "shoes", model="shoes")]:
+        nodes.run("deploy", bundle)
+    _, fleet = island(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        nodes.run("undeploy", "fashion", "--force")
+        assert answer(fleet, images[:1]) == "unavailable"
