@@ -16,8 +16,12 @@ from .verdict import describe, judge
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
     size = parser.add_mutually_exclusive_group()
+    # These two save cores or time, as their help says. Off, as they play fewer queries and faults.
+    # Use them on a small machine, or between full runs (journal 060).
     size.add_argument("--medium", action="store_true", help="every scene, on 16 cores")
     size.add_argument("--short", action="store_true", help="two minutes, in place of fifteen")
+    # Finds late responses in two minutes. Off, as the short form is part of `make test`, which must
+    # pass on a busy machine. Use it on a quiet one. Nothing was measured (journal 116).
     parser.add_argument(
         "--timed", action="store_true", help="hold the short form to the full one's deadlines"
     )

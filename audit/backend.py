@@ -134,6 +134,8 @@ def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("address")
     parser.add_argument("bundles", type=Path)
+    # Mixes requests, as Triton may. Off, so that the audit has both kinds: it turns this on for
+    # every other backend. It gains nothing to measure (journal 080).
     parser.add_argument("--batches", action="store_true")
     arguments = parser.parse_args()
     app = Backend(arguments.bundles, arguments.batches).application()

@@ -95,6 +95,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0], allow_abbrev=False)
     parser.add_argument("rates", type=int, nargs="+", metavar="RATE", help="queries a second")
     parser.add_argument("--calm", type=int, default=10_000, help="the rate before and after")
+    # Counts the proxy in. Off, to measure a frontend alone. Use it if your clients have one. It
+    # changes what is measured, and gains no speed (journal 102).
     parser.add_argument("--proxy", action="store_true", help="send through `tailcut proxy`")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--lanes", type=int, default=16)

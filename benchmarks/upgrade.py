@@ -160,6 +160,8 @@ def main():
     parser.add_argument("--deadline-ms", type=int, default=60)
     parser.add_argument("--policy", default="auto")
     parser.add_argument("--pause-s", type=float, default=1, help="between two nodes")
+    # Tests a rollout on mixed releases too. Off, to measure the upgrade alone, as journal 112 did.
+    # Use it before a release. It changes what is measured, and gains no speed.
     parser.add_argument("--rollouts", action="store_true", help="change the model half way")
     args = parser.parse_args()
     # A full collection would stop the client for a good part of a deadline.

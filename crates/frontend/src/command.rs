@@ -61,6 +61,9 @@ pub struct Args {
     #[arg(long, value_name = "SHARE")]
     agreement_floor: Option<f32>,
     /// Appends one JSON line for each reconstruction, before its response leaves.
+    // Lets every reconstruction be computed again. Off, as each then waits for the disk, and is
+    // refused if that is stuck. Its cost in time was not measured. Turn it on if you must account
+    // for approximate answers (journal 096).
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
     #[command(flatten)]

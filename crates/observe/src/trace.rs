@@ -28,6 +28,8 @@ static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 #[derive(Clone, Debug, clap::Args)]
 pub struct TraceArgs {
     /// Send traces to this OpenTelemetry collector's OTLP/HTTP port, as in http://localhost:4318.
+    // Shows what became of a query's whole group. Off, as it needs a collector, and takes about 2%
+    // of a frontend's CPU. Turn it on to learn why queries miss (journal 051).
     #[arg(long, env = "OTEL_EXPORTER_OTLP_ENDPOINT", value_name = "URL")]
     otlp_endpoint: Option<Url>,
     /// The share of exact answers to trace. Reconstructions, refusals and requests with a sampled

@@ -45,6 +45,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     frontends_ca: Option<PathBuf>,
     /// Serve callers over TLS only, with tls.crt and tls.key from this folder.
+    // Keeps callers' queries from being read on the way. Off, as a proxy usually shares its
+    // callers' machine. Turn it on if it does not. Its cost was not measured (journal 306).
     #[arg(long, value_name = "DIR")]
     tls: Option<PathBuf>,
     #[command(flatten)]
@@ -52,6 +54,8 @@ pub struct Args {
     #[command(flatten)]
     limits: Limits,
     /// Also stop when stdin ends, so as not to outlive a parent that holds its other end.
+    // Leaves no proxy behind when its parent is killed. Off, as a service's stdin ends at once. Use
+    // it for a child process, as the Python client does. Nothing was measured (journal 102).
     #[arg(long)]
     until_stdin_ends: bool,
 }

@@ -8,6 +8,9 @@ use anyhow::{Result, ensure};
 pub struct Exposure {
     /// Listen beyond loopback without TLS or tokens. Anyone on the network can then read queries
     /// and send their own
+    // Saves certificates, and the 40% more CPU that TLS and tokens cost a frontend. Off, so that
+    // nobody opens a fleet by accident. Use it only on a network that you trust (journals 053 and
+    // 306).
     #[arg(long, env = "TAILCUT_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
 }

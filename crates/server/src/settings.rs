@@ -29,6 +29,10 @@ pub struct Settings {
     pub max_queued_bytes: usize,
     /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model
     /// together, and nothing else until all have ended. No job waits for a batch to fill.
+    // Lets frontends route by a device's next batch. In simulation, `resend` then missed
+    // 0.016-0.018% in place of 0.04-0.06%; no real accelerator was measured. Off, as a CPU's free
+    // lanes would idle until a whole batch had ended. Turn it on for a device that runs one batch
+    // at a time (journal 074).
     #[arg(long)]
     pub batches: bool,
     #[command(flatten)]
@@ -36,11 +40,17 @@ pub struct Settings {
     /// How far the scores of a backend or an execution provider may be from those of the bundle's own
     /// files, as a share of the largest score. Servers that differ from each other need it too
     /// [default: 1e-4 for each score, and 0.001 of the largest]
+    // Lets hardware that rounds differently stay in service. Unset, as an `exact` answer may then
+    // be as far off as it allows. Set it for reduced precision, or for a fleet of mixed processors.
+    // Its gain was not measured (journals 246 and 703).
     #[arg(long, aliases = ["backend-tolerance", "provider-tolerance"], value_name = "SHARE")]
     #[arg(value_parser = tolerance)]
     pub tolerance: Option<f32>,
     /// Let the backend or the execution provider run these models, though they draw random numbers.
     /// An error that is smaller than their noise then goes unseen [default: they run on the CPU]
+    // Gives a random model the backend's speed, a gain that was not measured. Off, as an error of
+    // under about three times the noise then passes. Name a model that the CPU is too slow for, if
+    // you trust the backend to hold its weights (journal 603).
     #[arg(long, value_name = "MODEL,...", value_delimiter = ',')]
     pub trust_draws: Vec<String>,
     #[command(flatten)]
@@ -51,6 +61,9 @@ pub struct Settings {
 #[command(next_help_heading = "Backend (see docs/backends.md)")]
 pub struct BackendArgs {
     /// Pass inference to this Open Inference Protocol server, as in `http://127.0.0.1:8000`.
+    // Lets Triton or MLServer run the models, on hardware or engines that we lack. That gain was
+    // not measured. Off, as the weights are then out of our sight, and the demo's round trip grew
+    // from 0.4-0.5 ms to 1.2-1.5 ms on Triton. Use it if you serve from one already (journal 056).
     #[arg(long, value_name = "URL")]
     pub(crate) backend: Option<String>,
     /// The backend's name for a bundle's model, with `/versions/V` if it has versions. `{model}`,
@@ -62,6 +75,9 @@ pub struct BackendArgs {
     pub(crate) backend_parity: String,
     /// Send each bundle's models to the backend, and unload them when they retire. It must be a
     /// Triton with `--model-control-mode=explicit`.
+    // The backend then runs the very bytes that we verified, and rollouts need no help. Nothing was
+    // measured. Off, as only Triton takes files over its API. Turn it on for any Triton that is
+    // yours to load (journal 056).
     #[arg(long)]
     pub(crate) backend_upload: bool,
     /// Triton model configuration for the uploaded models, as JSON: instances, batching and so on.
@@ -69,6 +85,9 @@ pub struct BackendArgs {
     pub(crate) backend_config: Option<PathBuf>,
     /// The backend never runs two requests as one batch. Without this, a model whose rows could
     /// affect each other is given one request at a time.
+    // Gives such a model all of its lanes again, a gain that was not measured. Off, as behind a
+    // backend that did batch, 24 of 64 answers were wrong. Turn it on only if you have switched the
+    // backend's batching off (journal 080).
     #[arg(long)]
     pub(crate) backend_never_batches: bool,
 }

@@ -24,6 +24,8 @@ security:
   edgeSecret: "" # tls.crt and tls.key, which clients see
   tokensSecret: "" # the file `tokens`
   operatorSecret: "" # only for `bundle`: ca.crt, tls.crt, tls.key and admin-token
+  # Saves certificates, and the 40% more CPU that TLS and tokens cost a frontend. Off, as anyone in
+  # the cluster could send queries. Use it only where you trust them all (journal 053).
   insecure: false
 
 # What fails together. A group's queries go to k+1 different racks, so have at least that many.
@@ -38,6 +40,8 @@ server:
   replicas: 10
   # Instead of `replicas`. It needs an adapter that gives Kubernetes the servers' metrics.
   autoscaling:
+    # Lets the fleet follow its traffic, a gain that was never measured. Off, as it needs that
+    # adapter. Turn it on if you have one and your load varies (journal 113).
     enabled: false
     minReplicas: 5
     maxReplicas: 100
@@ -73,6 +77,8 @@ frontend:
   replicas: 3
   # Takes the place of `replicas`, and needs an adapter, as the servers' does.
   autoscaling:
+    # Lets the fleet follow its traffic, a gain that was never measured. Off, as it needs that
+    # adapter. Turn it on if you have one and your load varies (journal 113).
     enabled: false
     minReplicas: 3
     maxReplicas: 50
@@ -141,5 +147,7 @@ bundle:
 
 # For the Prometheus Operator. Pods carry prometheus.io/* annotations either way.
 podMonitor:
+  # Has the Operator scrape every node. Off, as the chart would not install without its resource
+  # types. Turn it on if you run it. Nothing was measured, and it has no journal entry.
   enabled: false
   labels: {}

@@ -43,6 +43,8 @@ pub struct Args {
     certificates: Option<PathBuf>,
     /// Lets traffic cross the network unencrypted: all of it, or with `--certificates` only that
     /// from proxies to frontends. Only for a network that you trust.
+    // Saves certificates, and the 40% more CPU that TLS and tokens cost a frontend. Off, as anyone
+    // on the network could send queries. Use it on a private one (journals 053 and 068).
     #[arg(long, requires = "host")]
     insecure: bool,
     /// This host's servers take the ports from this one up [default: any].

@@ -22,6 +22,8 @@ pub struct Args {
     #[arg(long, default_value_t)]
     policy: Policy,
     /// Print one JSON object instead of a table.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
 }

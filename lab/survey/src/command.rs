@@ -51,9 +51,13 @@ pub struct Args {
     #[command(flatten)]
     assumptions: Assumptions,
     /// Lets `--watch` listen beyond loopback. It has no TLS, and passes anyone's requests on.
+    // Lets the tap see clients on other machines. Off, as it opens your servers to whoever reaches
+    // it. Use it on a network that you trust. Nothing was measured (journal 066).
     #[arg(long)]
     insecure: bool,
     /// Prints the report as one JSON object.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
 }

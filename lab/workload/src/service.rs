@@ -23,6 +23,9 @@ pub struct Service {
     pub slow_share: f64,
     #[serde(default = "one")]
     pub slow_factor: f64,
+    // Plays an accelerator, which runs one batch at a time. Off, as a CPU's lanes are independent.
+    // Set it to plan for such a device. It changes what is measured, and gains no speed (journals
+    // 064 and 074).
     #[serde(default)]
     pub batches: bool,
 }

@@ -39,11 +39,17 @@ add = parser.add_argument
 add("--model", required=True, metavar="M.onnx", help="the model")
 add("--data", required=True, metavar="DIR", help="images like those you serve; needs no labels")
 add("--out", required=True, metavar="BUNDLE", help="the folder to write")
+# On `storm`, `slots` missed 0.005% where `parity` missed 0.018%. It is off, as it is no erasure
+# code and its output is twice the size. Choose it if your servers stall together (journal 029).
 add("--code", choices=CODES, help="see docs/training.md (default: parity)")
 add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
 add("--weights", choices=WEIGHTS, help="the model's own, a new network's, or the better (default)")
 add("--parity-cost", type=float, help=f"a full group's time, in queries (default: {PARITY_COST})")
+# Suits a device with no fast int8, a gain that was not measured. Off, as int8 pays for more pixels:
+# without it, Lite0's groups agreed on only 66-70%. Use it for such a device (journal 110).
 add("--no-quantise", dest="quantise", action="store_false", help="keep the model's own precision")
+# In int8, EfficientNet-Lite0's servers took 0.47-0.70 of the CPU. It is off, as exact answers are
+# then the int8 model's, and groups of four agree less. Try it first if CPU is short (journal 172).
 add("--serve", choices=SERVE, help="int8 saves a third to a half of the CPU (default: original)")
 
 add = parser.add_argument_group("what the ONNX file does not say").add_argument

@@ -28,6 +28,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Print one JSON object instead of a table.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
     /// Decides which images share a group.

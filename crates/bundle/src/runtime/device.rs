@@ -18,6 +18,9 @@ use crate::library;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
 pub struct Device {
     /// ONNX Runtime's execution provider. All but `cpu` need a build of it that has them.
+    // An accelerator may be quicker, but none was measured, and no journal entry covers one. The
+    // CPU is the default, as it needs no other build of the runtime and its weights can be sealed
+    // (journal 600). Choose another if your runtime has it and the CPU is too slow.
     #[arg(long, value_enum, default_value = "cpu")]
     pub execution_provider: Provider,
     /// Threads for each inference. More answer sooner, and leave cores for fewer at once.

@@ -41,6 +41,8 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     load_timeout_s: u64,
     /// Accept a model that is not deployed yet, so that its settings hold from its first query
+    // No query is then served without the settings. Off, so that a misspelt model is an error. Use
+    // it just before a model's first `deploy`. Nothing was measured (journal 207).
     #[arg(long)]
     before_deploy: bool,
     /// The frontends that have vanished are down for good, so stop counting them among those that

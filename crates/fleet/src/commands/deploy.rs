@@ -30,6 +30,9 @@ pub struct Args {
     bundle_store: Option<String>,
     /// The bundle store has really lost bundles, so write to it though it lacks them. Without this,
     /// such a place is taken for another of the same name, as an empty mount point is
+    // Lets a lost bundle store be filled again. Off, as `deploy` would otherwise confirm a copy
+    // that no node can see. Use it once you know that this is the nodes' own store. Nothing was
+    // measured (journal 520).
     #[arg(long)]
     refill: bool,
     #[command(flatten)]

@@ -38,6 +38,9 @@ async fn wait_for_nodes(
 struct RecallArgs {
     /// The nodes that have vanished and do not answer are down for good, so stop counting them
     /// among those that may still serve a withdrawn version
+    // Lets a withdrawal succeed after a machine has gone. Off, as a node that is only cut off looks
+    // the same, and goes on serving. Use it once you know that the nodes which the error names are
+    // down. Nothing was measured (journal 782).
     #[arg(long)]
     forget_absent: bool,
 }

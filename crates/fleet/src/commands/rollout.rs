@@ -29,6 +29,9 @@ enum Order {
         #[arg(value_parser = share)]
         share: f64,
         /// Go ahead though a mirror has not shown that the versions agree on 80% of the queries
+        // Lets a version that is meant to differ have traffic. Off, as one that disagrees is more
+        // often a mistake. Use it once you have read the mirror's figures in `status`. Nothing was
+        // measured (journal 256).
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -38,6 +41,9 @@ enum Order {
     Promote {
         /// Go ahead though a mirror has not shown that the versions agree on 80% of the queries, or
         /// frontends have gone with their counts
+        // Ends a rollout that its evidence would hold up. Off, as the version may be failing
+        // unseen. Use it if the versions are meant to differ, or you have checked the canary
+        // yourself. Nothing was measured (journals 255 and 256).
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -57,23 +63,36 @@ struct Start {
     #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.hold_s.unwrap())]
     hold_s: u64,
     /// Stay in canary until `rollout promote` or `rollout rollback`
+    // Leaves time to judge a canary: one that misses 0.2% takes 75,403 requests to condemn, by
+    // arithmetic. Off, so that a rollout ends unattended. Use it on little traffic, or to look for
+    // yourself (journal 087).
     #[arg(long, conflicts_with = "hold_s")]
     manual: bool,
     /// Serve nothing from it yet: also send it this share of the queries, and let `status` say
     /// how the two versions agree. `rollout canary`, `promote` or `rollback` goes on from there
+    // Shows wrong answers, which a canary cannot see, before any client gets one. That gain was not
+    // measured. Off, as the copies take servers, and somebody must promote it. Use it whenever the
+    // weights have changed (journal 087).
     #[arg(long, value_name = "SHARE", value_parser = share, num_args = 0..=1, default_missing_value = "0.1")]
     #[arg(conflicts_with_all = ["canary", "hold_s", "new_tensors"])]
     mirror: Option<f64>,
     /// Do not roll back by itself if the canary fails or misses more than the old version
+    // Keeps a canary that is known to miss more, a gain that was not measured. Off, as a failing
+    // version would be promoted, and the rule condemned none of 48 sound ones. Use it if you accept
+    // a slower version (journal 087).
     #[arg(long)]
     keep_if_worse: bool,
     /// Roll back if the fleet has not loaded the version by then
     #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
     load_timeout_s: u64,
     /// Go ahead though the version does not take or give all that the serving one does
+    // Lets a model's inputs or outputs change. Off, as clients that use the old ones would fail.
+    // Use it once they are ready for the new. Nothing was measured (journal 254).
     #[arg(long)]
     new_tensors: bool,
     /// First abandon the rollout under way, if it is of another version
+    // Lets the latest order win. Off, so that nobody ends another's rollout by accident. Use it
+    // where one tool gives all orders, as the chart's Job does. Nothing was measured (journal 238).
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -100,6 +119,9 @@ struct Target {
     #[command(flatten)]
     store: StoreArgs,
     /// Return once the order is stored. The fleet carries it out whether or not this waits
+    // Saves the wait, which was not measured. Off, as the exit status then says nothing of the
+    // outcome, and a secured fleet's frontends may not carry a rollout on. Use it if you follow
+    // with `status` (journals 011 and 053).
     #[arg(long, conflicts_with = "forget_absent")]
     detach: bool,
     #[command(flatten)]

@@ -16,6 +16,9 @@ pub struct Args {
     #[arg(value_name = "MODEL[/VERSION]")]
     target: String,
     /// Remove it though it is serving. A version's traffic first moves to the one that served before
+    // Withdraws what is serving in one step. Off, as clients then get another version or none. Use
+    // it to retire a model, or a version that must go at once. Nothing was measured (journals 257
+    // and 983).
     #[arg(long)]
     force: bool,
     #[command(flatten)]

@@ -6,6 +6,9 @@ use std::path::PathBuf;
 #[derive(Clone, Default, PartialEq, clap::Args)]
 pub struct Credentials {
     /// Use mutual TLS with etcd and the other nodes. The folder holds ca.crt, tls.crt and tls.key
+    // Keeps strangers from joining the fleet or reading its traffic. Off, as it needs your
+    // certificates. It took a frontend from 33 to 38 us a query. Turn it on whenever nodes listen
+    // beyond loopback (journal 053).
     #[arg(long, env = "TAILCUT_CLUSTER_TLS", value_name = "DIR")]
     pub cluster_tls: Option<PathBuf>,
     /// Allows deploying and rolling out: the password of etcd's user `tailcut-admin`. Prefer the
@@ -15,6 +18,9 @@ pub struct Credentials {
     pub admin_token: Option<String>,
     /// Use this release of etcd, such as 3.5.1, though it is known to lose writes or to let roles
     /// be bypassed
+    // Saves upgrading etcd, and gains nothing that was measured. Off, as 3.5.1 lost 2 of 520
+    // confirmed writes when it was killed. Use it only for a store that you can afford to lose
+    // (journals 208 and 297).
     #[arg(long, env = "TAILCUT_ALLOW_ETCD", value_name = "RELEASE", value_delimiter = ',')]
     pub allow_etcd: Vec<String>,
     /// Nothing that is written is confirmed to a user, so etcd may lose it.

@@ -19,16 +19,24 @@ const RECHECK_EVERY: Duration = Duration::from_secs(1);
 #[command(next_help_heading = "Clients")]
 pub struct AccessArgs {
     /// Serve HTTP and gRPC over TLS only, with tls.crt and tls.key from this folder
+    // Keeps queries and tokens from being read on the way. Off, as it needs your certificate. With
+    // tokens it took a frontend from 38 to 46 us a query. Turn it on whenever clients come from
+    // beyond loopback (journal 053).
     #[arg(long, env = "TAILCUT_TLS", value_name = "DIR")]
     pub tls: Option<PathBuf>,
 
     /// Answer only requests with `authorization: Bearer TOKEN`. The file has a line `TENANT TOKEN`
     /// for each, and a group never mixes tenants
+    // Keeps strangers out, and tells tenants apart. Off, as it needs your list. Its cost was
+    // measured only with `--tls`. Turn it on with that (journal 053).
     #[arg(long, env = "TAILCUT_TOKENS", value_name = "FILE")]
     pub tokens: Option<PathBuf>,
 
     /// Refuse this tenant's queries beyond this share of the servers while they are busy, and its
     /// bodies beyond this share of `--max-buffered-mb`, as in `search=0.25`. Repeat it for others
+    // Under one tenant's flood, another missed nothing in place of 14-20%. Off, as over half of the
+    // fleet was idle while the first was refused. Set it for a tenant that may flood the others
+    // (journal 098).
     #[arg(long, value_name = "TENANT=SHARE", value_delimiter = ',', value_parser = parse_share)]
     pub tenant_share: Vec<(String, f32)>,
 }

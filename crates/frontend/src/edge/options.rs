@@ -12,9 +12,15 @@ use super::unsupported;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub timeout: Option<Duration>,
+    // The client then gets no approximation. Off, as a stall may then cost it a refusal; how often
+    // was not measured for this parameter. Set it where a wrong label is worse than none (journal
+    // 054).
     pub exact_only: bool,
     pub min_confidence: Option<f32>,
     /// Return a batch's answered rows even if others were refused.
+    // Lets an album keep its other photos, a gain that was not measured. Off, as a client that does
+    // not look would take the refused rows' NaN for scores. Set it if yours checks each row
+    // (journal 005).
     pub allow_partial: bool,
 }
 

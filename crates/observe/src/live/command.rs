@@ -22,6 +22,8 @@ pub struct Args {
     listen: SocketAddr,
     /// Let `--listen` be beyond loopback. Anyone who reaches it can see the page, which shows no
     /// query and can change nothing.
+    // Lets others see the page. Off, as it has no TLS and no tokens. Use it on a network that you
+    // trust. Nothing was measured (journal 052).
     #[arg(long)]
     public: bool,
     #[command(flatten)]

@@ -86,6 +86,8 @@ pub struct MetricsArgs {
     metrics: SocketAddr,
     /// Let `--metrics` listen beyond loopback. Anyone who reaches it can read counts and the names
     /// of servers and versions, but no query, and can change nothing.
+    // Lets Prometheus scrape from another machine, at 46-57 us of CPU a scrape. Off, as the port
+    // has no TLS and no tokens. Turn it on within a private network (journals 051 and 296).
     #[arg(long, env = "TAILCUT_PUBLIC_METRICS", value_parser = BoolishValueParser::new())]
     public_metrics: bool,
 }

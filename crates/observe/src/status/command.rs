@@ -18,9 +18,13 @@ pub struct Args {
     #[command(flatten)]
     store: StoreArgs,
     /// Print one JSON object, which also lists every node
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
     /// Print a line for each node: its kind, name, address, rack and release
+    // Shows who is in the fleet. Off, as a large one would fill the screen. Use it to follow an
+    // upgrade or find a node. Nothing was measured, and it has no journal entry.
     #[arg(long, conflicts_with = "json")]
     nodes: bool,
 }

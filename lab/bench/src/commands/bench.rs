@@ -37,6 +37,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Sends the photos of `--data` as they are, in place of tensors.
+    // Counts the frontends' decoding too. Off, as it needs a folder of photos. Use it if your
+    // clients upload them. It changes what is measured, and gains no speed (journal 097).
     #[arg(long, requires = "data")]
     photos: bool,
     /// Whether an image is the same bytes each time, unlike real uploads. Photos always are
@@ -47,6 +49,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Also restarts every server and every frontend with SIGTERM, evenly spaced over the run.
+    // Shows what an upgrade costs clients. Off, as the workload names its own faults. Use it to
+    // test draining. It gains nothing to measure (journal 013).
     #[arg(long)]
     rolling_restart: bool,
     /// Plays the workload on another serving system, which this shell command runs. See
@@ -54,6 +58,8 @@ pub struct Args {
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "client", "rolling_restart", "parts"])]
     external: Option<String>,
     /// Prints the summary as one JSON object.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -20,9 +20,13 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Checks a split run even though some hosts left no record. Their queries go uncounted.
+    // Saves a run that lost a host. Off, as the missing queries may be the worst. Use it if you
+    // report the loss with the figures. Nothing was measured (journal 045).
     #[arg(long)]
     partial: bool,
     /// Prints the summary as one JSON object.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
 }

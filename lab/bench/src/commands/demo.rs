@@ -38,6 +38,8 @@ pub struct Args {
     /// Another workload to compare the policies on [default: workloads/demo.toml].
     workload: Option<PathBuf>,
     /// Instead, keep a fleet running behind a web page where you can freeze servers and send photos.
+    // Lets you cause the faults yourself. Off, as it needs a browser and never ends. Use it to show
+    // tailcut to somebody. Nothing was measured (journal 052).
     #[arg(long, conflicts_with = "workload")]
     live: bool,
     #[command(flatten)]

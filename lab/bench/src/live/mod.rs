@@ -44,6 +44,8 @@ pub struct Args {
     #[arg(long, requires = "live", default_value_t = 8080)]
     port: u16,
     /// Open the page in a browser.
+    // Saves pasting the address. Off, as the machine may have no browser. Use it on a desktop.
+    // Nothing was measured, and it has no journal entry.
     #[arg(long, requires = "live")]
     open: bool,
     /// Serve this bundle behind the page. Its model really takes the time: no delay is injected.

@@ -42,6 +42,8 @@ pub struct Args {
     #[command(flatten)]
     assumptions: Assumptions,
     /// Print one JSON object with every workload's figures.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
 }
