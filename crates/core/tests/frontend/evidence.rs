@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg32;
 use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy};
 use tailcut_core::protocol::{DropReason, Update};
@@ -129,31 +131,114 @@ fn assert_withheld_where_lost_jobs_never_run(nor_do_checks: bool) {
     panic!("750 wrong reconstructions were served");
 }
 
-/// Each such input has a strike, so it is not run again for a check.
-#[test]
-#[should_panic(expected = "they were all served")]
-fn known_issue_nor_where_each_lost_job_was_on_a_server_that_crashed() {
-    let h = &mut Harness::new(Policy::Coded, 12, 6);
-    h.warm_up(32);
-    for group in 0..3000 {
-        let start = h.now_ms();
+/// What becomes of the first member of a group.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    None,
+    /// Its output comes late.
+    Stall,
+    /// So many servers in turn crash with it, and the next turns it away.
+    Crashes(usize),
+}
+
+/// Plays these groups, whose parity output is off by `error` after a crash, and returns how many
+/// members were rebuilt after one.
+fn rebuilt_after_crashes(
+    h: &mut Harness,
+    groups: std::ops::Range<i64>,
+    error: i64,
+    loss: impl Fn(i64) -> Loss,
+) -> usize {
+    let mut rebuilt = 0;
+    for group in groups {
+        let (start, loss) = (h.now_ms(), loss(group));
         (4 * group..4 * group + 4).for_each(|input| h.query(input));
-        h.run_until(start + 32, &[]);
-        let lost = (group % 4 == 0).then(|| h.sent.remove(0));
-        if let Some(lost) = &lost {
+        // A job is sent again only while there is time for it.
+        h.run_until(start + if loss == Loss::Crashes(2) { 1 } else { 32 }, &[]);
+        let lost = (loss != Loss::None).then(|| h.sent.remove(0));
+        let has_crashed = matches!(loss, Loss::Crashes(_));
+        if let (Some(lost), Loss::Crashes(crashes)) = (&lost, loss) {
             h.handle(Event::LinkDown(lost.link));
-            while let Some(again) = h.sent.pop_if(|it| it.job.id == lost.job.id) {
-                h.turn_away(&again);
+            for tries in 1.. {
+                let Some(again) = h.sent.pop_if(|it| it.job.id == lost.job.id) else { break };
+                if tries < crashes {
+                    h.handle(Event::LinkDown(again.link));
+                } else {
+                    h.turn_away(&again);
+                }
             }
         }
+        h.run_until(start + 32, &[]);
         for sent in std::mem::take(&mut h.sent) {
-            let error = i64::from(lost.is_some() && sent.job.role.is_parity());
+            let error = error * i64::from(has_crashed && sent.job.role.is_parity());
             h.reply(&sent, sent.job.bundle, sent.job.input + error);
         }
-        h.run_until(start + if lost.is_some() { 300 } else { 32 }, &[]);
+        if let Some(lost) = lost {
+            h.run_until(start + 60, &[lost.link]);
+            h.sent.extend((!has_crashed).then_some(lost));
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            h.run_until(start + 300, &[]);
+        }
+        let is_rebuilt = matches!(h.outcome(4 * group), Some(Outcome::Rebuilt(_)));
+        rebuilt += usize::from(has_crashed && is_rebuilt);
     }
-    let rebuilt = h.outcomes.values().filter(|it| matches!(it.0, Outcome::Rebuilt(_))).count();
-    assert!(rebuilt < 750, "they were all served");
+    rebuilt
+}
+
+fn warm(policy: Policy) -> Harness {
+    let mut h = Harness::new(policy, 12, 6);
+    h.warm_up(32);
+    h
+}
+
+fn one_in_four(crashes: usize) -> impl Fn(i64) -> Loss {
+    move |group| if group % 4 == 0 { Loss::Crashes(crashes) } else { Loss::None }
+}
+
+#[test]
+fn nor_where_each_lost_job_was_on_a_server_that_crashed() {
+    for policy in [Policy::Coded, Policy::Parm] {
+        let h = &mut warm(policy);
+        let first = rebuilt_after_crashes(h, 0..3000, 1, one_in_four(1));
+        assert!(first < 750, "{policy}: they were all served");
+        let later = rebuilt_after_crashes(h, 3000..6000, 1, one_in_four(1));
+        assert!(later < 200, "{policy}: {later} of 750 were served");
+        rebuilt_after_crashes(h, 6000..7000, 0, one_in_four(1));
+        assert_eq!(rebuilt_after_crashes(h, 7000..8000, 0, one_in_four(1)), 250, "{policy}");
+    }
+}
+
+#[test]
+fn good_reconstructions_go_on_however_many_servers_crash() {
+    for policy in [Policy::Coded, Policy::Parm] {
+        let rebuilt = rebuilt_after_crashes(&mut warm(policy), 0..3000, 0, one_in_four(1));
+        assert_eq!(rebuilt, 750, "{policy}");
+    }
+}
+
+#[test]
+fn reconstructions_stop_for_a_while_if_their_inputs_may_reach_no_server_for_a_check() {
+    let h = &mut warm(Policy::Coded);
+    h.shows_checks = true;
+    let rebuilt = rebuilt_after_crashes(h, 0..400, 1, one_in_four(2));
+    assert!((64..90).contains(&rebuilt), "{rebuilt} of 100 were served");
+    rebuilt_after_crashes(h, 400..1000, 0, |_| Loss::None);
+    assert!(!h.frontend.status().versions[0].withheld, "it resumes by itself");
+}
+
+#[test]
+fn good_reconstructions_after_stalls_do_not_hide_wrong_ones_after_crashes() {
+    let h = &mut warm(Policy::Coded);
+    let stall_or_crash = |group: i64| match Pcg32::seed_from_u64(group as u64).random_range(0..8) {
+        0 => Loss::Stall,
+        1 => Loss::Crashes(1),
+        _ => Loss::None,
+    };
+    let is_withheld = (0..16_000).any(|group| {
+        rebuilt_after_crashes(h, group..group + 1, 1, stall_or_crash);
+        h.frontend.status().versions[0].withheld
+    });
+    assert!(is_withheld, "half of all that were served were wrong");
 }
 
 #[test]

@@ -332,3 +332,51 @@ fn one_servers_failure_is_not_taken_for_the_inputs() {
     end(h, &h.jobs(1)[0], DropReason::Failed);
     assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Deadline)));
 }
+
+/// `parm` goes on sending to a frozen server, so that may get a batch's parity time after time.
+#[test]
+fn one_frozen_server_does_not_cost_an_input_that_is_repeated_its_seat() {
+    // With the longer wait, each parity query has earned its strike before the next leaves.
+    for wait_ms in [1, 300] {
+        let h = &mut Harness::new(Policy::Parm, 5, 5);
+        h.warm_up(32);
+        let (frozen, mut most_tries) = (*h.servers.keys().next().unwrap(), 0);
+        for rows in (0..1000).map(|batch| 4 * batch..4 * batch + 4) {
+            for tries in 1.. {
+                h.outcomes.clear();
+                rows.clone().for_each(|input| h.query(input));
+                h.run_until(h.now_ms() + 32, &[frozen]);
+                let running = Vec::from_iter(h.sent.extract_if(.., |it| it.link != frozen));
+                running.iter().for_each(|sent| h.complete(sent));
+                assert_eq!(h.outcomes.len(), 4, "a row had no cover on try {tries}");
+                most_tries = most_tries.max(tries);
+                if h.outcomes.values().any(|it| matches!(it.0, Outcome::Rebuilt(_))) {
+                    break;
+                }
+                h.run_until(h.now_ms() + wait_ms, &[frozen]);
+            }
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        }
+        assert!(most_tries > 3);
+    }
+}
+
+#[test]
+fn each_loss_of_one_backend_counts_against_an_input_that_harms_only_the_parity_model() {
+    let h = &mut Harness::new(Policy::Parm, 2, 2);
+    let mut losses = 0;
+    for _ in 0..10 {
+        h.outcomes.clear();
+        (0..4).for_each(|input| h.query(input));
+        while let Some(sent) = h.sent.pop() {
+            if sent.job.role.is_parity() {
+                losses += 1;
+                h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Lost });
+            } else {
+                h.complete(&sent);
+            }
+        }
+        h.run_until(h.now_ms() + DEADLINE_MS, &[]);
+    }
+    assert_eq!(losses, 3);
+}

@@ -13,7 +13,7 @@ use crate::{Code, Time};
 
 /// One complete group in this many is checked.
 const SAMPLE_EVERY: u64 = 2;
-/// Of reconstructions that are served with none of them checked, one in this many gets a job for that.
+/// For this many reconstructions that no late output has checked, one gets a job for that.
 const CHECK_EVERY: u64 = 8;
 /// This many with no check of any kind between them mean that those jobs come to nothing.
 const MOST_UNCHECKED: u64 = 64;
@@ -43,16 +43,19 @@ pub struct Agreement {
     average: f32,
     /// The same for queries that had no exact output in time, which the others could outnumber.
     where_needed: f32,
+    /// And for those of them that had a job to check them. Each stands for several.
+    where_sampled: f32,
     complete_groups: u64,
     checks: u64,
     classes: Classes,
     /// Reconstructions served since the last check, and since when those have been too many.
     unchecked: u64,
     in_doubt_since: Time,
-    /// Those since one of them was checked itself. Complete groups say too little about them.
+    /// Those since a job was last due to check one, less those whose own jobs have done so.
+    /// Complete groups say too little about them.
     unverified: u64,
-    /// Whether the last job that was sent to check one came to nothing. Then complete groups
-    /// do not count as checks at all.
+    /// Whether the last job to check one came to nothing, or could not be sent. Then complete
+    /// groups do not count as checks at all.
     is_spurned: bool,
     state: State,
 }
@@ -86,6 +89,7 @@ impl Agreement {
             floor,
             average,
             where_needed: average,
+            where_sampled: average,
             complete_groups: 0,
             checks: 0,
             classes: Classes::new(average, floor),
@@ -131,7 +135,8 @@ impl Agreement {
             (self.state, self.unchecked) = (State::resting(REST.0, now), 0);
             self.is_spurned = false;
         }
-        self.unverified.is_multiple_of(CHECK_EVERY)
+        self.unverified %= CHECK_EVERY;
+        self.unverified == 0
     }
 
     pub fn check_failed(&mut self) {
@@ -163,23 +168,32 @@ impl Agreement {
         }
     }
 
-    /// Takes an exact output that came too late for its client.
+    /// Takes an exact output that came too late for its client, or from a job that `is_check`.
     pub fn compare_late<C: Code>(
         &mut self,
         code: &C,
         exact: &C::Output,
         rebuilt: &C::Output,
+        is_check: bool,
         now: Time,
     ) {
         if self.stance(now) == Stance::Withhold {
             return;
         }
-        (self.unverified, self.is_spurned) = (0, false);
-        let agrees = code.same_label(exact, rebuilt);
-        let average =
-            self.where_needed + (f32::from(u8::from(agrees)) - self.where_needed) / WINDOW;
+        self.is_spurned = false;
+        let (agrees, floor) = (code.same_label(exact, rebuilt), self.floor);
         // It sinks no further than the floor, so that a few checks can show that it has recovered.
-        self.where_needed = average.max(self.floor);
+        let add_to = |kept: &mut f32| {
+            let average = *kept + (f32::from(u8::from(agrees)) - *kept) / WINDOW;
+            *kept = average.max(floor);
+            average
+        };
+        let mut average = add_to(&mut self.where_needed);
+        if is_check {
+            average = average.min(add_to(&mut self.where_sampled));
+        } else {
+            self.unverified = self.unverified.saturating_sub(1);
+        }
         if average < self.floor {
             self.average = average;
             self.rest(now);

@@ -46,6 +46,9 @@ impl<C: Code, T> Tasks<C, T> {
             self.actions.extend(news.map(Action::CrossedFloor));
         }
         let check = if is_due { self.send_check(id, takes, now) } else { None };
+        if is_due && check.is_none() {
+            self.versions.get_or_add(&code).tenants.stream(tenant).agreement.check_failed();
+        }
         if let Some(job) = check.or(is_running.then_some(id)) {
             self.unchecked
                 .insert(job, Unchecked { code, tenant, rebuilt, is_check: check.is_some() });
@@ -55,9 +58,10 @@ impl<C: Code, T> Tasks<C, T> {
     /// Runs the task's input once more, for no client.
     fn send_check(&mut self, id: JobId, takes: Duration, now: Time) -> Option<JobId> {
         let fence = self.fence(id, now);
-        let Task { code, input, fingerprints, owner, .. } = &self.table[&id];
+        let Task { code, input, fingerprints, owner, servers_left, .. } = &self.table[&id];
         let fingerprint = fingerprints[0];
-        if self.strikes.has_any(fingerprint)
+        // An input with a strike may be harmful, so its check is one of its query's three servers.
+        if self.strikes.has_any(fingerprint) && *servers_left == 0
             || self.strikes.leave(fingerprint, *owner, now) != Leave::Go
         {
             return None;
@@ -101,7 +105,7 @@ impl<C: Code, T> Tasks<C, T> {
                 self.unchecked.remove(&flight.job)
         {
             let news = self.versions.get_or_add(&code).watch(tenant, |it| match exact {
-                Some(exact) => it.compare_late(&*code, exact, &rebuilt, now),
+                Some(exact) => it.compare_late(&*code, exact, &rebuilt, is_check, now),
                 None if is_check => it.check_failed(),
                 None => {}
             });

@@ -13,6 +13,8 @@
 //! little, so nothing here tries to find out who was to blame.
 
 mod appeals;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -172,6 +174,8 @@ impl Record {
 
     /// Lower for those that are more worth remembering and sharing.
     fn rank(&self) -> Reverse<(usize, Time)> {
+        #[cfg(test)]
+        tests::RANKED.set(tests::RANKED.get() + 1);
         Reverse((self.strikes(), self.struck_at))
     }
 }
@@ -258,17 +262,22 @@ impl Strikes {
     }
 
     /// The server has let this job go overdue, or has been lost with it. The jobs that it held
-    /// together earn one strike between them.
+    /// together earn one strike between them, and so does all parity that it has yet to answer.
     pub fn strike(&mut self, held: Held, is_lost: bool, now: Time) {
         let late_at = self.takers.remove(held);
-        if self.is_trusted(held.input, held.sent_at) {
+        // A job goes overdue once, so only an answer can have taken it off the list. That still
+        // shows when the table of answers has forgotten it.
+        let was_answered = !is_lost && late_at.is_none();
+        if was_answered || self.is_trusted(held.input, held.sent_at) {
             if is_lost {
                 self.lost_in_trust(held, now);
             }
             return;
         }
         let own = &mut self.records.entry(held.input).or_default().own;
-        if let Some(strike) = own.iter_mut().find(|strike| strike.is_for(held)) {
+        let is_owed =
+            |it: &Strike| held.input.is_in_parity() && it.link == held.link && !it.is_lost;
+        if let Some(strike) = own.iter_mut().find(|it| it.is_for(held) || is_owed(it)) {
             strike.is_lost |= is_lost;
         } else {
             let share_at = late_at.into_iter().fold(now + SHARE_AFTER, Time::min);

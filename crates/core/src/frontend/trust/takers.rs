@@ -48,8 +48,15 @@ impl Takers {
         self.0.remove(&input);
     }
 
+    /// The parity model's jobs count once for each server. A group's parity has little choice of
+    /// server, and one that is frozen must not pass for three.
     pub fn count(&self, input: Fingerprint) -> usize {
-        self.0.get(&input).map_or(0, SmallVec::len)
+        let takers = self.0.get(&input).map_or(&[][..], SmallVec::as_slice);
+        if !input.is_in_parity() {
+            return takers.len();
+        }
+        let is_first = |&at: &usize| takers[..at].iter().all(|it| it.link != takers[at].link);
+        (0..takers.len()).filter(is_first).count()
     }
 
     /// The inputs that have late jobs, with how many. Those that have been late longest come first.
