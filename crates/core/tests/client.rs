@@ -239,6 +239,26 @@ fn a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not() {
     assert!(scene.outcomes.iter().all(|outcome| *outcome == Ok("full")));
 }
 
+/// A busy frontend says `overloaded` of a query that it gives up on early, even one that hangs servers.
+#[test]
+fn a_call_that_servers_have_had_for_most_of_its_time_is_taken_to_no_more_of_them() {
+    for (has_receipt, waited_ms, refusal, tries) in [
+        (true, 35, Refusal::Overloaded, 1),
+        (true, 25, Refusal::Overloaded, 2),
+        (false, 35, Refusal::Overloaded, 2),
+        (true, 35, Refusal::Unavailable, 2),
+    ] {
+        let mut scene = Scene::new(3);
+        scene.call(None);
+        if has_receipt {
+            scene.acknowledge("receipt");
+        }
+        scene.wait_ms(waited_ms);
+        scene.respond(0, "refusal", Some(refusal));
+        assert_eq!((scene.sent.len(), scene.outcomes.len()), (tries, 2 - tries));
+    }
+}
+
 #[test]
 fn frontends_that_keep_falling_silent_get_a_tenth_more_calls_at_most() {
     let mut scene = Scene::new(16);

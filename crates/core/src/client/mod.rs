@@ -228,13 +228,16 @@ impl<C: Payload> Client<C> {
 
     /// One other frontend may have room, or the model. It cannot have more time.
     fn refused(&mut self, id: CallId, refusal: Refusal, now: Time) {
-        let is_rare = self.budget.refusal_is_rare();
+        let (is_rare, timeout) = (self.budget.refusal_is_rare(), self.schedule(id).timeout);
         let call = self.calls.get_mut(id).expect("it is open");
         if !call.open.is_empty() {
             return;
         }
-        call.receipt = None;
-        let is_worth_it = call.tried.len() == 1 && is_rare && refusal != Refusal::Deadline;
+        // A busy frontend gives up early, as `overloaded`, even on an input that has hung its servers.
+        let had_its_time = call.receipt.take().is_some() && now - call.arrived > timeout / 2;
+        let is_final =
+            refusal == Refusal::Deadline || refusal == Refusal::Overloaded && had_its_time;
+        let is_worth_it = call.tried.len() == 1 && is_rare && !is_final;
         if !(is_worth_it && self.send(id, Health::Resting, now)) {
             self.finish(id, Err(refusal), now);
         }
