@@ -17,7 +17,7 @@ We froze a frontend 14 times before 220 requests of the audit's kinds, a tenth o
 
 **Still open:** the margin is narrow for compressed calls, and for large ones with a `grpc-timeout` on a connection that has been used. In 47 wakings of [800](800-dispatching-held-the-thread.md)'s last two runs, two of those were 5.8 and 7.4 ms late.
 
-**The test.** `waits_for_a_core_do_not_end_the_sorting` in `triage.rs` and `the_deadline_of_a_connections_first_call_shows_at_a_glance` in `glance.rs` failed without their fixes. The other two changes only save time, and have none.
+**The test.** `waits_for_a_core_do_not_end_the_sorting` in `triage.rs` and `the_deadline_of_a_connections_first_call_shows_at_a_glance` in `glance.rs` failed without their fixes. The other two changes have `crates/transport/tests/waking.rs` and `after_a_pause_a_patient_job_starts_no_thread_before_its_turn` in `workers.rs`.
 
 **The attack.** Six times, 400 new connections waited at a frozen frontend, a third of them with compressed bodies, and SIGTERM came just before or after it woke. Each had one response, every patient one an answer, and every stale one a refusal. Three times, 40 TLS handshakes waited likewise, and all were answered. We did not narrow the open case.
 

@@ -256,9 +256,12 @@ fn take_core(worker: usize, workers: usize) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
     use std::sync::mpsc;
 
+    use futures::FutureExt;
     use tailcut_core::frontend::Refusal;
+    use tailcut_transport::Listener;
 
     use super::*;
     use tailcut_transport::error::Reason;
@@ -372,6 +375,17 @@ mod tests {
         };
         let (first, ..) = tokio::join!(job(2000), job(9000), overtake);
         assert_eq!(first.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
+    }
+
+    #[tokio::test]
+    async fn after_a_pause_a_patient_job_starts_no_thread_before_its_turn() {
+        // A thread notices its pauses only while it has a socket that needs to know of them.
+        let _socket = Listener::unix(&format!("@workers-{}", rand::random::<u64>())).unwrap();
+        thread::sleep(Duration::from_millis(100));
+        let workers = Workers::new(1);
+        let mut job = pin!(workers.run(Work::Tensor, ANN, in_ms(600_000), || Ok(())));
+        assert!(job.as_mut().now_or_never().is_none() && workers.queues.lock().unwrap().is_empty());
+        assert!(job.await.is_ok());
     }
 
     #[tokio::test]
