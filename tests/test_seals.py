@@ -37,13 +37,14 @@ def if_black(*steps, is_bright=False) -> list:
     return [*LIGHT, *test, choice]
 
 
-def deploy_at_opset_20(nodes, ending: list, *domains):
+def deploy_at_opset_20(nodes, ending: list, *domains, functions=()):
     model = onnx.load(ending_in(path := nodes.folder / "fashion.onnx", UNIT_VECTOR, ["scores"]))
     del model.graph.node[-len(UNIT_VECTOR) :]
     model.graph.node.extend(ending)
     model.graph.output[0].type.tensor_type.shape.dim[1].dim_param = "width"
     model.opset_import[0].version = 20
     model.opset_import.extend(domains)
+    model.functions.extend(functions)
     onnx.save(model, path)
     nodes.run("deploy", path)
     return path
@@ -317,9 +318,10 @@ def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nod
     steps += [node("LeakyRelu", ["sunk"], ["bent"], alpha=float(slope))]
     deploy(nodes, [*steps, node("Add", ["bent", "light"], ["scores"])])
     (server := nodes.server(lanes=1)).ready()
-    flip(server.process.pid, slope.tobytes(), bit=22)
+    assert flip(server.process.pid, slope.tobytes(), bit=22)
     code, body = request(nodes.frontend(), INFER, json_request(BLACK, {"timeout": 5_000_000}))
     assert code != 200 or body["outputs"][0]["data"][0] == pytest.approx(-1e6 * slope, abs=100)
+    server.wait_for_log("have changed in memory")
 
 
 def hanging_in_a_fresh_copy(is_bright=False) -> list:

@@ -84,6 +84,16 @@ impl Bundle {
         }
         worst.unwrap_or(Difference::beyond_floats(if a == b { 0.0 } else { FLIPPED }))
     }
+
+    /// The places of the other outputs that differ in what [`difference`](Self::difference) passes over.
+    pub fn unlike_labels(&self, a: &Output, b: &Output) -> Vec<usize> {
+        let others = |output| self.others(output).unwrap_or_default();
+        let pairs = others(a).into_iter().zip(others(b));
+        let are_unlike = self.manifest().other_outputs.iter().zip(pairs).map(|(spec, (a, b))| {
+            a.shape != b.shape || !spec.datatype.is_float() && a.data != b.data
+        });
+        are_unlike.enumerate().filter_map(|(place, is_unlike)| is_unlike.then_some(place)).collect()
+    }
 }
 
 /// Whether two sound processors could have given these.

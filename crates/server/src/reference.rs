@@ -45,6 +45,8 @@ pub struct Reference {
     limit: Duration,
     /// If so, it can only say whether the model fails on an input.
     was_seen_to_draw: bool,
+    /// Whether any output will do for an input that the model draws random numbers for.
+    trusts_draws: bool,
     cost: Duration,
     runtime: Mutex<Runtime>,
     watchdog: Watchdog,
@@ -90,6 +92,7 @@ impl Reference {
             tolerance: settings.tolerance(),
             limit,
             was_seen_to_draw: probes::was_seen_to_draw(&probes),
+            trusts_draws: settings.trust_draws.contains(&bundle.manifest().model),
             cost,
             runtime: Mutex::new(runtime),
             watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
@@ -185,28 +188,40 @@ impl Reference {
         let right = self.run(runtime, input).map_err(Mishap::Dropped)?;
         let difference = self.bundle.difference(&given, &right);
         let may_draw = self.bundle.is_random(Role::Model);
-        let is_right = self.tolerance.allows(Role::Model, difference)
-            || may_draw && self.draws_for(runtime, input, &right);
+        let flipped = self.bundle.unlike_labels(&given, &right);
+        let is_flipped = !flipped.is_empty();
+        let is_mislabelled = is_flipped && self.any_is_firm(flipped, runtime, input, &right);
+        // Only `--tolerance` lets rounding flip a label.
+        let may_flip = !is_mislabelled && matches!(self.tolerance, Tolerance::Share(_));
+        let is_same = self.tolerance.allows(Role::Model, difference) && (!is_flipped || may_flip);
+        let is_a_draw = !is_same && may_draw && self.draws_for(runtime, input, &right);
         let mut record = self.record.lock().unwrap();
-        if is_right {
+        if is_same || is_a_draw && self.trusts_draws {
             record.was_right(began.elapsed());
             return Ok(given);
         } else if record.odd.contains(input) {
             return Ok(right);
         }
-        let how = format!("its output for a query is {}", Off(difference));
+        let (how, flag) = if is_a_draw {
+            ("it draws random numbers for a query".into(), "--trust-draws")
+        } else if is_flipped {
+            ("its output for a query is off by a label or a shape".into(), "--tolerance")
+        } else {
+            (format!("its output for a query is {}", Off(difference)), "--tolerance")
+        };
         if record.odd.is_empty() || record.probation.is_none() {
             tracing::warn!(
                 bundle = %self.bundle.digest(),
-                "{how}, so each answer is compared with the CPU's for a while (see `--tolerance`)"
+                "{how}, so each answer is compared with the CPU's for a while (see `{flag}`)"
             );
         }
         // Other answers must not leave uncompared while we find out how bad this one is.
         record.doubt();
         drop(record);
         // It may be a draw that is too rare for us to have seen, which is no reason to leave.
-        let is_far_off =
-            !may_draw && difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given);
+        let is_far_off = !may_draw
+            && (is_mislabelled
+                || difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given));
         match self.record.lock().unwrap().was_wrong(input, is_far_off) {
             // Unless the probes then pass.
             true => Err(Mishap::Wrong(Wrong { how, is_steady: true }.into())),
@@ -220,15 +235,42 @@ impl Reference {
     }
 
     /// Whether we give that output too, for an image that differs by one level in each pixel. Then
-    /// rounding can account for it, and any client could find many such inputs. A nudge that leads
-    /// away from the tie leads across it when it is reversed, so the two are tried in pairs.
+    /// rounding can account for it, and any client could find many such inputs.
     fn is_near_tie(&self, runtime: &mut Runtime, input: &[u8], given: &Output) -> bool {
+        self.any_nearby(runtime, input, |ours| {
+            self.bundle.difference(given, ours).share <= ROUNDING
+        })
+    }
+
+    /// Whether one of these outputs is the same for all such images, so that no rounding could flip it.
+    fn any_is_firm(
+        &self,
+        mut labels: Vec<usize>,
+        runtime: &mut Runtime,
+        input: &[u8],
+        right: &Output,
+    ) -> bool {
+        !self.any_nearby(runtime, input, |ours| {
+            let loose = self.bundle.unlike_labels(right, ours);
+            labels.retain(|it| !loose.contains(it));
+            labels.is_empty()
+        })
+    }
+
+    /// A nudge that leads away from a tie leads across it when it is reversed, so the two are tried
+    /// in pairs.
+    fn any_nearby(
+        &self,
+        runtime: &mut Runtime,
+        input: &[u8],
+        mut is_it: impl FnMut(&Output) -> bool,
+    ) -> bool {
         let spec = &self.bundle.manifest().input;
         (0..NUDGES).any(|_| {
             let ups = Vec::from_iter(rand::random_iter::<bool>().take(spec.size().values()));
             [true, false].into_iter().any(|way| {
                 let ours = self.run(runtime, &spec.nudged(input, |place| ups[place] == way));
-                ours.is_ok_and(|ours| self.bundle.difference(given, &ours).share <= ROUNDING)
+                ours.is_ok_and(|ours| is_it(&ours))
             })
         })
     }

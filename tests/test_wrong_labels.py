@@ -1,0 +1,96 @@
+"""A backend whose scores are right, and whose whole numbers, flags or lengths are not."""
+
+import numpy as np
+import pytest
+
+from backends.stand_in import StandIn
+from clients import INFER, json_request, request
+from variants import constant, ending_in, node, run
+
+DATATYPES = {"float32": "FP32", "int64": "INT64", "bool": "BOOL"}
+
+
+def ids(first: int) -> list:
+    top = node("ArgMax", ["raw"], ["top"], axis=1)
+    return [top, constant("first", [first]), node("Add", ["top", "first"], ["other"])]
+
+
+def tags(least: float) -> list:
+    return [constant("least", np.float32(least)), node("Greater", ["raw", "least"], ["other"])]
+
+
+def found(least: float) -> list:
+    steps = [constant("least", np.float32(least)), node("Greater", ["raw", "least"], ["over"])]
+    steps += [constant("flat", [-1]), node("Reshape", ["over", "flat"], ["kept"])]
+    return [*steps, node("Compress", ["raw", "kept"], ["other"], axis=1)]
+
+
+def by_last_digits(offset: int) -> list:
+    """Any change to the image changes it, as it would the order of a long list of boxes."""
+    steps = [constant("scale", np.float32(1e6)), node("Mul", ["raw", "scale"], ["large"])]
+    steps += [node("Cast", ["large"], ["whole"], to=7), constant("offset", [offset])]
+    return [*steps, node("Add", ["whole", "offset"], ["other"])]
+
+
+class EveryOutput(StandIn):
+    def respond(self, name, request):
+        [image] = request["inputs"]
+        inputs = {image["name"]: np.reshape(np.uint8(image["data"]), image["shape"])}
+        names = [it["name"] for it in request["outputs"]]
+        outputs = [
+            {"name": label, "datatype": DATATYPES[it.dtype.name], "shape": it.shape}
+            | {"data": it.ravel().tolist()}
+            for label, it in zip(names, self.sessions[name].run(names, inputs), strict=True)
+        ]
+        return {"id": request.get("id"), "model_name": name, "outputs": outputs}
+
+
+def serve(nodes, deployed: list, in_the_backend: list, *flags):
+    scores, outputs = node("Identity", ["raw"], ["scores"]), ["scores", "other"]
+    model = ending_in(nodes.folder / "fashion.onnx", [scores, *deployed], outputs)
+    nodes.run("deploy", model, "--output=scores")
+    (folder := nodes.folder / "backend").mkdir()
+    ending_in(folder / "model.onnx", [scores, *in_the_backend], outputs)
+    (server := nodes.server(*nodes.enter_context(EveryOutput(folder)).flags, *flags)).ready()
+    return model, server, nodes.frontend()
+
+
+def assert_none_wrong(fleet, model, images):
+    for image in images[:, None]:
+        code, body = request(fleet, INFER, json_request(image))
+        if code == 200:
+            expected = run(model, image)["other"].ravel()
+            np.testing.assert_allclose(body["outputs"][1]["data"], expected, atol=1e-4, rtol=0)
+
+
+@pytest.mark.parametrize("flags", [[], ["--tolerance=0.01"]])
+@pytest.mark.parametrize("ending, new, old", [(ids, 5000, 100), (tags, 1, -99), (found, 1, -99)])
+def test_an_old_file_that_differs_only_beside_its_scores_is_caught(
+    nodes, images, ending, new, old, flags
+):
+    _, server, fleet = serve(nodes, ending(new), ending(old), *flags)
+    for image in images[:30, None]:
+        request(fleet, INFER, json_request(image))
+    server.wait_for_log("out of service")
+    assert "off by a label or a shape" in server.log.read_text()
+
+
+@pytest.mark.parametrize("ending, new, old", [(ids, 5000, 100), (tags, 1, -99), (found, 1, -99)])
+def test_and_gives_no_wrong_answer_meanwhile(nodes, images, ending, new, old):
+    model, _, fleet = serve(nodes, ending(new), ending(old))
+    assert_none_wrong(fleet, model, images[:30])
+
+
+def test_a_near_tie_gets_the_models_own_label_and_takes_no_backend_out(nodes, images):
+    model, server, fleet = serve(nodes, by_last_digits(0), by_last_digits(1000))
+    for image in images[:30, None]:
+        code, body = request(fleet, INFER, json_request(image))
+        expected = run(model, image)["other"].ravel()
+        assert code == 200 and np.abs(body["outputs"][1]["data"] - expected).max() < 500
+    assert "out of service" not in server.log.read_text()
+
+
+def test_with_a_tolerance_it_starts_no_probation_either(nodes, images):
+    _, server, fleet = serve(nodes, by_last_digits(0), by_last_digits(1), "--tolerance=0.01")
+    assert all(request(fleet, INFER, json_request(it))[0] == 200 for it in images[:30, None])
+    assert "compared with the CPU's" not in server.log.read_text()
