@@ -422,3 +422,25 @@ def test_a_backend_is_given_its_model_again_after_the_cache_was_deleted(nodes, i
     backend.has_model = False
     server.wait_for_log("serves again")
     wait_until(lambda: scores_for(fleet, images[0]) is not None, "an answer")
+
+
+def test_parity_queries_of_different_sizes_are_never_in_a_backend_together(nodes):
+    class Batching(StandIn):
+        """MLServer would give them all the shape of the first."""
+
+        def __init__(self):
+            super().__init__(DEMO_BUNDLE)
+            self.waiting, self.batches = [], []
+
+        def scores(self, name, inputs):
+            self.waiting.append(entry := (name, *(it.shape for it in inputs.values())))
+            time.sleep(0.02)
+            self.batches.append([it for it in list(self.waiting) if it[0] == name])
+            self.waiting.remove(entry)
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server(*nodes.enter_context(backend := Batching()).flags, lanes=8).ready()
+    assert len({batch[0] for batch in backend.batches}) > 2, "the probes have several sizes"
+    wait_until(lambda: any(len(it) > 1 for it in backend.batches), "two of one shape together")
+    assert all(len(set(batch)) == 1 for batch in backend.batches)

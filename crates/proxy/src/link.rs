@@ -12,7 +12,8 @@ use tailcut_core::frontend::Refusal;
 use tailcut_secure::CallerTls;
 use tailcut_transport::Io;
 use tailcut_transport::relay::{
-    self, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
+    self, CHECKSUMS, Framing, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy,
+    malformed,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -64,9 +65,10 @@ pub async fn run(
     }
     let agreement = upgrade(&mut socket, address).await?;
     dialing.heard_of_tokens.fetch_or(agreement.contains(NEEDS_TOKENS), Relaxed);
+    let framing = Framing::agreed(agreement.contains(CHECKSUMS));
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
-        let mut reader = Reader::new(reader);
+        let mut reader = Reader::new(reader, framing);
         loop {
             hear(reader.head().await?, reader.body().await?)?;
         }
@@ -74,7 +76,7 @@ pub async fn run(
     tokio::select! {
         biased;
         read = reading => read,
-        written = relay::write_all(writer, outgoing, encode) => written,
+        written = relay::write_all(writer, framing, outgoing, encode) => written,
     }
 }
 
@@ -96,7 +98,7 @@ async fn check_for_tokens(mut socket: impl Io, host: &str) -> io::Result<()> {
 async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<String> {
     let request = format!(
         "GET /v2/health/live HTTP/1.1\r\nhost: {host}\r\nconnection: upgrade\r\n\
-         upgrade: {PROTOCOL}\r\n\r\n"
+         upgrade: {PROTOCOL}\r\n{CHECKSUMS}: yes\r\n\r\n"
     );
     socket.write_all(request.as_bytes()).await?;
     socket.flush().await?;

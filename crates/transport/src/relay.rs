@@ -3,12 +3,16 @@
 //! A connection begins as HTTP/1.1 on the frontend's HTTP port, and is upgraded to [`PROTOCOL`].
 //! From then on each frame is two lengths of four little-endian bytes, a head in postcard's
 //! encoding, and a body: that of the request or the response that the head describes.
+//!
+//! Where both ends know of [`CHECKSUMS`], two CRC-32s follow the lengths: the body's, and that of all
+//! else. TCP's own checksum is weak, and a damaged tensor would be a wrong answer marked exact.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use crc32fast::Hasher;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, Uri};
@@ -19,10 +23,12 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::Protocol;
 
-/// Any change to the frames needs a new number here.
+/// Any change to the frames needs a new number here, or a header by which both ends agree to it.
 pub const PROTOCOL: &str = "tailcut-relay/2";
 /// A header of the response that agrees to it, from a frontend that has `--tokens`.
 pub const NEEDS_TOKENS: &str = "tailcut-needs-tokens";
+/// A header of the request, and of the response from a frontend that knows it.
+pub const CHECKSUMS: &str = "tailcut-checksums";
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;
@@ -31,6 +37,36 @@ const MOST_HEADERS: usize = 512;
 const READ_BYTES: usize = 16 << 10;
 /// A body is read in pieces of up to this, and is copied into a shared write if it is no larger.
 const CHUNK_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Framing {
+    Checked,
+    /// One end is of an older release.
+    Unchecked,
+}
+
+impl Framing {
+    pub fn agreed(has_checksums: bool) -> Self {
+        if has_checksums { Self::Checked } else { Self::Unchecked }
+    }
+
+    /// What comes before a frame's head.
+    fn prefix_bytes(self) -> usize {
+        if self == Self::Checked { 16 } else { 8 }
+    }
+}
+
+/// Of a checked frame's lengths, its body's checksum and its head.
+fn head_checksum(frame: &[u8]) -> u32 {
+    let mut hasher = Hasher::new();
+    hasher.update(&frame[..12]);
+    hasher.update(&frame[16..]);
+    hasher.finalize()
+}
+
+fn damaged() -> io::Error {
+    malformed("a frame was damaged on the way")
+}
 
 /// Times are in nanoseconds on the proxy's clock.
 #[derive(Serialize, Deserialize)]
@@ -138,11 +174,14 @@ pub struct Reader<R> {
     buffer: BytesMut,
     /// Of the current frame's body.
     unread: usize,
+    framing: Framing,
+    /// The checksum of that body so far, and what it must come to.
+    checksum: Option<(Hasher, u32)>,
 }
 
 impl<R: AsyncRead + Unpin> Reader<R> {
-    pub fn new(socket: R) -> Self {
-        Self { socket, buffer: BytesMut::new(), unread: 0 }
+    pub fn new(socket: R, framing: Framing) -> Self {
+        Self { socket, buffer: BytesMut::new(), unread: 0, framing, checksum: None }
     }
 
     /// Ends once the next frame has begun. Whatever is left of the last one's body is skipped.
@@ -158,15 +197,24 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     /// The next frame's head.
     pub async fn head<H: DeserializeOwned>(&mut self) -> io::Result<H> {
         self.next_frame().await?;
-        self.fill(8).await?;
-        let (length, body) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
+        let prefix = self.framing.prefix_bytes();
+        self.fill(prefix).await?;
+        let length = (&self.buffer[..]).get_u32_le() as usize;
         if length > MOST_HEAD_BYTES {
             return Err(malformed("a frame's head is too long"));
         }
-        self.fill(length).await?;
-        let head = postcard::from_bytes(&self.buffer[..length]).map_err(malformed)?;
-        self.buffer.advance(length);
-        self.unread = body as usize;
+        self.fill(prefix + length).await?;
+        let frame = &self.buffer[..prefix + length];
+        let number = |place: usize| (&frame[4 * place..]).get_u32_le();
+        if self.framing == Framing::Checked {
+            if number(3) != head_checksum(frame) {
+                return Err(damaged());
+            }
+            self.checksum = Some((Hasher::new(), number(2)));
+        }
+        let head = postcard::from_bytes(&frame[prefix..]).map_err(malformed)?;
+        self.unread = number(1) as usize;
+        self.buffer.advance(prefix + length);
         Ok(head)
     }
 
@@ -175,6 +223,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 
     /// The next piece of the body. A small one is copied, or it would keep the whole buffer alive.
+    /// The last piece of a damaged body is an error, so nobody ever has all of it.
     pub async fn chunk(&mut self) -> io::Result<Option<Bytes>> {
         if self.unread == 0 {
             return Ok(None);
@@ -182,6 +231,12 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         self.fill(1).await?;
         let length = self.unread.min(self.buffer.len());
         self.unread -= length;
+        if let Some((hasher, right)) = &mut self.checksum {
+            hasher.update(&self.buffer[..length]);
+            if self.unread == 0 && hasher.clone().finalize() != *right {
+                return Err(damaged());
+            }
+        }
         if length >= READ_BYTES {
             return Ok(Some(self.buffer.split_to(length).freeze()));
         }
@@ -216,6 +271,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 /// Writes the frame of each message that has one, until there are no senders. Those that wait share a write.
 pub async fn write_all<M, H: Serialize>(
     mut socket: impl AsyncWrite + Unpin,
+    framing: Framing,
     mut messages: UnboundedReceiver<M>,
     frame: impl Fn(M) -> Option<(H, Bytes)>,
 ) -> io::Result<()> {
@@ -223,11 +279,7 @@ pub async fn write_all<M, H: Serialize>(
     while let Some(message) = messages.recv().await {
         let mut large = Bytes::new();
         if let Some((head, body)) = frame(message) {
-            let start = out.len();
-            out.extend([0; 4].into_iter().chain((body.len() as u32).to_le_bytes()));
-            postcard::to_io(&head, &mut out).map_err(malformed)?;
-            let length = (out.len() - start - 8) as u32;
-            out[start..][..4].copy_from_slice(&length.to_le_bytes());
+            put_head(&mut out, framing, &head, &body)?;
             if body.len() > CHUNK_BYTES { large = body } else { out.extend_from_slice(&body) }
         }
         if messages.is_empty() || out.len() + large.len() > CHUNK_BYTES {
@@ -237,4 +289,51 @@ pub async fn write_all<M, H: Serialize>(
         }
     }
     Ok(())
+}
+
+fn put_head(
+    out: &mut Vec<u8>,
+    framing: Framing,
+    head: &impl Serialize,
+    body: &[u8],
+) -> io::Result<()> {
+    let (start, prefix) = (out.len(), framing.prefix_bytes());
+    out.resize(start + prefix, 0);
+    postcard::to_io(head, &mut *out).map_err(malformed)?;
+    let frame = &mut out[start..];
+    let put = |frame: &mut [u8], place: usize, number: u32| {
+        frame[4 * place..][..4].copy_from_slice(&number.to_le_bytes());
+    };
+    put(frame, 0, (frame.len() - prefix) as u32);
+    put(frame, 1, body.len() as u32);
+    if framing == Framing::Checked {
+        put(frame, 2, crc32fast::hash(body));
+        put(frame, 3, head_checksum(frame));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn read(frame: &[u8]) -> io::Result<(u64, Bytes)> {
+        let mut reader = Reader::new(frame, Framing::Checked);
+        Ok((reader.head().await?, reader.body().await?))
+    }
+
+    #[tokio::test]
+    async fn no_flipped_bit_of_a_frame_goes_unseen() {
+        for body in [vec![], vec![7; 3], vec![7; READ_BYTES / 2]] {
+            let mut frame = Vec::new();
+            put_head(&mut frame, Framing::Checked, &1234_u64, &body).unwrap();
+            frame.extend(&body);
+            assert_eq!(read(&frame).await.unwrap(), (1234, body.into()));
+            for bit in 0..8 * frame.len() {
+                frame[bit / 8] ^= 1 << (bit % 8);
+                assert!(read(&frame).await.is_err(), "bit {bit}");
+                frame[bit / 8] ^= 1 << (bit % 8);
+            }
+        }
+    }
 }

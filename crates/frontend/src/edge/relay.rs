@@ -22,8 +22,8 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::describe;
 use tailcut_transport::relay::{
-    Deadlines, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead, ResponseHead,
-    ToProxy, malformed, write_all,
+    CHECKSUMS, Deadlines, Framing, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead,
+    ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
     Io, Line, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service, charged,
@@ -57,6 +57,9 @@ pub(super) fn upgrade<B: Body>(
     *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
     response.headers_mut().insert(UPGRADE, protocol.clone());
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
+    if request.headers().contains_key(CHECKSUMS) {
+        response.headers_mut().insert(CHECKSUMS, HeaderValue::from_static("yes"));
+    }
     if edge.access.has_tenants() {
         response.headers_mut().insert(NEEDS_TOKENS, HeaderValue::from_static("yes"));
     }
@@ -67,6 +70,7 @@ pub(super) fn upgrade<B: Body>(
 pub(super) async fn serve(
     edge: &Arc<Edge>,
     socket: impl Io,
+    framing: Framing,
     line: &Arc<Line>,
     stop: impl Future<Output = ()>,
 ) {
@@ -85,10 +89,10 @@ pub(super) async fn serve(
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
         _ = timeout(MAX_TIMEOUT, session.places.acquire_many(MOST_CALLS)).await;
     };
-    let mut writing = pin!(write_all(writer, outgoing, frame));
+    let mut writing = pin!(write_all(writer, framing, outgoing, frame));
     let ended = tokio::select! {
         biased;
-        read = session.read(Reader::new(reader)) => read,
+        read = session.read(Reader::new(reader, framing)) => read,
         never = session.answer_pings() => match never {},
         written = &mut writing => written,
         () = drained => Ok(()),

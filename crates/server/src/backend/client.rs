@@ -77,6 +77,8 @@ fn split(name: &str) -> (&str, Option<&str>) {
 pub struct Extensions {
     pub binary: bool,
     pub statistics: bool,
+    /// It batches only requests of one shape.
+    pub keeps_shapes_apart: bool,
 }
 
 pub struct Client {
@@ -119,7 +121,11 @@ impl Client {
         let has = |name: &str| {
             metadata["extensions"].as_array().is_some_and(|it| it.contains(&name.into()))
         };
-        Ok(Extensions { binary: has("binary_tensor_data"), statistics: has("statistics") })
+        Ok(Extensions {
+            binary: has("binary_tensor_data"),
+            statistics: has("statistics"),
+            keeps_shapes_apart: metadata["name"] == "triton",
+        })
     }
 
     /// Unless it `may_open` a connection, it sends only on the one that the lane has.

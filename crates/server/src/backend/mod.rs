@@ -8,6 +8,7 @@ mod client;
 mod connections;
 mod loads;
 mod remote;
+mod shapes;
 mod tensors;
 
 use std::fs;

@@ -16,6 +16,7 @@ use super::Backend;
 use super::client::{Crowded, Extensions, Unreachable, is_down, status_of};
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
+use super::shapes::OneShape;
 use super::tensors::Job;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
@@ -48,6 +49,7 @@ struct Model {
     /// The count of [`Remote::upsets`] at which it last passed all its probes.
     proven_at: AtomicU64,
     loads: Loads,
+    shapes: OneShape,
 }
 
 #[derive(Default)]
@@ -87,7 +89,14 @@ impl Remote {
                 );
                 Mutex::default()
             });
-            Model { name, file, alone, proven_at: u64::MAX.into(), loads: Loads::default() }
+            Model {
+                name,
+                file,
+                alone,
+                proven_at: u64::MAX.into(),
+                loads: Loads::default(),
+                shapes: OneShape::default(),
+            }
         };
         let models = bundle.roles().zip([MODEL_FILE, PARITY_FILE]).map(model).collect();
         Self {
@@ -193,10 +202,14 @@ impl Remote {
     }
 
     fn send(&self, turn: &mut Turn, may_open: bool, role: Role, input: &[u8]) -> Result<Output> {
-        let is_binary = self.extensions.lock().unwrap().binary;
+        let Extensions { binary: is_binary, keeps_shapes_apart, .. } =
+            *self.extensions.lock().unwrap();
+        let may_mix = !keeps_shapes_apart && !self.backend.settings.backend.backend_never_batches;
+        let inside = (may_mix && role.is_parity()).then(|| turn.model.shapes.enter(role));
         let job = Job { bundle: &self.bundle, role, input, is_binary };
         let before = turn.model.loads.begin();
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
+        drop(inside);
         if output.as_ref().is_err_and(|error| error.is::<Crowded>()) {
             match self.is_same_load(turn, before) {
                 // So no worker has died, and the input is not to blame.
