@@ -282,3 +282,11 @@ def test_the_embedded_runtime_takes_threads_and_names_a_provider_that_it_lacks(n
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server("--inference-threads=2", "--inline-below-us=0").ready()
     assert answered_by(nodes.frontend(), images[:8]) == "1"
+
+
+def test_a_triton_whose_cache_would_answer_the_probes_is_refused(nodes, triton):
+    nodes.run("deploy", DEMO_BUNDLE)
+    triton.start("--cache-config=local,size=1048576")
+    (config := nodes.folder / "config.json").write_text('{"response_cache": {"enable": true}}')
+    flags = [f"--backend={triton.url}", "--backend-upload", f"--backend-config={config}"]
+    nodes.server(*flags).wait_for_log("take `response_cache` out")

@@ -4,6 +4,8 @@ import json
 import os
 import socket
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -96,3 +98,33 @@ def test_nodes_answer_and_stop_while_nothing_reads_their_output(nodes, full_pipe
     assert frontend.wait(PATIENCE_S) == 0
     wait_until(lambda: "dropped a frontend's connection" in read(), "the server's log to catch up")
     assert server.poll() is None
+
+
+def test_a_full_disk_under_the_audit_log_costs_no_exact_answer(nodes, tmp_path, images):
+    (path := tmp_path / "audit").touch()
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = [nodes.server(f"--rack={rack}") for rack in range(5)]
+    assert all(server.ready() for server in servers)
+    ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
+    frontend = nodes.start("frontend", "--policy=parm", f"--audit-log={path}", *ports)
+    fleet = Fleet(nodes.folder, {"frontends": [frontend.ready()]})
+    # Every write now fails, as on a full disk.
+    path.unlink()
+    path.mkdir()
+
+    def ask(timeout_s: float) -> dict:
+        return request(fleet, INFER, json_request(images[:4], {"timeout": int(timeout_s * 1e6)}))[1]
+
+    def is_known_to_be_full():
+        ask(1)
+        return "withheld" in frontend.log.read_text()
+
+    with ThreadPoolExecutor(20) as pool:
+        with frozen(servers[0].process.pid):
+            wait_until(is_known_to_be_full, "a reconstruction to be withheld")
+            answers = [pool.submit(ask, PATIENCE_S / 2) for _ in range(20)]
+            time.sleep(0.5)
+        assert all(it.result().get("parameters", {}).get("kind") == "exact" for it in answers)
+    path.rmdir()
+    with frozen(servers[0].process.pid):
+        wait_until(lambda: ask(1).get("parameters", {}).get("group"), "a reconstruction")

@@ -114,6 +114,35 @@ def test_a_watch_passes_on_any_number_of_streams_with_their_authority(tapped):
                 assert all(call[b":authority"] == b"models" for call in calls)
 
 
+def test_a_watch_keeps_a_connection_whose_calls_expired_while_it_was_paused(tapped):
+    watch, address, server = tapped
+    caller, callee = H2Connection(), H2Connection(H2Configuration(client_side=False))
+    caller.initiate_connection(), callee.initiate_connection()
+    head = {":method": "POST", ":scheme": "http", ":authority": "models"}
+
+    def wait_for_call(path: bytes):
+        headers = []
+        while (b":path", path) not in headers:
+            served.sendall(callee.data_to_send())
+            assert (data := served.recv(1 << 16)), "the watch hung up"
+            calls = [it for it in callee.receive_data(data) if isinstance(it, RequestReceived)]
+            headers += [header for call in calls for header in call.headers]
+
+    with socket.create_connection(address, PATIENCE_S) as client:
+        caller.send_headers(1, (head | {":path": "/first"}).items())
+        client.sendall(caller.data_to_send())
+        with server.accept()[0] as served:
+            served.settimeout(PATIENCE_S)
+            wait_for_call(b"/first")
+            for stream in range(3, 150, 2):
+                caller.send_headers(stream, (head | {":path": "/hasty"}).items())
+                caller.reset_stream(stream)
+            caller.send_headers(151, (head | {":path": "/patient"}).items())
+            with frozen(watch.process.pid):
+                client.sendall(caller.data_to_send())
+            wait_for_call(b"/patient")
+
+
 def nginx_log(path, requests=20_000):
     """Eight servers of 10 ms take 400 requests a second. Each freezes for 0.2 s in every 8."""
     draw, now = random.Random(1), 1.7e9

@@ -10,7 +10,7 @@ import pytest
 
 from backends.stand_in import StandIn
 from clients import json_request, request
-from fleets import Oracle, wait_until
+from fleets import Oracle, copy_of, wait_until
 from linear_bundle import random_pixels
 from monitoring import metric
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
@@ -254,6 +254,26 @@ def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deplo
     code, body = ask(fleet, rows := random_pixels(64), exact_only=True)
     assert code == 200
     Oracle(bundle).check_exact(rows[-1:], body["outputs"][0]["data"][-5:])
+
+
+def test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version(nodes, deploy):
+    nodes.run("deploy", copy_of(deploy(Hanging()), nodes.folder / "next", version="2"))
+    flags = ["--inference-timeout-ms=1500", "--inline-below-us=0"]
+    servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(8)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="resend")
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    wait_until(lambda: ask(fleet, random_pixels(64))[1].get("model_version") == "2", "the canary")
+
+    assert ask(fleet, odd_pixels(), timeout=1_000_000)[0] != 200
+
+    def hangs():
+        return sum(server.log.read_text().count("was stopped at") for server in servers)
+
+    wait_until(hangs, "a hang to be stopped")
+    # A retrial's jobs would have been stopped by then.
+    time.sleep(5)
+    assert hangs() <= 3
 
 
 def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):

@@ -69,6 +69,22 @@ def test_a_frontend_that_cannot_fetch_the_old_version_does_not_stay_on_the_bad_o
     assert request(unable, "/v2/models/fashion", method="GET")[0] == 503
 
 
+def test_nor_does_it_once_the_bad_one_is_mirrored(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    (nodes.folder / "link").symlink_to("store")
+    flags = [f"--store={nodes.folder}/link", f"--cache={nodes.folder}/empty"]
+    unable = nodes.frontend(flags=flags)
+    with cut_off(nodes):
+        nodes.run("rollout", "rollback")
+        nodes.run("rollout", "start", "2", "--mirror", "--detach")
+        shutil.rmtree(nodes.folder / "store/bundles" / digest_of(DEMO_BUNDLE))
+    wait_until(lambda: request(unable, "/v2/models/fashion", method="GET")[0] == 503, "a refusal")
+    assert answer(unable, images[:1]) == "unavailable"
+
+
 def test_a_rollback_after_a_fix_that_failed_is_not_said_to_be_done(nodes, tmp_path):
     fix = copy_of(SECOND, tmp_path / "fix", version="3")
     for bundle in [DEMO_BUNDLE, SECOND, fix]:
@@ -112,6 +128,23 @@ def test_a_version_must_take_and_give_all_that_the_old_one_did(nodes, tmp_path, 
     for model, lack in [("bare", "does not give the output raw"), ("fashion", "not take photos")]:
         start = ["rollout", "start", "2", f"--model={model}", "--detach"]
         assert lack in nodes.run(*start, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    "part, change, lack",
+    [
+        ("input", {"channels": "bgr"}, "take colours in the order rgb"),
+        ("input", {"std": [2.0]}, "take pixels scaled by"),
+        ("output", {"form": "probabilities"}, "give its scores as logits"),
+    ],
+)
+def test_nor_may_the_same_tensors_mean_something_else(nodes, tmp_path, part, change, lack):
+    first = Linear("FP32", "CHW", "N").write(tmp_path / "first")
+    changed = {part: json.loads((first / "manifest.json").read_text())[part] | change}
+    nodes.run("deploy", first)
+    nodes.run("deploy", copy_of(first, tmp_path / "second", version="2", **changed))
+    assert lack in nodes.run("rollout", "start", "2", "--detach", check=False).stderr
+    nodes.run("rollout", "start", "2", "--detach", "--new-tensors")
 
 
 def test_a_canary_that_turns_requests_away_rolls_back(nodes, tmp_path):

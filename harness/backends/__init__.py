@@ -66,7 +66,7 @@ class Backend:
 
 
 class Triton(Backend):
-    def start(self):
+    def start(self, *flags):
         if not sysconfig.get_config_var("Py_ENABLE_SHARED"):
             lacking(
                 "backends", "Triton's Python backend needs a Python built with a shared library"
@@ -98,6 +98,8 @@ class Triton(Backend):
                 "--allow-grpc=false",
                 "--allow-metrics=false",
                 "--log-info=false",
+                f"--cache-directory={home / 'caches'}",
+                *flags,
             ],
             # It takes its packages from the first Python on the path.
             PATH=f"{ENVIRONMENT / 'bin'}:{os.environ['PATH']}",

@@ -5,8 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use tailcut_bundle::Manifest;
+use tailcut_bundle::manifest::{Datatype, InputSpec};
 
 use crate::bundles::{self, BundleStore};
 use crate::store::Address;
@@ -23,7 +25,28 @@ pub fn offers(manifest: &Manifest) -> BTreeSet<String> {
     });
     let photos = (!manifest.input.tensors_only).then(|| "take photos".to_owned());
     let scores = (!manifest.output.is_absent()).then(|| "give class scores".to_owned());
-    outputs.chain(photos).chain(scores).collect()
+    let form =
+        scores.as_ref().map(|_| format!("give its scores as {}", word(&manifest.output.form)));
+    outputs.chain(photos).chain(scores).chain(form).chain(pixels(&manifest.input)).collect()
+}
+
+/// What the numbers in a client's tensor mean, if that is known.
+fn pixels(input: &InputSpec) -> Vec<String> {
+    let mut meanings = Vec::new();
+    if !input.tensors_only && input.size().channels == 3 {
+        meanings.push(format!("take colours in the order {}", word(&input.channels)));
+    }
+    if !input.tensors_only && input.datatype == Datatype::Fp32 {
+        let each =
+            |it: &[f32]| Vec::from_iter(it.iter().copied().cycle().take(input.size().channels));
+        let (mean, std) = (each(&input.mean), each(&input.std));
+        meanings.push(format!("take pixels scaled by the mean {mean:?} and the std {std:?}"));
+    }
+    meanings
+}
+
+fn word(choice: &impl ValueEnum) -> String {
+    choice.to_possible_value().expect("none is hidden").get_name().to_owned()
 }
 
 /// What versions offer whose records do not say, by digest. An older release wrote those last.
@@ -62,9 +85,15 @@ impl Interfaces {
             old.tensors
         );
         let [old, new] = [old, new].map(|it| it.offers.as_ref().or(self.0.get(&it.digest)));
-        if let Some(lost) = old.zip(new).and_then(|(old, new)| old.difference(new).next()) {
-            bail!("version `{to}` does not {lost}, as `{}` does\nhint: {hint}", model.current);
-        }
+        let lost = Vec::from_iter(
+            old.zip(new).into_iter().flat_map(|(old, new)| old.difference(new)).cloned(),
+        );
+        ensure!(
+            lost.is_empty(),
+            "version `{to}` does not {}, as `{}` does\nhint: {hint}",
+            lost.join(", and does not "),
+            model.current
+        );
         Ok(())
     }
 }

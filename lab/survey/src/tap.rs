@@ -121,6 +121,8 @@ impl Tap {
                 });
                 let mut http = auto::Builder::new(TokioExecutor::new());
                 http.http1().half_close(true).http2().max_concurrent_streams(None);
+                // Calls expire unseen during a pause of ours, and twenty would close the connection.
+                http.http2().max_pending_accept_reset_streams(usize::MAX);
                 _ = http.serve_connection(TokioIo::new(socket), service).await;
             });
         }

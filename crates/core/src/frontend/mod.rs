@@ -38,7 +38,7 @@ use crate::collector::{self, Collector};
 pub use crate::point::ServerId;
 pub use crate::protocol::LinkId;
 use crate::protocol::{JobId, ToServer, Update};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
@@ -180,6 +180,11 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
         let median = self.tasks.versions.get(bundle)?.latency.median_run();
         self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
+    }
+
+    /// Whether, for all that we know, this input is what keeps a server from answering.
+    pub fn may_be_harmful(&self, input: Fingerprint) -> bool {
+        self.tasks.strikes.is_unanswered(input)
     }
 
     /// `None` if no healthy server holds this bundle.

@@ -170,9 +170,12 @@ impl Follower {
         let other = model.live().find(|it| *it != wanted).and_then(|it| self.slots.bundle(it));
         let Some(default) = self.slots.bundle(wanted) else {
             // Until the right version has loaded, stay on the one that was in use, but only for as
-            // long as the store lets that serve. After that a refusal is the only true answer.
+            // long as it is the one that a promotion is leaving. A version that is only on trial must
+            // not have every query, so otherwise a refusal is the only true answer.
             let default = self.served.get(&model.name)?.default.clone();
-            model.live().find(|version| version.digest == default.digest_hex())?;
+            if model.versions[&model.current].digest != default.digest_hex() {
+                return None;
+            }
             let other = other.filter(|other| other.digest() != default.digest());
             return Some(Served { other, defaults, is_oldest, ..Served::only(default) });
         };

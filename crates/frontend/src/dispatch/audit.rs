@@ -19,8 +19,10 @@ use tailcut_wire::Vital;
 use tokio::sync::oneshot;
 
 const MOST_UNWRITTEN_LINES: usize = 4096;
-/// Once a write has taken this long, reconstructions are refused without waiting for their deadline.
+/// Once a write has taken this long, reconstructions are refused without waiting for their deadline,
+/// and new queries get none.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
+const RETRY_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Audit {
     /// The frontend's name and a random boot id, because group numbers restart with the process.
@@ -67,6 +69,12 @@ impl Audit {
         format!("{}-{}", self.prefix, self.scrambler.hash_one(number))
     }
 
+    /// Whether a reconstruction would be withheld, for want of its line.
+    pub fn is_stuck(&self) -> bool {
+        let is_long_ago = |since: &Arc<Instant>| since.elapsed() >= STUCK_AFTER;
+        self.log.is_some() && self.writing_since.load().as_ref().is_some_and(is_long_ago)
+    }
+
     /// Starts to write a reconstruction's line, if there is a log.
     pub fn record(&self, bundle: &Bundle, made: &Reconstruction<Input>) -> Option<Written> {
         let log = self.log.as_ref()?;
@@ -82,7 +90,7 @@ impl Audit {
             "members": members.collect::<Vec<_>>(),
         });
         let (written, is_written) = oneshot::channel();
-        if self.writing_since.load().as_ref().is_none_or(|since| since.elapsed() < STUCK_AFTER) {
+        if !self.is_stuck() {
             _ = log.try_send(Line { text: format!("{entry}\n"), written });
         }
         Some(is_written)
@@ -98,12 +106,19 @@ fn open(path: &Path) -> anyhow::Result<File> {
 fn write_lines(mut log: Log, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
     for Line { text, written } in lines.into_iter().filter(|line| !line.written.is_closed()) {
         writing_since.store(Some(Instant::now().into()));
-        let result = log.append(&text);
-        writing_since.store(None);
-        match result {
+        match log.append(&text) {
             Ok(()) => _ = written.send(()),
-            Err(error) => tracing::error!("cannot write the audit log: {error:#}"),
+            Err(error) => {
+                tracing::error!("cannot write the audit log, so nothing is rebuilt: {error:#}");
+                writing_since.store(Some((Instant::now() - STUCK_AFTER).into()));
+                drop(written);
+                // Only a write can show that there is room again.
+                while log.append(&text).is_err() {
+                    thread::sleep(RETRY_EVERY);
+                }
+            }
         }
+        writing_since.store(None);
     }
 }
 

@@ -212,6 +212,7 @@ impl Driver {
     }
 
     fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
+        query.exact_only |= self.audit.is_stuck();
         let left = query.deadline - now;
         if self.lag.sheds(left, || self.service_time(&query)) {
             query.client.refuse(Refusal::Overloaded.because(Cause::Socket));

@@ -132,6 +132,7 @@ impl Edge {
             let case = Case {
                 trial: ballot.trial.clone(),
                 old: ballot.old.clone(),
+                new: ballot.new.clone(),
                 rows: batch.rows.clone(),
                 tenant,
                 allowed: due - sent_at,

@@ -169,6 +169,12 @@ impl Client {
         // A name with no version means the latest.
         let versions = answer["model_stats"].as_array().into_iter().flatten();
         let latest = versions.max_by_key(|it| it["version"].as_str()?.parse::<i64>().ok());
+        let looked_up = |it: &Value, how| it["inference_stats"][how]["count"].as_u64() > Some(0);
+        if latest.is_some_and(|it| looked_up(it, "cache_hit") || looked_up(it, "cache_miss")) {
+            let how = "its response cache would answer our probes, whatever weights it has; take \
+                       `response_cache` out of the model's configuration";
+            bail!(Wrong { how: how.into(), is_steady: true });
+        }
         Ok(latest.and_then(|it| it["inference_count"].as_u64()))
     }
 

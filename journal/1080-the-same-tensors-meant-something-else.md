@@ -1,0 +1,10 @@
+# 1080. The same tensors meant something else
+
+**How it showed.** An independent tester of the operator's commands found it. A version that took BGR in place of RGB rolled out without `--new-tensors`, and 41 of 50 labels changed for a client that sent tensors. So did one that gave probabilities in place of logits.
+
+**The cause.** Only names, types and shapes were compared.
+
+**The fix.** What a version offers now includes its order of colours, the scaling of a float input, and its scores' form. The error lists all that is lacking. The cost is the flag for a fleet whose clients send only photos.
+The classes' names are not compared, since a version may rightly add or mend them.
+
+**The test.** The three cases of `test_nor_may_the_same_tensors_mean_something_else` in `tests/test_withdrawals.py` failed without the fix.
