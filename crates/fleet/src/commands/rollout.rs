@@ -100,6 +100,12 @@ struct Start {
 }
 
 impl Start {
+    /// Whether the version is at first to have only some of the traffic, or none.
+    fn holds_traffic_back(&self) -> bool {
+        let Plan { canary_share, hold_s, .. } = self.plan();
+        canary_share < 1.0 && hold_s != Some(0)
+    }
+
     fn plan(&self) -> Plan {
         Plan {
             canary_share: if self.mirror.is_some() { 0.0 } else { self.canary },
@@ -199,11 +205,14 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
 
     let mut known = Interfaces::default();
-    if let Order::Start(Start { version, new_tensors, replace, .. }) = order {
+    if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
         if !new_tensors {
             known = Interfaces::fetch(&target.store.address(), &before, version).await;
             // Here too, so that an order which will be refused abandons nothing.
             known.check(&before, version, OTHER_TENSORS)?;
+        }
+        if start.holds_traffic_back() {
+            super::revival::check(store, &before, version, &target.recall).await?;
         }
         if *replace {
             make_way(store, &name, version, &fleet).await?;
