@@ -117,6 +117,21 @@ fn a_burst_may_take_five_seconds_worth_of_smaller_jobs_and_lasting_overload_may_
 }
 
 #[test]
+fn answers_from_before_an_idle_spell_allow_none() {
+    for (idle_ms, allowed) in [(1000, 120..=150), (6000, 0..=0)] {
+        let h = &mut Stream::new(32.0, CPU, half_busy()).settled();
+        h.run_until(h.now_ms() + idle_ms, &[]);
+        fill(h, 30);
+        let mut smaller = 0;
+        for input in 0..300 {
+            h.query(input);
+            smaller += h.sent.pop().inspect(|sent| h.complete(sent)).into_iter().count();
+        }
+        assert!(allowed.contains(&smaller), "{smaller} after {idle_ms} ms");
+    }
+}
+
+#[test]
 fn a_query_keeps_its_own_job_for_longer_when_few_smaller_ones_are_left() {
     let h = &mut full(CPU);
     let mut given_up_after = |inputs: std::ops::Range<i64>| {

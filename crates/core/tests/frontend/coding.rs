@@ -132,6 +132,28 @@ fn a_reconstruction_below_min_confidence_is_not_served() {
 }
 
 #[test]
+fn nor_does_it_keep_a_lost_job_from_being_sent_again() {
+    for is_killed in [false, true] {
+        let mut h = Harness::new(Policy::Coded, 12, 6);
+        for input in [1, 10, 100, 1000] {
+            h.query_with(input, |query| {
+                query.min_confidence = 0.95;
+                query.deadline = query.deadline + Duration::from_secs(2);
+            });
+        }
+        h.run_until(25, &[]);
+        [10, 100, 1000, 1111].into_iter().for_each(|input| h.answer(input));
+        let lost = h.jobs(1).remove(0).link;
+        if is_killed {
+            h.handle(Event::LinkDown(lost));
+        }
+        h.run_until(1900, &[lost]);
+        h.jobs(1).iter().skip(1).take(1).for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+    }
+}
+
+#[test]
 fn a_frontend_that_was_paused_refuses_instead_of_answering_late() {
     let mut h = running_group(Policy::Auto);
     h.pause(100);

@@ -92,6 +92,19 @@ fn after_any_mischief_nothing_is_left_behind_and_every_server_is_trusted_again()
     }
 }
 
+/// A hasty query's job has each link closed as stuck, and the patient one's jobs go with them.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn known_issue_a_patient_query_outlasts_a_pause_of_all_its_servers_beside_hasty_ones() {
+    let mut h = Harness::new(Policy::Resend, 3, 3);
+    let began = h.warm_up(SERVICE_MS);
+    h.query_with(0, |query| query.deadline = query.deadline + Duration::from_secs(30));
+    (1..10).for_each(|input| h.query(input));
+    h.run_until(began + 3000, &Vec::from_iter(h.servers.keys().copied()));
+    h.jobs(0).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.outcome(0), Some(&Outcome::Exact(0)), "it was refused");
+}
+
 #[test]
 fn a_pause_of_its_own_that_is_shorter_than_the_deadline_does_not_pass_for_a_slow_model() {
     let mut h = Harness::new(Policy::Auto, 12, 6);

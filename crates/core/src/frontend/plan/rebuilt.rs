@@ -55,8 +55,11 @@ impl Rebuilt {
         self.tally.answers += 1;
     }
 
-    pub fn review(&mut self) {
-        self.past.truncate(REVIEWS);
-        self.past.push_front(self.tally);
+    /// An idle frontend has `missed` some, and its five seconds must not stand still meanwhile.
+    pub fn review(&mut self, missed: usize) {
+        for _ in 0..=missed.min(REVIEWS) {
+            self.past.truncate(REVIEWS);
+            self.past.push_front(self.tally);
+        }
     }
 }

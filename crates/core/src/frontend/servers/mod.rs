@@ -123,6 +123,11 @@ impl Servers {
         self.next_upkeep
     }
 
+    /// How many were due before the one that is due now.
+    pub fn upkeeps_missed(&self, now: Time) -> usize {
+        (now - self.next_upkeep).div_duration_f32(UPKEEP_EVERY) as usize
+    }
+
     /// Follows the ring and the load, and says which links to open, retry and close to match.
     pub fn upkeep(&mut self, now: Time) -> Vec<Chore> {
         self.next_upkeep = now + UPKEEP_EVERY;

@@ -95,8 +95,12 @@ impl<C: Code, T> Tasks<C, T> {
         let Some(task) = self.table.get(&id) else { return };
         let may_rebuild = task.tenant.is_some();
         let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
+        // A reconstruction is no hope if its client may not have it.
         let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
-            || may_rebuild && self.group_of(id).is_some_and(Group::can_rebuild);
+            || may_rebuild
+                && self.group_of(id).is_some_and(Group::can_rebuild)
+                && (task.waiting.is_none() || self.reconstruction(id).is_some());
+        let task = &self.table[&id];
         // One failure may be the server's fault, so every policy asks again.
         let has_failed = !task.failed_on.is_empty();
         if !has_hope && (self.rules.resends || has_failed) && self.is_needed(id) {

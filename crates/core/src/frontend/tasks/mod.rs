@@ -259,6 +259,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn upkeep(&mut self, now: Time) {
+        let missed = self.servers.upkeeps_missed(now);
         for chore in self.servers.upkeep(now) {
             match chore {
                 Chore::Open(link, address) => {
@@ -277,7 +278,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.pen.review(now);
         self.strikes.review(now);
         self.review_probation(now);
-        self.versions.review(|bundle| self.servers.usage(bundle, now));
+        self.versions.review(missed, |bundle| self.servers.usage(bundle, now));
     }
 
     /// Most queries are answered long before their timers, which should not wake the driver.

@@ -270,12 +270,12 @@ impl<C: Code> Versions<C> {
     }
 
     /// Each has a budget of its own, since models may be placed on different servers.
-    pub fn review(&mut self, usage: impl Fn(Digest) -> Usage) {
+    pub fn review(&mut self, missed: usize, usage: impl Fn(Digest) -> Usage) {
         // A version that nobody else refers to can get no more queries.
         self.list.retain(|version| Arc::strong_count(&version.code) > 1);
         for version in &mut self.list {
             version.budget.review(usage(version.code.digest()));
-            version.rebuilt.review();
+            version.rebuilt.review(missed);
         }
     }
 }
