@@ -112,11 +112,10 @@ impl Host for ModelManager {
             let priority = if is_serving { Priority::low() } else { Priority::normal() };
             let model = self.server.load(bundle, priority)?;
             let mut held = self.held.lock().unwrap();
-            if lacks(&held) && !held.elsewhere.contains(bundle.digest_hex()) {
+            // It may have been withdrawn or moved while it loaded.
+            if lacks(&held) && held.wanted.contains(bundle.digest_hex()) {
                 held.models.push(model);
                 self.server.offer(held.models.clone());
-                // It may have been withdrawn while it loaded.
-                self.changed.notify_one();
             }
         }
         Ok(())
@@ -136,6 +135,7 @@ mod tests {
             ModelManager::new(crate::start(&settings.unwrap(), Open::new(false)).unwrap().0);
         let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
         let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
+        manager.keep(bundles.iter().map(|it| it.digest().to_string()).collect(), [].into());
         bundles.iter().for_each(|bundle| manager.load(bundle).unwrap());
         (manager, bundles)
     }
@@ -155,6 +155,15 @@ mod tests {
         let held = [now, now + GRACE / 2, now + GRACE].map(|time| held_at(&manager, time, true));
         assert_eq!(held, ["12", "12", "2"]);
         assert_eq!(manager.remove_unwanted(now + GRACE), None);
+    }
+
+    #[test]
+    fn one_whose_load_ends_after_its_withdrawal_is_never_offered() {
+        let ((manager, [old, new]), now) = (manager(), Instant::now());
+        manager.keep([new.digest().to_string()].into(), [].into());
+        let held = [now, now + GRACE].map(|time| held_at(&manager, time, false));
+        manager.load(&old).unwrap();
+        assert_eq!([&held[1], &held_at(&manager, now + GRACE, false)], ["2", "2"]);
     }
 
     #[test]

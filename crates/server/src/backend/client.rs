@@ -128,8 +128,15 @@ impl Client {
         })
     }
 
-    /// Unless it `may_open` a connection, it sends only on the one that the lane has.
-    pub fn infer(&self, lane: &mut Lane, may_open: bool, name: &str, job: &Job) -> Result<Output> {
+    /// Unless it `may_open` a connection, it sends only on the one that the lane has. With the output
+    /// comes the version that the backend says it ran, or null.
+    pub fn infer(
+        &self,
+        lane: &mut Lane,
+        may_open: bool,
+        name: &str,
+        job: &Job,
+    ) -> Result<(Output, Value)> {
         let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
         let (json, binary) = job.request(&id)?;
         let response = lane.call(may_open, |agent| {
@@ -153,7 +160,8 @@ impl Client {
             answer["model_version"],
             answer["model_name"]
         );
-        job.read(answer, &binary)
+        let ran = answer["model_version"].clone();
+        Ok((job.read(answer, &binary)?, ran))
     }
 
     /// How many inferences the model has made since it was loaded, unless we may not know.

@@ -5,9 +5,14 @@
 //!
 //! Behind a balancer the count falls too, whenever another Triton answers. But it then stays higher
 //! than our own requests could have made a new count, and does so again and again.
+//!
+//! A name with no version can also pass to another version that was loaded long ago, whose count is
+//! higher. Each answer says which version gave it.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
+
+use serde_json::Value;
 
 /// Other clients of one Triton can make such a fall, but only once for each load. Two in this time
 /// are taken for a balancer's.
@@ -33,6 +38,8 @@ struct Record {
     /// The last two falls that our own requests do not account for, newest first.
     odd_falls: [Option<Instant>; 2],
     has_warned: bool,
+    /// That of the last answer.
+    version: Option<Value>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,10 +64,21 @@ impl Loads {
         record.seen
     }
 
+    /// Takes the version that gave an answer. `upset` is as in [`note`](Self::note).
+    pub fn note_version(&self, version: Value, upset: impl FnOnce()) -> Result<(), Reloaded> {
+        let record = &mut *self.0.lock().unwrap();
+        if record.version.replace(version).is_none_or(|last| record.version == Some(last)) {
+            return Ok(());
+        }
+        upset();
+        record.seen.loads += 1;
+        Err(Reloaded)
+    }
+
     /// Takes the count that was read after that inference, and says whether counts can be relied on.
     /// `upset` is called once for each load, before any other thread can see it.
     pub fn note(&self, before: Seen, count: u64, upset: impl FnOnce()) -> Result<bool, Reloaded> {
-        let Record { seen, sent, odd_falls, has_warned } = &mut *self.0.lock().unwrap();
+        let Record { seen, sent, odd_falls, has_warned, .. } = &mut *self.0.lock().unwrap();
         seen.answered += 1;
         if seen.loads != before.loads {
             return Err(Reloaded);

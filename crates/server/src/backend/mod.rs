@@ -10,6 +10,7 @@ mod loads;
 mod remote;
 mod shapes;
 mod tensors;
+mod turnstiles;
 
 use std::fs;
 use std::sync::{Arc, Once};
@@ -25,12 +26,14 @@ use crate::probes::{NoRoom, Probe};
 use crate::settings::{BackendArgs, Settings};
 use client::{Client, is_down};
 use remote::Remote;
+use turnstiles::Turnstiles;
 
 pub struct Backend {
     settings: Settings,
     client: Client,
     /// Triton's configuration for each model, if we upload them.
     upload: Option<Value>,
+    turnstiles: Turnstiles,
 }
 
 impl Backend {
@@ -40,7 +43,12 @@ impl Backend {
         let Some(url) = &args.backend else { return Ok(None) };
         let client = Client::new(url, settings.lanes(), settings.timeout())?;
         let upload = args.backend_upload.then(|| triton_config(args)).transpose()?;
-        Ok(Some(Arc::new(Self { settings: settings.clone(), client, upload })))
+        Ok(Some(Arc::new(Self {
+            settings: settings.clone(),
+            client,
+            upload,
+            turnstiles: Turnstiles::default(),
+        })))
     }
 
     /// Waits for a backend that is down or full: an error here would stop the whole fleet's rollout.

@@ -16,8 +16,8 @@ use super::Backend;
 use super::client::{Crowded, Extensions, Unreachable, is_down, status_of};
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
-use super::shapes::OneShape;
 use super::tensors::Job;
+use super::turnstiles::{Losses, Pass};
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
@@ -44,20 +44,10 @@ pub struct Remote {
 struct Model {
     name: String,
     file: &'static str,
-    /// Held for each request, if a batch could mix its rows: so the backend never has two to batch.
-    alone: Option<Mutex<Losses>>,
+    pass: Pass,
     /// The count of [`Remote::upsets`] at which it last passed all its probes.
     proven_at: AtomicU64,
     loads: Loads,
-    shapes: OneShape,
-}
-
-#[derive(Default)]
-struct Losses {
-    /// When a request last went unanswered.
-    last: Option<Instant>,
-    /// That request may still be in the backend, and would be batched with the next.
-    may_linger: bool,
 }
 
 /// The right to send one model requests, one after another.
@@ -82,21 +72,15 @@ impl Remote {
         let model = |(role, file)| {
             let name = backend.name(&bundle, role);
             let mixes_rows = bundle.graph(role).mixes_rows.as_ref();
-            let alone = mixes_rows.filter(|_| !backend.settings.backend.backend_never_batches).map(|why| {
+            let mixes_rows = mixes_rows.filter(|_| !backend.settings.backend.backend_never_batches);
+            if let Some(why) = mixes_rows {
                 tracing::warn!(
                     "`{name}` gets one request at a time, as a batch's rows could affect each other: \
                      {why}; turn the backend's batching off and pass `--backend-never-batches`"
                 );
-                Mutex::default()
-            });
-            Model {
-                name,
-                file,
-                alone,
-                proven_at: u64::MAX.into(),
-                loads: Loads::default(),
-                shapes: OneShape::default(),
             }
+            let pass = backend.turnstiles.pass(&name, mixes_rows.is_some());
+            Model { name, file, pass, proven_at: u64::MAX.into(), loads: Loads::default() }
         };
         let models = bundle.roles().zip([MODEL_FILE, PARITY_FILE]).map(model).collect();
         Self {
@@ -121,7 +105,7 @@ impl Remote {
 
     fn turn(&self, role: Role, is_probe: bool) -> Turn<'_> {
         let model = self.model(role);
-        let losses = model.alone.as_ref().map(|alone| alone.lock().unwrap());
+        let losses = model.pass.enter();
         Turn { model, losses, lane: self.backend.client.connections.take(is_probe) }
     }
 
@@ -205,7 +189,7 @@ impl Remote {
         let Extensions { binary: is_binary, keeps_shapes_apart, .. } =
             *self.extensions.lock().unwrap();
         let may_mix = !keeps_shapes_apart && !self.backend.settings.backend.backend_never_batches;
-        let inside = (may_mix && role.is_parity()).then(|| turn.model.shapes.enter(role));
+        let inside = (may_mix && role.is_parity()).then(|| turn.model.pass.shapes().enter(role));
         let job = Job { bundle: &self.bundle, role, input, is_binary };
         let before = turn.model.loads.begin();
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
@@ -213,7 +197,7 @@ impl Remote {
         if output.as_ref().is_err_and(|error| error.is::<Crowded>()) {
             match self.is_same_load(turn, before) {
                 // So no worker has died, and the input is not to blame.
-                Ok(true) => return output.context(NoRoom),
+                Ok(true) => return output.map(|it| it.0).context(NoRoom),
                 _ => turn.lane.count_doubt(),
             }
         }
@@ -224,7 +208,8 @@ impl Remote {
             }
             _ => {}
         }
-        let output = output?;
+        let (output, version) = output?;
+        turn.model.loads.note_version(version, || self.backend.client.connections.count_break())?;
         self.is_same_load(turn, before)?;
         ensure!(
             self.bundle.is_plausible(role, &output),
