@@ -12,4 +12,4 @@ The new test then showed a second cause. A node watches the records and `lasting
 **What is left.** Nodes of older releases report no ranks, and nor does a node that has not reached the store again ([1052](1052-a-lost-models-next-version-served-at-once.md)).
 
 **The test.** `test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_again` in `tests/test_lost_stores.py` failed before.
-So did `models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again` in `crates/fleet/src/node/records.rs`.
+So did `models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again` in `crates/fleet/src/node/records/tests.rs`.

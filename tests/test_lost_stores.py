@@ -1,4 +1,4 @@
-"""Commands on a store that has lost what the running nodes still know."""
+"""A store that has been wiped, restored or damaged."""
 
 import json
 import shutil
@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from clients import request
+from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
 from test_commands import OLD_BUNDLE, PHOTO, models
 from test_cut_off import island, wait_for_leases_to_end
@@ -19,6 +20,10 @@ def lose(nodes):
     for section in ["models", "settings", "lasting"]:
         for key in (nodes.folder / "store" / section).glob("[!.]*"):
             key.unlink()
+
+
+def classifier(fleet):
+    return request(fleet, "/classify", PHOTO)[1].get("model_name")
 
 
 def wait_for_nodes_to_follow(nodes, count):
@@ -38,9 +43,6 @@ def test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_aga
     fleet = nodes.frontend()
     wait_for_nodes_to_follow(nodes, 2)
     lose(nodes)
-
-    def classifier(fleet):
-        return request(fleet, "/classify", PHOTO)[1].get("model_name")
 
     for bundle in [new, second, DEMO_BUNDLE]:
         nodes.run("deploy", bundle)
@@ -125,3 +127,45 @@ def test_another_models_version_is_no_cause_for_doubt(nodes, images):
         wait_for_leases_to_end(nodes)
         nodes.run("undeploy", "fashion", "--force")
         assert answer(fleet, images[:1]) == "unavailable"
+
+
+def test_classify_comes_back_with_a_model_that_is_restored_in_place(nodes):
+    store, backup = nodes.folder / "store", nodes.folder / "backup"
+    for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "second", model="second")]:
+        nodes.run("deploy", bundle)
+    shutil.copytree(store, backup)
+    nodes.run("undeploy", "fashion", "--force")
+    shutil.copytree(backup, store, dirs_exist_ok=True)
+    nodes.server().ready()
+    assert classifier(nodes.frontend()) == "fashion"
+
+
+def test_etcds_history_brings_back_no_setting_that_a_restore_has_removed(nodes):
+    with Etcd(nodes.folder) as etcd:
+        bundles = str(nodes.folder / "bundles")
+        nodes.environment |= {"TAILCUT_STORE": etcd.address, "TAILCUT_BUNDLE_STORE": bundles}
+        nodes.run("deploy", DEMO_BUNDLE)
+        nodes.run("configure", "fashion", "--default-deadline-ms=100")
+        keys = ["/tailcut/settings/fashion", "/tailcut/lasting/models"]
+        backup = {key: etcd.control("get", key, "--print-value-only").stdout for key in keys}
+        nodes.run("configure", "fashion", "--most-rebuilt=1")
+        for key, value in backup.items():
+            etcd.control("put", key, value.strip())
+        nodes.run("configure", "fashion", "--default-deadline-ms=80")
+        assert nodes.run("configure", "fashion").stdout == "fashion: default deadline 80 ms\n"
+
+
+@pytest.mark.parametrize("section", ["models", "settings"])
+def test_a_frontend_that_starts_refuses_a_model_whose_records_are_damaged(nodes, images, section):
+    for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "second", model="second")]:
+        nodes.run("deploy", bundle)
+    nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    nodes.server().ready()
+    running, key = nodes.frontend(), nodes.folder / "store" / section / "fashion"
+    sound = key.read_bytes()
+    key.write_bytes(sound[: len(sound) // 2])
+    new = nodes.frontend(flags=["--name=new"])
+    assert [answer(it, images[:1]) for it in [running, new]] == ["1", "unavailable"]
+    assert [classifier(it) for it in [running, new]] == ["fashion", None]
+    key.write_bytes(sound)
+    wait_until(lambda: classifier(new) == "fashion", "the mended record to be read")

@@ -125,7 +125,11 @@ impl Lasting {
     }
 
     pub fn has_deployment(&self, model: &str) -> bool {
-        self.0.get(model).is_some_and(|kept| kept.rank.is_some())
+        self.rank_of(model).is_some()
+    }
+
+    pub fn rank_of(&self, model: &str) -> Option<u64> {
+        self.0.get(model)?.rank
     }
 
     /// For a model that has been undeployed. What was set for its next deployment stays.

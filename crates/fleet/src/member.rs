@@ -129,6 +129,9 @@ pub struct Findings {
     pub strays: BTreeSet<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
     pub withheld: BTreeSet<String>,
+    /// A server to which no frontend is connected now. One of an older release never says so.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_frontend: bool,
     /// A server with which no frontend has yet agreed on a version of the wire.
     #[serde(skip)]
     pub awaits_greeting: bool,

@@ -43,7 +43,11 @@ async fn dropped_most_rebuilt(
     let history = history.iter().map_while(|json| Settings::parse(name, json).ok());
     // What came before an `undeploy` went with the model.
     let is_cleared = |then: &Settings| then.undeployed && then.summary().is_none();
-    let mut ours = history.take_while(|then| !is_cleared(then) && then.epoch <= now.epoch);
+    // Each write keeps the epoch or adds one, so any other step is a restore.
+    let mut next = now.epoch;
+    let mut is_in_line =
+        |epoch| matches!(std::mem::replace(&mut next, epoch).checked_sub(epoch), Some(0 | 1));
+    let mut ours = history.take_while(|then| !is_cleared(then) && is_in_line(then.epoch));
     Ok(ours.find_map(|then| then.defaults.most_rebuilt))
 }
 
@@ -123,7 +127,9 @@ impl<'a> Reading<'a> {
         let mut settings = self.settings().unwrap_or_default();
         // Or it could not be told if an older release undeployed it again.
         let is_back = !self.exists() && std::mem::take(&mut settings.undeployed);
-        let revised = is_back.then(|| self.revise(&mut settings)).transpose()?;
+        // Every backup then has this key, to replace the one that a later `undeploy` leaves.
+        let is_due = is_back || self.stored_settings.is_none();
+        let revised = is_due.then(|| self.revise(&mut settings)).transpose()?;
         model.rank = self.lasting.rank(self.name, &settings);
         model.epoch += u64::from(self.model.as_ref() != Some(&model));
         self.lasting.keep_predecessors(&model);

@@ -1,6 +1,6 @@
 //! The serving loop: hands the core what happened, and does what it asks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
@@ -53,6 +53,8 @@ pub struct Driver {
     started: Instant,
     counts: ServerSnapshot,
     peers_seen: u64,
+    /// Those that have greeted us, and are still connected.
+    frontends: BTreeSet<PeerId>,
     pub findings: watch::Sender<Findings>,
     pub recalled: Recalled,
     stopping: bool,
@@ -82,7 +84,12 @@ impl Driver {
             started: Instant::now(),
             counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
             peers_seen: 0,
-            findings: watch::Sender::new(Findings { awaits_greeting: true, ..Findings::default() }),
+            frontends: BTreeSet::new(),
+            findings: watch::Sender::new(Findings {
+                awaits_greeting: true,
+                has_no_frontend: true,
+                ..Findings::default()
+            }),
             recalled: Recalled::default(),
             stopping: false,
         }
@@ -122,7 +129,11 @@ impl Driver {
         while let Some(heard) = self.links.next_heard() {
             let event = match heard {
                 Heard::Greeted(peer) => {
-                    self.findings.send_if_modified(|it| std::mem::take(&mut it.awaits_greeting));
+                    if self.frontends.insert(PeerId(peer)) && self.frontends.len() == 1 {
+                        self.findings.send_modify(|it| {
+                            (it.awaits_greeting, it.has_no_frontend) = (false, false)
+                        });
+                    }
                     Event::Connected(PeerId(peer))
                 }
                 Heard::Message(_, ToServer::Reload) => {
@@ -157,6 +168,9 @@ impl Driver {
                 Heard::Closed(peer, why) => {
                     if !matches!(why, LinkError::Closed | LinkError::Io(_)) {
                         tracing::warn!("dropped a frontend's connection: {why}");
+                    }
+                    if self.frontends.remove(&PeerId(peer)) && self.frontends.is_empty() {
+                        self.findings.send_modify(|it| it.has_no_frontend = true);
                     }
                     Event::Disconnected(PeerId(peer))
                 }

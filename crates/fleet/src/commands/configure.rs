@@ -232,10 +232,22 @@ impl Args {
             return Ok(Err(warnings::failed_loads(model, &nodes).next().unwrap_or_else(late)));
         }
         tokio::time::sleep(CONNECTING).await;
-        let mut nodes = Report::list(store).await?;
-        nodes.retain(is_new_home);
-        let unreached = warnings::unreached(&nodes);
-        Ok(unreached.map_or(Ok(()), |why| Err(format!("some of the new servers are {why}"))))
+
+        // A report outlives its server, so each must answer to a new epoch.
+        let asked = Settings::update_if(store, &model.name, |reading, settings| {
+            ensure!(reading.exists(), "`{}` was undeployed meanwhile", model.name);
+            settings.epoch += 1;
+            Ok(())
+        });
+        let epoch = asked.await?.epoch;
+        let has_answered = |node: &Report| node.settings_epoch(&model.name) >= epoch;
+        let is_done = |node: &Report| has_answered(node) || !is_new_home(node);
+        let mut nodes = wait_for_nodes(store, CONFIRMING, is_done).await?;
+        let has_frontends = nodes.iter().any(|node| {
+            !node.is_server() && !node.joining && node.settings_epoch(&model.name) >= moving.epoch
+        });
+        nodes.retain(|node| is_new_home(node) && has_answered(node) && has_loaded(node));
+        Ok(check_arrivals(&nodes, loaded, has_frontends))
     }
 
     /// Ends, with the reason, once the model is no longer on its way to that placement.
@@ -251,6 +263,28 @@ impl Args {
                 _ => tokio::time::sleep(super::LOOK_EVERY).await,
             }
         }
+    }
+}
+
+/// `servers` hold the model now, and `loaded` is how many did a moment ago.
+fn check_arrivals(servers: &[Report], loaded: usize, has_frontends: bool) -> Result<(), String> {
+    if let Some(why) = warnings::unreached(servers) {
+        return Err(format!("some of the new servers are {why}"));
+    }
+    if loaded > 0 && 2 * servers.len() <= loaded {
+        return Err(format!(
+            "only {} of the {loaded} new servers that loaded it still have it; see their logs, and \
+             whether they ran out of memory",
+            servers.len()
+        ));
+    }
+    let are_alone = has_frontends && servers.iter().all(|it| it.findings.has_no_frontend);
+    match warnings::names(servers.iter()).filter(|_| are_alone) {
+        Some(names) => Err(format!(
+            "no frontend is connected to any of the new servers: {names}; check their `--advertise` \
+             and `--cluster-tls`, and the network"
+        )),
+        None => Ok(()),
     }
 }
 

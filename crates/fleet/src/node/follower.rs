@@ -165,8 +165,7 @@ impl Follower {
     fn choose(&self, model: &Model) -> Option<Served> {
         let (wanted, defaults) =
             (model.default_version(), self.records.settings_of(model).defaults);
-        let is_oldest =
-            Model::oldest(self.records.models.values()).is_some_and(|it| it.name == model.name);
+        let is_oldest = self.records.is_oldest(model);
         let other = model.live().find(|it| *it != wanted).and_then(|it| self.slots.bundle(it));
         let Some(default) = self.slots.bundle(wanted) else {
             // Until the right version has loaded, stay on the one that was in use, but only for as
@@ -198,6 +197,7 @@ impl Follower {
         self.joining = self.next_joining();
         if self.joining == Joining::Done {
             let missing = self.records.models.keys().filter(|it| !self.served.contains_key(*it));
+            let missing = missing.chain(self.records.damaged.keys());
             let served = Vec::from_iter(self.served.values().cloned());
             self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
             self.loader.host.take_stock(&self.records.settings);
@@ -209,11 +209,10 @@ impl Follower {
     /// to serve never claims to be ready: a rolling restart would then empty the fleet.
     fn next_joining(&self) -> Joining {
         let has_tried_all = self.slots.attempts().all(|(_, attempt)| attempt.is_some());
+        let has_work = self.slots.attempts().count() > 0 || !self.records.damaged.is_empty();
         match self.joining {
             Joining::Done => Joining::Done,
-            _ if self.served.is_empty() && self.slots.attempts().count() > 0 => {
-                Joining::NothingToServe
-            }
+            _ if self.served.is_empty() && has_work => Joining::NothingToServe,
             _ if has_tried_all => Joining::Done,
             Joining::NothingToServe => Joining::AtTheLatest(Instant::now() + WAIT_FOR_OTHER_MODELS),
             Joining::AtTheLatest(time) if time <= Instant::now() => Joining::Done,

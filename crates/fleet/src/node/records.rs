@@ -29,6 +29,9 @@ pub struct Records {
     pub models: BTreeMap<String, Model>,
     /// By model.
     pub settings: BTreeMap<String, Settings>,
+    /// The models that cannot be served, since we have never had both their record and their settings
+    /// in a form that can be read. Each has its [`Model::rank`].
+    pub damaged: BTreeMap<String, u64>,
     /// When the models were read afresh, as they are on every reconnection.
     pub read_at: Option<Instant>,
     /// As in [`Ended`]. These are not served, whatever `models` says.
@@ -116,12 +119,16 @@ async fn follow_store(
         });
         // What a key's absence means depends on the other sections, whose watches may lag: they may
         // not have heard of the `undeploy`, or not yet of the wipe.
-        let before = settings.view.entries.clone();
-        let lost_keys = tokio::select! {
+        let (before, old_models) = (settings.view.entries.clone(), models.view.clone());
+        let mut lost_keys = tokio::select! {
             lost_keys = models.next() => lost_keys?,
             lost_keys = settings.next() => lost_keys?,
             lost_keys = lasting.next() => lost_keys?,
         };
+        // Nor may they have heard of the settings that were given before a model was deployed.
+        if models.view.read_at != old_models.read_at || !models.has_keys_of(&old_models) {
+            lost_keys |= settings.reopen(store).await? | lasting.reopen(store).await?;
+        }
         // `undeploy` clears a model's settings as it removes it, and it must not serve without them.
         let may_have_gone = |(name, json): (&String, &String)| {
             before.get(name) != Some(json)
@@ -129,12 +136,13 @@ async fn follow_store(
                 && Settings::parse(name, json).is_ok_and(|it| it.undeployed)
         };
         if lost_keys || settings.view.entries.iter().any(may_have_gone) {
-            lasting = Watch::open(store, Section::Lasting).await?;
-            settings = Watch::open(store, Section::Settings).await?;
-            let had = std::mem::replace(&mut models, Watch::open(store, Section::Models).await?);
-            // Between those two readings it may have been undeployed, or the store wiped.
-            if had.view.entries.keys().any(|name| !models.view.entries.contains_key(name)) {
-                settings = Watch::open(store, Section::Settings).await?;
+            let had = models.view.clone();
+            for watch in [&mut lasting, &mut settings, &mut models] {
+                watch.reopen(store).await?;
+            }
+            // Between those readings a model may have come or gone, or the store been wiped.
+            if !models.has_keys_of(&had) {
+                settings.reopen(store).await?;
             }
         }
     }
@@ -146,10 +154,27 @@ impl Records {
         self.settings.get(&model.name).unwrap_or(&NONE)
     }
 
+    /// Whether it is the one for requests that name no model.
+    pub fn is_oldest(&self, model: &Model) -> bool {
+        Model::oldest(self.models.values()).is_some_and(|it| it.name == model.name)
+            && self.damaged.values().all(|rank| *rank > model.rank)
+    }
+
     fn adopt(&mut self, models: &Entries, settings: &Entries, lasting: &Entries) {
         let mut fresh_models = parse_all(models, warning(Model::parse));
         let mut fresh_settings = parse_all(settings, warning(Settings::parse));
-        self.reconcile(Lasting::parse(lasting), &mut fresh_models, &mut fresh_settings);
+        let kept = Lasting::parse(lasting);
+        // Any other file among the records is a stray, and no model.
+        let ranks = models.keys().filter_map(|name| Some((name.clone(), kept.rank_of(name)?)));
+        self.damaged = ranks.collect();
+        self.reconcile(kept, &mut fresh_models, &mut fresh_settings);
+
+        self.damaged.extend(fresh_models.iter().map(|(name, it)| (name.clone(), it.rank)));
+        self.damaged.retain(|name, _| {
+            let lacks_settings = settings.contains_key(name) && !fresh_settings.contains_key(name);
+            !self.models.contains_key(name) && (lacks_settings || !fresh_models.contains_key(name))
+        });
+        fresh_models.retain(|name, _| !self.damaged.contains_key(name));
 
         self.recall_key = RecallKey::parse(lasting.get(RecallKey::KEY)).or(self.recall_key.take());
 
@@ -187,14 +212,25 @@ fn warning<T>(parse: fn(&str, &str) -> Result<T>) -> impl Fn(&str, &str) -> Resu
 
 /// One section, as its watch has told it so far.
 struct Watch {
+    section: Section,
     changes: watch::Receiver<View>,
     view: View,
 }
 
 impl Watch {
     async fn open(store: &dyn Store, section: Section) -> Option<Self> {
-        let mut watch = Self { changes: store.watch(section), view: View::default() };
+        let mut watch = Self { section, changes: store.watch(section), view: View::default() };
         watch.next().await.and(Some(watch))
+    }
+
+    /// Reads it afresh, and says whether any key has gone.
+    async fn reopen(&mut self, store: &dyn Store) -> Option<bool> {
+        self.changes = store.watch(self.section);
+        self.next().await
+    }
+
+    fn has_keys_of(&self, other: &View) -> bool {
+        self.view.entries.keys().eq(other.entries.keys())
     }
 
     /// Waits for a change, and says whether it took any key away.
@@ -206,32 +242,4 @@ impl Watch {
 }
 
 #[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    fn oldest_after(records: &mut Records, models: &[(&str, u64)], kept: &[(&str, u64)]) -> String {
-        let version = json!({"digest": "", "group_size": 1, "tensors": ""});
-        let record = |&(name, rank): &(&str, u64)| {
-            let model = Model::new(name, "1", serde_json::from_value(version.clone()).unwrap());
-            (name.into(), json!(Model { rank, ..model }).to_string())
-        };
-        let kept = kept.iter().map(|(name, rank)| (name, json!({"rank": rank})));
-        let lasting = [(Lasting::KEY.into(), json!(BTreeMap::from_iter(kept)).to_string())];
-        records.adopt(&models.iter().map(record).collect(), &Entries::new(), &lasting.into());
-        Model::oldest(records.models.values()).unwrap().name.clone()
-    }
-
-    #[test]
-    fn models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again() {
-        let (a, b, new) = (("a", 0), ("b", 1), ("new", 2));
-        let records = &mut Records::default();
-        assert_eq!(oldest_after(records, &[a, b], &[a, b]), "a");
-        assert_eq!(oldest_after(records, &[a, b], &[new]), "a");
-        assert_eq!(oldest_after(records, &[new], &[new]), "a");
-        assert_eq!(oldest_after(records, &[a, new], &[new]), "a");
-        // It was undeployed and deployed again.
-        assert_eq!(oldest_after(records, &[("a", 3), b, new], &[("a", 3), b, new]), "b");
-    }
-}
+mod tests;

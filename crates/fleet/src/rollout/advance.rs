@@ -140,6 +140,37 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     }
 }
 
+/// A server that dies of a load cannot report it, and dies again whenever it is started. So a rollout
+/// stops once the fleet has been lost twice over while it loads, which one power cut does not do.
+///
+/// The caller keeps `loading` for as long as the model's state lasts.
+pub(super) fn stop_if_deadly(
+    model: &Model,
+    fleet: &[Report],
+    loading: &mut BTreeSet<u32>,
+) -> Option<Model> {
+    let rollout = model.rollout.as_ref().filter(|it| it.phase == Phase::Loading && !it.reverts)?;
+    let servers = fleet.iter().filter(|node| node.is_server_of(&model.name));
+    let mut living = BTreeSet::new();
+    for (server, life) in servers.filter_map(|server| Some((server, server.life?))) {
+        living.insert(life);
+        if server.loaded.contains(&model.versions[&rollout.to].digest) {
+            loading.remove(&life);
+        } else {
+            loading.insert(life);
+        }
+    }
+    let lost = loading.difference(&living).count();
+    (lost >= 2 * rollout.servers.max(living.len()).max(1)).then(|| {
+        let reason = format!(
+            "servers stopped {lost} times before they had loaded it, so it may crash them or not fit \
+             in their memory"
+        );
+        let rollout = Rollout { phase: Phase::RollingBack { reason }, ..rollout.clone() };
+        Model { rollout: Some(rollout), ..model.clone() }
+    })
+}
+
 fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
     let digest = &model.versions[&rollout.to].digest;
     let nodes = fleet.iter().filter(|node| node.has_seen(&model.name, rollout.began));

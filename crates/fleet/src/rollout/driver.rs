@@ -1,10 +1,10 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use super::Phase;
-use super::advance::{advance, is_barely_tried, present};
+use super::advance::{advance, is_barely_tried, present, stop_if_deadly};
 use crate::store::{Section, Store};
 use crate::{Model, Report};
 
@@ -24,6 +24,8 @@ struct Seen {
     /// The most frontends that have acted on it at once.
     frontends: usize,
     since: Instant,
+    /// The life of each server that had not loaded the rollout's version when we last saw it.
+    loading: BTreeSet<u32>,
 }
 
 impl Driver {
@@ -51,7 +53,7 @@ impl Driver {
             // A record that we cannot read must not hold up the other models.
             let Ok(model) = Model::parse(name, stored) else { continue };
             let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
-            let afresh = || Seen { epoch, frontends, since: now };
+            let afresh = || Seen { epoch, frontends, since: now, loading: [].into() };
             let seen = self.seen.entry(name.clone()).or_insert_with(afresh);
             // A canary's time does not pass while the frontends that would try it have not heard of it.
             let is_canary = model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Canary);
@@ -59,7 +61,10 @@ impl Driver {
             if seen.epoch != epoch || has_more && is_barely_tried(&model, &fleet) {
                 *seen = afresh();
             }
-            if let Some(mut next) = advance(&model, &fleet, now - seen.since) {
+            let next = advance(&model, &fleet, now - seen.since);
+            if let Some(mut next) =
+                next.or_else(|| stop_if_deadly(&model, &fleet, &mut seen.loading))
+            {
                 next.epoch += 1;
                 let json = serde_json::to_string(&next)?;
                 store.swap(Section::Models, name, Some(stored), &json).await?;

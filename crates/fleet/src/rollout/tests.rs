@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 
-use super::advance::PATIENCE;
+use super::advance::{PATIENCE, stop_if_deadly};
 use super::{Counts, Phase, Plan, Tally, advance};
 use crate::member::Problem;
 use crate::{Member, Model, Outcome, Report, Version};
@@ -403,4 +403,20 @@ fn nor_does_one_that_is_still_rolling_back() {
     let stopping = stored(on_2.start("3", at_once, 10).unwrap().roll_back(10).unwrap());
     assert_eq!(stopping.clone().vacate("2", 0).current, "1");
     assert_eq!((stopping.successor("2"), stopping.successor("3")), (Some("1"), Some("2")));
+}
+
+#[test]
+fn it_stops_once_every_server_has_died_twice_before_loading_it() {
+    let (model, loading) = (started(), &mut [].into());
+    let mut stops_after = |restarts: u32, have_loaded: bool| {
+        let mut nodes = fleet(&model);
+        for node in &mut nodes {
+            node.life = node.life.map(|life| life + 100 * restarts);
+            node.loaded.retain(|_| have_loaded);
+        }
+        stop_if_deadly(&model, &nodes, loading).is_some_and(|it| it.is_rolling_back())
+    };
+    assert!(!stops_after(0, false));
+    assert!((0..5).all(|restarts| !stops_after(restarts, true)), "those died of something else");
+    assert_eq!([5, 6, 7].map(|restarts| stops_after(restarts, false)), [false, false, true]);
 }
