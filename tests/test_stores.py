@@ -64,6 +64,19 @@ def test_no_command_writes_over_a_file_of_the_users(nodes, command, name):
     assert result.returncode == 1 and "hint: pass a new folder" in result.stderr
 
 
+def test_nor_does_up_beside_a_store_that_the_user_made(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (inventory := nodes.folder / "fleet.json").write_text('{"servers": ["mine"]}')
+    (log := nodes.folder / "logs/server-0.log").parent.mkdir()
+    log.write_text("mine\n")
+    refused = nodes.start("up", "--state", nodes.folder)
+    wait_until(lambda: refused.process.poll() or "ready" in refused.log.read_text(), "a verdict")
+    assert "mine" in inventory.read_text() and "hint: pass a new folder" in refused.log.read_text()
+    inventory.unlink()
+    nodes.start("up", "--state", nodes.folder).wait_for_log("servers are ready")
+    assert log.read_text().startswith("mine\n")
+
+
 def test_up_syncs_the_whole_path_to_a_new_state(tmp_path):
     shim, state = tmp_path / "syncs.so", tmp_path / "a/b/state"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=LOGS_SYNCS.encode())

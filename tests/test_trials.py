@@ -14,7 +14,7 @@ from onnx import helper
 from tritonclient.utils import InferenceServerException
 
 from clients import INFER, Triton, json_request, request
-from fleets import DEMO_BUNDLE, SECOND, Oracle, rewrite_manifest, wait_until
+from fleets import DEMO_BUNDLE, SECOND, Oracle, copy_of, rewrite_manifest, wait_until
 from handmade import sha256
 from operators import Operator
 from secured import Secured
@@ -66,6 +66,21 @@ def test_a_mirrored_version_serves_nothing_and_its_agreement_is_reported(
     wait_until(lambda: agreement in operator.ok("status"), "the comparison")
     assert agreement in operator.run("rollout", "promote").stderr
     assert operator.model()["current"] == "2"
+
+
+@pytest.mark.parametrize(
+    "rename, same", [(lambda it: it[1:] + it[:1], 0), (lambda it: [f"{x}!" for x in it], 40)]
+)
+def test_a_mirror_goes_by_the_labels_that_clients_get(start_fleet, images, tmp_path, rename, same):
+    operator = Operator(fleet := start_fleet(policy="plain"))
+    output = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["output"]
+    output["labels"] = rename(output["labels"])
+    operator.ok("deploy", copy_of(DEMO_BUNDLE, tmp_path / "renamed", version="3", output=output))
+    operator.ok("rollout", "start", "3", "--mirror=1")
+    for batch in images[:40].reshape(-1, 4, *images.shape[1:]):
+        assert request(fleet, INFER, json_request(batch))[0] == 200
+    wait_until(lambda: " of 40 queries" in operator.ok("status"), "the comparison")
+    assert f"agree on {same} of 40" in operator.ok("status")
 
 
 def test_a_version_that_disagrees_serves_only_by_force(start_fleet, images, tmp_path):

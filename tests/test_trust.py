@@ -12,7 +12,7 @@ from backends.stand_in import StandIn
 from clients import json_request, request
 from fleets import Oracle, copy_of, wait_until
 from linear_bundle import random_pixels
-from monitoring import metric
+from monitoring import metric, metrics_addresses
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
 
@@ -285,3 +285,19 @@ def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):
     assert {ask(fleet, odd_pixels(), exact_only=True)[0] for _ in range(3)} <= {503, 504}
     wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 3, "three exits")
     assert ask(fleet, random_pixels(8), timeout=20_000_000)[0] == 200
+
+
+def test_the_rows_of_one_request_never_reach_every_server(start_fleet, images):
+    fleet = start_fleet(policy="plain", servers=8, median_ms=20)
+    servers = metrics_addresses(fleet, "server")
+
+    def jobs():
+        return np.array([metric(it, "tailcut_server_inferences_total") for it in servers])
+
+    def reaches_all(batch) -> bool:
+        before = jobs()
+        assert request(fleet, "/v2/models/fashion/infer", json_request(batch))[0] == 200
+        return (jobs() > before).all()
+
+    # One job in 1,000 is run again for a spot check, once it has proved harmless.
+    assert sum(map(reaches_all, images[:1280].reshape(10, 128, *images.shape[1:]))) <= 4

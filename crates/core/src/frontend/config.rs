@@ -4,6 +4,8 @@ use std::time::Duration;
 use super::plan::Policy;
 use crate::Time;
 
+const LONGEST_HICCUP: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Decides this frontend's place on the ring.
@@ -13,7 +15,7 @@ pub struct Config {
     /// a quarter more work whatever this is; a larger share allows more.
     pub spare: f64,
     /// How long before its deadline a response must leave, to reach the client in time. Each query
-    /// gets no less than a 32nd of its time, and no more than a quarter.
+    /// gets no less than a 32nd of its time, up to 100 ms, and no more than a quarter.
     pub margin: Duration,
     /// While its agreement, held out or live, is below this, a version gets no parity. The default
     /// is [`Self::DEFAULT_AGREEMENT_FLOOR`], or four fifths of what training measured if that is more.
@@ -31,6 +33,6 @@ impl Config {
     /// A client with a long deadline can spare more of it against hiccups on the way back.
     pub(super) fn expiry(&self, deadline: Time, now: Time) -> Time {
         let allowed = deadline - now;
-        deadline - self.margin.clamp(allowed / 32, allowed / 4)
+        deadline - self.margin.clamp((allowed / 32).min(LONGEST_HICCUP), allowed / 4)
     }
 }

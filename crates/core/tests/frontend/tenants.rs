@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use tailcut_core::Code;
 use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
@@ -300,4 +301,25 @@ fn known_issue_nor_where_each_is_the_only_one_that_is_listed() {
         h.handle(Event::LinkDown(sent.link));
     }
     panic!("it ended every one");
+}
+
+#[test]
+fn a_batch_is_not_kept_from_a_rack_that_its_group_needs() {
+    let h = &mut Harness::new(Policy::Coded, 8, 5);
+    h.warm_up(32);
+    for batch in 0..200 {
+        (0..4).for_each(|row| h.query_with(4 * batch + row, |it| it.batch = Some(batch as u64)));
+        h.run_until(h.now_ms() + 32, &[]);
+        let jobs = std::mem::take(&mut h.sent);
+        assert_eq!(BTreeSet::from_iter(jobs.iter().map(|it| it.server % 5)).len(), 5);
+        jobs.iter().for_each(|sent| h.complete(sent));
+    }
+}
+
+#[test]
+fn little_of_a_long_timeout_is_kept_back() {
+    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(20));
+    h.run_until(DEADLINE_MS + 19_850, &[]);
+    assert_eq!(h.outcome(1), None);
 }

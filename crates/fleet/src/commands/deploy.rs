@@ -110,7 +110,7 @@ pub async fn deploy_to(
     read_and_check(store, bundle).await?;
     let stored_in = match bundle_store {
         Some(url) if url.contains("://") => Some(url.to_owned()),
-        Some(dir) => Some(std::path::absolute(dir)?.display().to_string()),
+        Some(dir) => Some(direct_path(dir)?.display().to_string()),
         None => own.or(models.first()).and_then(|model| model.default_version().stored_in.clone()),
     };
 
@@ -223,4 +223,14 @@ fn check_unused(reading: &Reading, bundle: &Bundle) -> Result<()> {
          a bundle's manifest.json"
     );
     Ok(())
+}
+
+/// Nodes need not have the folders that a `..` leads out of. Links after the last one are kept,
+/// since they may lead elsewhere on each machine.
+fn direct_path(dir: &str) -> Result<PathBuf> {
+    let path = std::path::absolute(dir)?;
+    let Some(detour) = path.ancestors().find(|it| it.ends_with("..")) else { return Ok(path) };
+    let mut direct = detour.canonicalize().with_context(|| format!("cannot follow `{dir}`"))?;
+    direct.extend(path.strip_prefix(detour)?);
+    Ok(direct)
 }

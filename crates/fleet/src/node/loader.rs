@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_bundle::Bundle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -99,7 +99,7 @@ impl Loader {
             Some(cached) => cached,
             None => {
                 let location = bundles::location(stored_in.as_deref(), &self.store)?;
-                BundleStore::open(&location)?.fetch(digest, &dir).await?
+                fetch_apart(location, digest.clone(), dir).await?
             }
         });
         let (host, loading) = (self.host.clone(), bundle.clone());
@@ -109,4 +109,24 @@ impl Loader {
         tracing::info!("loaded version {} of {}", manifest.version, manifest.model);
         Ok(bundle)
     }
+}
+
+/// Fetches on a thread of its own, until it is dropped. Any call on a shared folder or on the
+/// cache's disk may hang, and the thread that follows the store must not.
+async fn fetch_apart(location: String, digest: String, dir: PathBuf) -> Result<Bundle> {
+    let (mut reply, fetched) = oneshot::channel();
+    std::thread::Builder::new().name("fetch".into()).spawn(move || {
+        let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => runtime,
+            Err(error) => return drop(reply.send(Err(error.into()))),
+        };
+        runtime.block_on(async {
+            let fetch = async { BundleStore::open(&location)?.fetch(&digest, &dir).await };
+            tokio::select! {
+                fetched = fetch => drop(reply.send(fetched)),
+                () = reply.closed() => {}
+            }
+        });
+    })?;
+    fetched.await?
 }

@@ -15,6 +15,7 @@ mod report;
 mod shift;
 mod tracer;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -114,9 +115,10 @@ impl Dispatcher {
         let Request { bundle, deadline, tracking, .. } = request;
         let (claim, on_sent) = tracking.map(|it| (it.claim, it.on_sent)).unzip();
         let (reply, response) = oneshot::channel();
-        // Rows of one request have one deadline, to the nanosecond.
+        // Rows of one request have one deadline, to the nanosecond, until it is put on another clock.
         let has_siblings = request.input.row > 0 || request.opens_batch > Some(1);
-        let batch = has_siblings.then(|| tailcut_wire::time_of(deadline).as_nanos());
+        let batch =
+            has_siblings.then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(deadline));
         let query = Query {
             client: Client {
                 reply,

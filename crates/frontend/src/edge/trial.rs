@@ -218,8 +218,17 @@ impl Edge {
 fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) -> bool {
     let (old, new) = (&old.manifest().output, &new.manifest().output);
     if old.is_absent() || new.is_absent() {
-        first == second
-    } else {
-        old.answer(first) == new.answer(second)
+        return first == second;
     }
+    let (first, second) = (old.answer(first), new.answer(second));
+    let Some((old, new)) = old.labels.as_ref().zip(new.labels.as_ref()) else {
+        return first == second;
+    };
+    let mut pairs = first.iter().map(|&class| (&old[class], class));
+    // A name that the other version lacks may have been mended, so its class goes by its place.
+    let is_given = |(name, class): (&String, usize)| match new.contains(name) {
+        true => second.iter().any(|&it| new[it] == *name),
+        false => second.contains(&class),
+    };
+    first.len() == second.len() && pairs.all(is_given)
 }

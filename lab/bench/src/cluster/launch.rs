@@ -113,11 +113,11 @@ impl Launcher {
         Ok(launcher)
     }
 
-    /// Empties the logs that an earlier run left in the same folder.
+    /// A measured run empties the logs that an earlier one left in the same folder. `up` adds to them.
     fn lay_out(&self, homes: &BTreeMap<Node, Home>) -> Result<()> {
-        for &node in homes.keys() {
+        for &node in homes.keys().filter(|_| self.audited) {
             File::create(self.log(node))?;
-            if self.audited && matches!(node, Node::Frontend(_)) {
+            if matches!(node, Node::Frontend(_)) {
                 File::create(self.audit_log(node))?;
             }
         }

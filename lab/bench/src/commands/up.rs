@@ -59,7 +59,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut bundles = BundleArgs { dirs }.open(&workload)?;
     let _lock = lock(&args.state)?;
     if !args.state.join("store").is_dir() {
-        check_unused(&args.state, &["fleet.json", "fleet.json.new", "logs"], "--state")?;
+        check_unused(&args.state, &["logs"], "--state")?;
+    }
+    for name in ["fleet.json", "fleet.json.new"] {
+        if !describes_a_fleet(&args.state.join(name)) {
+            check_unused(&args.state, &[name], "--state")?;
+        }
     }
     let mut model = bundles[0].manifest().model.clone();
     let (stored, was_used) = stored_models(&args.state)?;
@@ -131,6 +136,13 @@ pub fn run(args: Args) -> Result<()> {
     }
     let _ = fs::remove_file(fleet_file);
     Ok(())
+}
+
+/// Whether it is what a runner that was killed would have left, so that it may be written over.
+fn describes_a_fleet(path: &Path) -> bool {
+    let Ok(text) = fs::read(path) else { return false };
+    let fleet: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+    text.is_empty() || fleet["store"].is_string() && fleet["servers"][0]["pid"].is_u64()
 }
 
 fn photo_to_try() -> PathBuf {

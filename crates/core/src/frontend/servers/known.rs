@@ -2,6 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use rustc_hash::FxHashSet;
 
 use super::link::{Link, State};
 use super::{Health, ServerInfo, Servers};
@@ -45,7 +46,14 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).map(Link::point).collect()
     }
 
-    /// The same, with those that had it when they were lost.
+    /// How many racks have such a server whose point `is_allowed`.
+    pub fn racks(&self, bundle: Digest, is_allowed: impl Fn(u64) -> bool) -> usize {
+        let links =
+            self.links.iter().filter(|link| link.serves(bundle) && is_allowed(link.point()));
+        FxHashSet::from_iter(links.map(|link| link.rack)).len()
+    }
+
+    /// The [`points`](Self::points), with those that had it when they were lost.
     pub fn former_points(&self, bundle: Digest) -> Vec<u64> {
         let had_it = |link: &&Link| link.bundles.contains(&bundle);
         self.links.iter().filter(had_it).map(Link::point).collect()

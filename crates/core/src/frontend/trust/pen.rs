@@ -36,6 +36,9 @@ const SIZE: (f32, f32) = (0.25, 0.94);
 /// One server in this many is kept from a small tenant that has done nothing, or from one request.
 /// Half as many are kept from the largest tenant.
 const KEPT_FOR_OTHERS: usize = 8;
+/// For the largest group and its parity.
+const ENOUGH_RACKS: usize = 10;
+const FENCES_TO_TRY: u64 = 16;
 /// What an answer counts for while its model has not been timed.
 const LEAST_WORK: Duration = Duration::from_micros(1);
 const WORK_HALVES_EVERY: Duration = Duration::from_secs(30);
@@ -57,9 +60,17 @@ impl Fence {
         })
     }
 
-    /// Leaves out `kept` servers, which are others for each `name`.
-    fn keeping(kept: usize, points: Vec<u64>, name: u64) -> Option<Self> {
-        Self::around(points.len() - kept, points, name.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    /// Leaves out `kept` of the bundle's servers, which are others for each `name`. If it can, it
+    /// leaves a group as many racks as it had.
+    fn keeping(kept: usize, servers: &Servers, bundle: Digest, name: u64) -> Option<Self> {
+        let points = Some(servers.points(bundle)).filter(|_| kept > 0)?;
+        let racks = servers.racks(bundle, |_| true).min(ENOUGH_RACKS);
+        let mut fences = (0..FENCES_TO_TRY).filter_map(|turn| {
+            let salt = name.wrapping_add(turn << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            Self::around(points.len() - kept, points.clone(), salt)
+        });
+        let first = fences.clone().next();
+        fences.find(|fence| servers.racks(bundle, |point| fence.admits(point)) >= racks).or(first)
     }
 
     pub fn admits(self, point: u64) -> bool {
@@ -169,16 +180,17 @@ impl Pen {
         if let Some(standing) = self.fences.get(&(fenced, bundle)).filter(stands) {
             return Some(standing.fence);
         }
-        let (points, kept) = (servers.points(bundle), among / KEPT_FOR_OTHERS);
+        let kept = among / KEPT_FOR_OTHERS;
         let fence = match fenced {
             Fenced::Penned => {
                 // Else each server that came back alone would be the pen's, and none would last.
-                let points = if among > 1 { points } else { servers.former_points(bundle) };
+                let points =
+                    if among > 1 { servers.points(bundle) } else { servers.former_points(bundle) };
                 let all = servers.up().max(points.len());
                 Fence::around(self.size_of_pen(points.len(), all, now), points, 0)
             }
-            Fenced::Small(_) => Fence::keeping(kept, points, tenant.0),
-            Fenced::Largest(_) => Fence::keeping(kept.div_ceil(2), points, tenant.0),
+            Fenced::Small(_) => Fence::keeping(kept, servers, bundle, tenant.0),
+            Fenced::Largest(_) => Fence::keeping(kept.div_ceil(2), servers, bundle, tenant.0),
         }?;
         self.fences.insert((fenced, bundle), Standing { fence, set_at: now, among });
         Some(fence)
@@ -192,10 +204,8 @@ impl Pen {
         servers: &Servers,
     ) -> Option<Fence> {
         self.batch.take_if(|it| it.0 != batch);
-        let new = || {
-            let points = servers.points(bundle);
-            (batch, Fence::keeping(points.len() / KEPT_FOR_OTHERS, points, batch))
-        };
+        let kept = servers.holding(bundle) / KEPT_FOR_OTHERS;
+        let new = || (batch, Fence::keeping(kept, servers, bundle, batch));
         self.batch.get_or_insert_with(new).1
     }
 
