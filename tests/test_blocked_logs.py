@@ -128,3 +128,23 @@ def test_a_full_disk_under_the_audit_log_costs_no_exact_answer(nodes, tmp_path, 
     path.rmdir()
     with frozen(servers[0].process.pid):
         wait_until(lambda: ask(1).get("parameters", {}).get("group"), "a reconstruction")
+
+
+def test_an_audit_log_follows_a_pipe_that_is_made_anew(nodes, tmp_path, images):
+    os.mkfifo(path := tmp_path / "pipe")
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = [nodes.server(f"--rack={rack}") for rack in range(5)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="parm", flags=[f"--audit-log={path}"])
+    body = json_request(images[:4], {"timeout": 1_000_000})
+
+    with frozen(servers[0].process.pid):
+        for _ in range(2):
+            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
+                group = wait_until(
+                    lambda: request(fleet, INFER, body)[1].get("parameters", {}).get("group"),
+                    "a reconstruction",
+                )
+                assert group.encode() in pipe.read()
+            path.unlink()
+            os.mkfifo(path)

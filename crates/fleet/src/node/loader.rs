@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, BundleError};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -99,12 +99,16 @@ impl Loader {
             Some(cached) => cached,
             None => {
                 let location = bundles::location(stored_in.as_deref(), &self.store)?;
-                fetch_apart(location, digest.clone(), dir).await?
+                fetch_apart(location, digest.clone(), dir.clone()).await?
             }
         });
         let (host, loading) = (self.host.clone(), bundle.clone());
-        let loaded = spawn_blocking(move || host.load(&loading)).await?;
-        loaded.map_err(|error| BadBundle(format!("{error:#}")))?;
+        if let Err(error) = spawn_blocking(move || host.load(&loading)).await? {
+            // The cache may be deleted at any time, and another node may have filled it again since.
+            let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
+                || bundles::open_cached(digest, &dir).await.is_none();
+            return Err(if was_lost { error } else { BadBundle(format!("{error:#}")).into() });
+        }
         let manifest = bundle.manifest();
         tracing::info!("loaded version {} of {}", manifest.version, manifest.model);
         Ok(bundle)
@@ -129,4 +133,44 @@ async fn fetch_apart(location: String, digest: String, dir: PathBuf) -> Result<B
         });
     })?;
     fetched.await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Failing {
+        loses_cache: bool,
+    }
+
+    impl Host for Failing {
+        fn load(&self, bundle: &Arc<Bundle>) -> Result<()> {
+            if self.loses_cache {
+                std::fs::remove_dir_all(bundle.dir())?;
+            }
+            anyhow::bail!("it does not load")
+        }
+    }
+
+    #[tokio::test]
+    async fn a_cache_that_is_deleted_during_a_load_says_nothing_against_the_bundle() {
+        let bundle = Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1"));
+        let (bundle, folder) = (bundle.unwrap(), tempfile::tempdir().unwrap());
+        let stored_in = folder.path().to_str().unwrap();
+        BundleStore::open(stored_in).unwrap().put(&bundle).await.unwrap();
+        let version = serde_json::json!({
+            "digest": bundle.digest_hex(), "stored_in": stored_in, "group_size": 4, "tensors": "",
+        });
+        let version = serde_json::from_value(version).unwrap();
+        for loses_cache in [false, true] {
+            let loader = Loader {
+                store: Address::Folder(folder.path().into()),
+                cache: Cache(folder.path().join("cache")),
+                host: Arc::new(Failing { loses_cache }),
+                tried: Notify::new(),
+            };
+            let error = loader.try_once(&version).await.err().unwrap();
+            assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
+        }
+    }
 }

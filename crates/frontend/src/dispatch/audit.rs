@@ -151,7 +151,8 @@ impl Log {
         let ours = self.file.metadata()?;
         let is_ours =
             |named: std::fs::Metadata| (named.dev(), named.ino()) == (ours.dev(), ours.ino());
-        Ok(ours.is_file() && !self.path.metadata().is_ok_and(is_ours))
+        // A pipe that has gone is its reader's to make again. We would put a file in its place.
+        Ok(self.path.metadata().map_or(ours.is_file(), |named| !is_ours(named)))
     }
 
     /// Another process may have left it so. `None` for a pipe, or a file that we may not read.
