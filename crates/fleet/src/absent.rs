@@ -74,8 +74,15 @@ impl RollCall {
             }
         }
         let seen = seen.into_iter().chain(before.iter().map(|it| it.member.clone()));
-        let taken = BTreeSet::from_iter(present.iter().map(|it| &it.member.address));
-        let has_heir = |node: &Member| has_own_address(node) && taken.contains(&node.address);
+        let are_apart = |one: &Member, other: &Member| {
+            let both = processes.get(&one.key()).zip(processes.get(&other.key()));
+            both.is_some_and(|(one, other)| one.is_on_another_host_than(other))
+        };
+        let has_heir = |node: &Member| {
+            let mut heirs = present.iter().filter(|it| it.member.address == node.address);
+            has_own_address(node)
+                && heirs.any(|heir| !(is_on_loopback(node) && are_apart(node, &heir.member)))
+        };
         let absent = seen.filter(|it| known.insert(it.key()) && !it.leaving && !has_heir(it));
         let absent = absent.collect();
         Self { present, absent, traces, processes }
@@ -139,6 +146,12 @@ async fn refuses(node: &Member) -> bool {
 /// A frontend may be known only as `0.0.0.0`, which is every machine's name for itself.
 fn has_own_address(node: &Member) -> bool {
     !node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified())
+}
+
+/// Every machine has those addresses to itself.
+fn is_on_loopback(node: &Member) -> bool {
+    node.address.starts_with("localhost:")
+        || node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
 }
 
 #[cfg(test)]

@@ -192,6 +192,11 @@ impl Report {
         Ok(reports.filter(|report| !report.member.leaving).collect())
     }
 
+    /// Whether it was written before the node had read the store, and so says nothing of what it has.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.joining && self.life.is_none() && self.epochs.is_empty()
+    }
+
     pub(crate) fn is_server(&self) -> bool {
         self.member.kind == Kind::Server
     }

@@ -37,6 +37,10 @@ impl Process {
         }
     }
 
+    pub fn is_on_another_host_than(&self, other: &Self) -> bool {
+        self.host != other.host
+    }
+
     fn is_gone(&self) -> bool {
         if let Some(now) = state_of(self.pid) {
             return now.has_exited || self.began.is_some_and(|began| began != now.began);

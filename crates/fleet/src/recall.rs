@@ -24,15 +24,50 @@ use crate::{Kind, Member, Model, Report, Settings};
 /// How long the nodes have to hear of it from the store, and then a server to let go.
 const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How long a server gives its store to contradict a recall.
+pub const TIME_TO_CONTRADICT: Duration = Duration::from_secs(2);
+/// By then a server has acted on a recall, and offers nothing that it was still loading.
+const TIME_TO_HEED: Duration = TIME_TO_CONTRADICT.saturating_add(Duration::from_millis(500));
+/// A server of an older release takes up to 15 s to call a version that it is asked for a stray.
+const TIME_TO_NAME_STRAYS: Duration = Duration::from_secs(17);
 
 /// The nodes that may be running, and have not been seen to let go.
 #[derive(Default)]
 pub struct Holdouts {
     frontends: Vec<Member>,
     servers: Vec<Member>,
+    /// Servers of older releases that have heard. They keep a version for as long as it gets
+    /// queries, and frontends of those releases leave no trace.
+    older: Vec<Member>,
+    ended: BTreeSet<String>,
 }
 
 impl Holdouts {
+    /// Fails if a server of an older release shows that some frontend has not heard.
+    pub async fn watch_older_servers(&self, store: &dyn Store) -> Result<()> {
+        let is_asked = |node: &&Report| !node.findings.strays.is_disjoint(&self.ended);
+        let began = Instant::now();
+        while !self.older.is_empty() && began.elapsed() < TIME_TO_NAME_STRAYS {
+            if let Some(names) = warnings::names(Report::list(store).await?.iter().filter(is_asked))
+            {
+                bail!(
+                    "the order is stored and the rest of the fleet follows it, but a frontend that \
+                     has not heard still gets answers from what was withdrawn, on {names}\n\
+                     hint: upgrade or restart those servers, or find the frontend that \
+                     `tailcut status` lacks, and stop it or let it reach the store"
+                );
+            }
+            sleep(5 * LOOK_EVERY).await;
+        }
+        if let Some(names) = warnings::names_of(self.older.iter()) {
+            eprintln!(
+                "warning: an older release runs on {names}, and keeps what was withdrawn until it \
+                 has had no query for a minute; `tailcut status` says if a frontend still asks for it"
+            );
+        }
+        Ok(())
+    }
+
     /// An error if they can answer between them, and a warning if not.
     pub fn tell_operator(&self) -> Result<()> {
         let Some(names) = warnings::names_of(self.frontends.iter().chain(&self.servers)) else {
@@ -93,7 +128,7 @@ impl<'a> Ended<'a> {
     fn is_known_to(&self, node: &Report) -> bool {
         match self.epoch {
             Some(epoch) => node.has_seen(self.name, epoch),
-            None => !node.epochs.contains_key(self.name),
+            None => !node.epochs.contains_key(self.name) && !node.is_blank(),
         }
     }
 }
@@ -127,10 +162,11 @@ pub async fn recall(
     let mut may_run = roll.those_that_may_run(unheard.collect()).await;
     let (mut servers, mut frontends): (Vec<_>, Vec<_>) =
         may_run.iter().cloned().partition(|it| it.kind == Kind::Server);
+    let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
+    let mut older = roll.those_that_may_run(older.map(|node| node.member).collect()).await;
     if !frontends.is_empty() {
-        // A server of an older release keeps a version for as long as such a frontend uses it.
-        let older = heard.into_iter().filter(|node| node.is_server() && node.life.is_none());
-        servers.extend(roll.those_that_may_run(older.map(|node| node.member).collect()).await);
+        // They keep a version for as long as such a frontend uses it.
+        servers.append(&mut older);
     }
     let (recalls, alive) = (&now.recalls(store)?, &OnceLock::new());
     let (absent, known) = (&roll.absent, &known_bundles(store).await?);
@@ -170,7 +206,7 @@ pub async fn recall(
         Err(error) => tracing::debug!("cannot forget the nodes that are dead: {error:#}"),
         Ok(()) => {}
     }
-    Ok(Holdouts { frontends, servers })
+    Ok(Holdouts { frontends, servers, older, ended: now.digests })
 }
 
 /// Of all the models, whether they are deployed or not.
@@ -181,8 +217,8 @@ async fn known_bundles(store: &dyn Store) -> Result<Vec<Digest>> {
     Ok(versions.map(|it| it.digest).chain(retired).filter_map(|hex| parse_digest(&hex)).collect())
 }
 
-/// Ends once the server has been told, and offers none of these bundles. Nor may it offer one that
-/// is not `known`, which could be a version of the model that the store lost when it was restored.
+/// Ends once the server has had time to heed the recalls, and offers none of their bundles. Nor may
+/// it offer one that is not `known`, which could be a version that the store lost when it was restored.
 async fn tell(
     dialer: &Dialer,
     address: &str,
@@ -192,7 +228,8 @@ async fn tell(
 ) -> Result<()> {
     let mut link = Link::dialled(dialer.dial(address).await?);
     let (mut untold, mut has_let_go, mut scratch) = (recalls, false, vec![0; 1 << 16]);
-    while !(has_let_go && link.is_flushed()) {
+    let mut told_at = None::<Instant>;
+    while !(has_let_go && told_at.is_some_and(|at| at.elapsed() >= TIME_TO_HEED)) {
         sleep(LOOK_EVERY).await;
         link.receive(&mut scratch, |message: ToFrontend<Output>| {
             if let Update::Serving { bundles, .. } = message.update {
@@ -207,6 +244,9 @@ async fn tell(
             }
         }
         link.flush()?;
+        if untold.is_empty() && link.is_flushed() {
+            told_at.get_or_insert_with(Instant::now);
+        }
     }
     Ok(())
 }

@@ -46,6 +46,8 @@ pub struct Driver {
     send_queue: SendQueue,
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
+    /// As in [`Command::Expect`].
+    expected: BTreeSet<String>,
     /// Started, and waiting for their turn on this thread.
     inline: VecDeque<Inference>,
     workers: Sender<Inference>,
@@ -78,6 +80,7 @@ impl Driver {
             send_queue: SendQueue::new(room.max(MAX_OUTPUT_BYTES)),
             commands,
             models: Vec::new(),
+            expected: BTreeSet::new(),
             inline: VecDeque::new(),
             workers,
             gate,
@@ -157,7 +160,8 @@ impl Driver {
                     continue;
                 }
                 Heard::Message(_, ToServer::Recall(recall)) => {
-                    if self.models.iter().any(|it| it.bundle.digest() == recall.bundle) {
+                    let is_held = self.models.iter().any(|it| it.bundle.digest() == recall.bundle);
+                    if is_held || self.expected.contains(&recall.bundle.to_string()) {
                         self.recalled.pass_on(recall);
                     }
                     continue;
@@ -187,6 +191,7 @@ impl Driver {
             }
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
+            Command::Expect(digests) => self.expected = digests,
             Command::Examined(None) => self.serve(self.models.clone()),
             Command::Examined(Some(how)) => {
                 self.counts.lapses += 1;

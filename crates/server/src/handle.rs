@@ -1,5 +1,6 @@
 //! Starting the serving loop, and steering it from other threads.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
@@ -100,6 +101,11 @@ impl Handle {
     /// Replaces the bundles served. Jobs already held keep their own.
     pub fn offer(&self, models: Vec<Arc<Model>>) {
         self.mailbox.post(Command::Serve(models));
+    }
+
+    /// Names the bundles that may yet be offered, so that their recalls are heeded too.
+    pub(crate) fn expect(&self, digests: BTreeSet<String>) {
+        self.mailbox.post(Command::Expect(digests));
     }
 
     /// Takes frontends' connections until it is dropped.

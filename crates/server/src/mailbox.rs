@@ -1,5 +1,6 @@
 //! How other threads reach the serving loop.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
@@ -13,6 +14,8 @@ use crate::model::{Model, Outcome};
 pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
+    /// The digests of the bundles that are wanted here, whether they have loaded or not.
+    Expect(BTreeSet<String>),
     /// A model has left service or returned. If it has given a wrong answer, this says how.
     Examined(Option<String>),
     Ran(Outcome),

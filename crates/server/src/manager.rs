@@ -100,6 +100,7 @@ impl Host for ModelManager {
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
+        self.server.expect(wanted.clone());
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
     }

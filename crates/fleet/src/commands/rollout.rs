@@ -263,10 +263,13 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
     if !target.detach && !is_under_way {
         let told = super::recall(store, &target.store, &target.recall, &name, &fleet).await;
-        match told.and_then(|holdouts| holdouts.tell_operator()) {
+        if matches!(order, Order::Rollback(_)) {
+            let holdouts = told?;
+            holdouts.tell_operator()?;
+            holdouts.watch_older_servers(store).await?;
+        } else if let Err(doubt) = told.and_then(|holdouts| holdouts.tell_operator()) {
             // To move on from a version is not to say that it must not answer.
-            Err(doubt) if !matches!(order, Order::Rollback(_)) => eprintln!("warning: {doubt:#}"),
-            told => told?,
+            eprintln!("warning: {doubt:#}");
         }
     }
     // A way back that stops leaves no outcome of its own, and the line tells of the rollout before.

@@ -33,7 +33,9 @@ pub fn run(args: Args) -> Result<()> {
         let before = Report::list(&*store).await?;
         args.apply(&*store).await?;
         let model = args.target.split('/').next().unwrap_or_default();
-        super::recall(&*store, &args.store, &args.recall, model, &before).await?.tell_operator()
+        let holdouts = super::recall(&*store, &args.store, &args.recall, model, &before).await?;
+        holdouts.tell_operator()?;
+        holdouts.watch_older_servers(&*store).await
     })?;
     println!("undeployed {}", args.target);
     Ok(())

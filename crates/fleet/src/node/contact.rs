@@ -17,6 +17,8 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Standing {
+    /// It has left no trace in the store yet.
+    Unknown,
     Joining,
     Joined,
     Left,

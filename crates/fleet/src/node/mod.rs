@@ -176,7 +176,7 @@ impl Node {
         let loader = Loader { store: address, cache, host: host.clone(), tried };
 
         let (leaving, is_leaving) = watch::channel(false);
-        let (tell_standing, standing) = watch::channel(Standing::Joining);
+        let (tell_standing, standing) = watch::channel(Standing::Unknown);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
         let (follower, states) = Follower::new(me.clone(), loader);
         let (tell_contact, contact) = watch::channel(Contact::Awaited);
@@ -194,6 +194,8 @@ impl Node {
             suspects,
             is_leaving,
         };
+
+        let mut traced = standing.clone();
 
         let (stop, stopped) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -218,7 +220,12 @@ impl Node {
                 tokio::spawn(vital(lingering::follow(store.clone(), host, states)));
             }
             let (tell_records, records) = watch::channel(Default::default());
-            tokio::spawn(vital(records::follow(store.clone(), recalled, tell_records)));
+            let reads = records::follow(store.clone(), recalled, tell_records);
+            // The trace comes first, so that whoever withdraws what we read will look for us.
+            tokio::spawn(vital(async move {
+                traced.wait_for(|now| *now != Standing::Unknown).await.ok()?;
+                reads.await
+            }));
             tokio::spawn(vital(follower.run(records, waits_for_ring)));
             tokio::spawn(vital(greeted));
             tokio::spawn(vital(registration::keep(store, news, tell_standing)));

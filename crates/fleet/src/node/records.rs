@@ -16,12 +16,12 @@ use tokio::time::{sleep, timeout};
 use super::Recalled;
 use crate::lasting::Lasting;
 use crate::reading::parse_all;
+use crate::recall::TIME_TO_CONTRADICT;
 use crate::recall_key::RecallKey;
 use crate::store::{Entries, Section, Store, View};
 use crate::{Model, Settings, Version};
 
-/// How long the store has to contradict a recall. Both are well within the patience of its sender.
-const TIME_TO_CONTRADICT: Duration = Duration::from_secs(2);
+/// It is well within the patience of a recall's sender.
 const BETWEEN_RECALLS: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]

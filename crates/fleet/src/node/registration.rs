@@ -57,6 +57,7 @@ impl Registration {
             let is_void = |it: Member| it.leaving || it.address == me.address;
             if stored.is_none_or(|json| json != *written && member_in(&json).is_some_and(is_void)) {
                 written.clear();
+                self.trace_at = Instant::now();
             }
         }
         Ok(())
@@ -118,9 +119,8 @@ pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Sta
             // The keys stay until the lease ends, so that even a slow watcher sees them.
             standing.send_replace(Standing::Left);
             return;
-        } else if !report.joining {
-            standing.send_replace(Standing::Joined);
         }
+        standing.send_replace(if report.joining { Standing::Joining } else { Standing::Joined });
         tokio::select! {
             () = sleep_until(renew_at) => {}
             Ok(()) = states.changed() => {}
@@ -175,12 +175,12 @@ async fn write(
             store.put(section, &report.member.key(), &value, held.lease).await?;
             held.written.insert(section, value);
             // Whatever lost or changed the one key has done the same to the other.
-            if section == Section::Members {
+            if section == Section::Members || report.joining {
                 held.trace_at = Instant::now();
             }
         }
     }
-    if !report.joining && held.trace_at <= Instant::now() {
+    if held.trace_at <= Instant::now() {
         held.leave_trace(store, &report.member).await?;
     }
     Ok(held.renew_at)

@@ -1,0 +1,133 @@
+"""Nodes that a withdrawal could miss: still loading, on another machine, or of an older release."""
+
+import json
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from etcd import own_host
+from fleets import DEMO_BUNDLE, frozen, wait_until
+from test_commands import OLD_BUNDLE
+from test_cut_off import wait_for_leases_to_end
+from test_dead_nodes import ANOTHER_MACHINE, UNDEPLOY, rewrite_traces, traces
+from test_upgrade import previous  # noqa: F401
+from test_withdrawals import answer, cut_off, distant_frontend
+
+
+@contextmanager
+def slow_fetches(nodes):
+    """Nodes with an empty cache keep trying until this ends."""
+    (nodes.folder / "bundles").rename(nodes.folder / "away")
+    yield
+    (nodes.folder / "away").rename(nodes.folder / "bundles")
+
+
+def deploy(nodes) -> list[str]:
+    """Returns the flags of a node that has to fetch the bundle, and that `cut_off` cuts off."""
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/bundles")
+    return [f"--store={nodes.folder}/link", f"--cache={nodes.folder}/empty"]
+
+
+@pytest.mark.parametrize("has_loaded", [False, True])
+def test_a_server_that_is_cut_off_while_it_loads_lets_go(nodes, images, has_loaded):
+    flags, listen = deploy(nodes), f"--listen={own_host()}:7000"
+    (server := nodes.start("server", listen)).ready()
+    (nodes.folder / "far").symlink_to("store")
+    fleet = nodes.frontend(flags=[f"--store={nodes.folder}/far"])
+    (nodes.folder / "far").unlink()
+    (nodes.folder / "far").touch()
+    server.process.terminate()
+    server.process.wait()
+
+    (nodes.folder / "link").symlink_to("store")
+    with slow_fetches(nodes):
+        (server := nodes.start("server", listen, *flags)).wait_for_log("cannot load")
+        (nodes.folder / "link").unlink()
+        (nodes.folder / "link").touch()
+        wait_for_leases_to_end(nodes)
+        if not has_loaded:
+            nodes.run(*UNDEPLOY)
+    if has_loaded:
+        wait_until(lambda: answer(fleet, images[:1]) == "1", "the load to end")
+        nodes.run(*UNDEPLOY)
+    assert "letting go" in server.log.read_text()
+    assert answer(fleet, images[:1]) == "unavailable"
+
+
+def test_a_frontend_that_is_cut_off_while_it_loads_is_missed(nodes):
+    flags = deploy(nodes)
+    (server := nodes.server()).ready()
+    (nodes.folder / "link").symlink_to("store")
+    with slow_fetches(nodes):
+        frontend = nodes.start("frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0", *flags)
+        frontend.wait_for_log("cannot load")
+        with cut_off(nodes), frozen(server.process.pid):
+            wait_for_leases_to_end(nodes)
+            assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not say what it is loading")
+def test_a_loading_server_that_heeds_no_recall_is_not_trusted(nodes):
+    flags = deploy(nodes)
+    distant_frontend(nodes)
+    with slow_fetches(nodes):
+        nodes.server(*flags).wait_for_log("cannot load")
+        with cut_off(nodes):
+            # The next order makes another key, as it does once the admin token has been replaced.
+            (nodes.folder / "store/lasting/recalls").unlink()
+            assert nodes.run(*UNDEPLOY, check=False).returncode
+
+
+def test_a_node_that_says_goodbye_while_it_loads_is_not_missed(nodes):
+    flags = deploy(nodes)
+    (nodes.folder / "link").symlink_to("store")
+    with slow_fetches(nodes):
+        (server := nodes.server(*flags)).wait_for_log("cannot load")
+        server.process.terminate()
+        server.process.wait()
+    rewrite_traces(nodes, ANOTHER_MACHINE)
+    assert "warning" not in nodes.run(*UNDEPLOY).stderr
+
+
+def test_a_loopback_address_on_another_machine_has_no_heir_here(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server()).ready()
+    distant_frontend(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes, servers=1)
+        [key] = [it for it in traces(nodes) if it.name.startswith("frontend")]
+        lease, text = key.read_text().split("\n", 1)
+        (trace := json.loads(text))["process"] |= ANOTHER_MACHINE
+        trace["last_seen"]["address"] = nodes.frontend().http
+        key.write_text(f"{lease}\n{json.dumps(trace)}")
+        with frozen(server.process.pid):
+            assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
+
+
+@contextmanager
+def forgotten_frontend(nodes, release):
+    """Like one of an older release, it has no trace. Its server is of that `release`."""
+    nodes.run("deploy", OLD_BUNDLE)
+    nodes.start("server", "--listen=127.0.0.1:0", program=release).ready()
+    fleet = distant_frontend(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes, servers=1)
+        for key in traces(nodes):
+            key.unlink()
+        yield fleet
+
+
+def test_an_older_server_gives_away_a_frontend_that_left_no_trace(nodes, previous, images):  # noqa: F811
+    with forgotten_frontend(nodes, previous) as fleet:
+        undeploy = nodes.start(*UNDEPLOY)
+        while undeploy.process.poll() is None:
+            answer(fleet, images[:1])
+            time.sleep(0.05)
+        assert undeploy.process.returncode and "still gets answers" in undeploy.log.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it is there")
+def test_an_older_server_gives_away_a_quiet_one_too(nodes, previous, images):  # noqa: F811
+    with forgotten_frontend(nodes, previous) as fleet:
+        assert nodes.run(*UNDEPLOY, check=False).returncode or answer(fleet, images[:1]) != "1"
