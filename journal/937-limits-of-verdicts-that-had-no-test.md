@@ -8,8 +8,7 @@
 - A server that was wrong when it loaded passes its own checks, and only one job in 1,000 is compared.
 - Of two servers that differ, nothing says which is right.
 
-**The fix.** The first is [mended](985-an-acquittal-cleared-another-inputs-verdict.md). None was tried for the rest.
-The second needs every frontend to have a tenant's input, the third needs every query to be run twice, and the last would have to refuse everything.
+**The fix.** The first is [mended](985-an-acquittal-cleared-another-inputs-verdict.md). So is [most of the second](1039-others-used-a-newcomer-before-its-trial.md). None was tried for the rest.
+The third needs every query to be run twice, and the last would have to refuse everything.
 
-**The test.** These are expected to fail, in `crates/core/tests/frontend/`: `known_issue_a_verdict_follows_a_server_at_once_at_the_other_frontends_too`,
-`known_issue_a_server_that_was_wrong_from_the_start_answers_nothing` and `known_issue_the_wrong_one_of_two_servers_is_found`.
+**The test.** These are expected to fail, in `crates/core/tests/frontend/`: `known_issue_a_server_that_was_wrong_from_the_start_answers_nothing` and `known_issue_the_wrong_one_of_two_servers_is_found`.

@@ -62,6 +62,15 @@ fn nothing_takes_its_place_where_that_is_no_quicker_or_the_client_has_said_no() 
 }
 
 #[test]
+fn one_that_declines_its_smaller_jobs_answer_is_told_that_there_is_no_room() {
+    let h = &mut full(CPU);
+    h.query_with(1, |query| query.min_confidence = 0.95);
+    let smaller = h.sent.remove(0);
+    h.complete(&smaller);
+    assert_eq!(h.outcome(1), Some(&Outcome::Refused(Refusal::Overloaded)));
+}
+
+#[test]
 fn a_smaller_job_that_cannot_answer_does_not_keep_the_query_from_its_own() {
     let h = &mut full(CPU);
     h.query_with(1, |query| query.min_confidence = 0.95);

@@ -11,6 +11,7 @@ mod copies;
 mod evidence;
 mod harness;
 mod network;
+mod newcomers;
 mod parole;
 mod planning;
 mod probation;

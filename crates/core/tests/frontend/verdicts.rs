@@ -291,8 +291,7 @@ fn known_issue_a_verdict_outlives_both_its_frontend_and_its_server() {
 
 /// Only the frontend that has the input can try a newcomer on it.
 #[test]
-#[should_panic(expected = "it answered")]
-fn known_issue_a_verdict_follows_a_server_at_once_at_the_other_frontends_too() {
+fn a_verdict_follows_a_server_at_once_at_the_other_frontends_too() {
     let h = &mut fleet(5);
     h.handle(Event::Suspects(accuser(5, 4).shared));
     list(h, &[0, 1, 2, 3, 5]);

@@ -160,6 +160,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub fn follow(&mut self, ring: Arc<Ring>, now: Time) {
         let new = self.servers.set_ring(ring);
         self.probation.verdicts.iter_mut().for_each(|it| it.follow(&new, &self.servers));
+        self.probation.newcomers.follow(&new, &self.servers);
         self.upkeep(now);
     }
 
@@ -227,8 +228,8 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Keeps queries from those that are on probation, and tells the other frontends what is new.
     pub fn apply_probation(&mut self, now: Time) {
+        let held = self.probation.held(&self.servers, now);
         let (verdicts, servers) = (&self.probation.verdicts, &self.servers);
-        let held = verdicts.iter().flat_map(|it| it.held(servers, now)).collect();
         let sought = verdicts.iter().flat_map(|it| it.sought(servers));
         let told = self.probation.told.iter().map(|(charge, _)| charge);
         let sought =

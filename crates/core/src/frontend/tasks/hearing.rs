@@ -2,7 +2,7 @@
 
 use super::Tasks;
 use super::sending::Why;
-use super::task::{Cover, Setback};
+use super::task::{Cover, Setback, Task};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Sample;
 use crate::frontend::servers::{Disconnect, Flight};
@@ -135,7 +135,10 @@ impl<C: Code, T> Tasks<C, T> {
         if self.table.contains_key(&id) && self.reconstruction(id).is_none() {
             self.table.entry(id).and_modify(|task| task.tenant = None);
         }
-        self.try_again(id, Refusal::Deadline, now);
+        let lacks_room =
+            |it: &Task<C, T>| it.setback == Setback::CrowdedOut && now < it.schedule.last_start;
+        let is_crowded = self.table.get(&id).is_some_and(lacks_room);
+        self.try_again(id, if is_crowded { Refusal::Overloaded } else { Refusal::Deadline }, now);
     }
 
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
@@ -209,6 +212,10 @@ impl<C: Code, T> Tasks<C, T> {
     /// If the server `might_have_woken`, its queries are lost by our doing, so every policy asks again.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
         let flights = self.servers.link_down(link, now);
+        if self.probation.newcomers.are_waiting() {
+            // They may be needed now.
+            self.apply_probation(now);
+        }
         self.pen.blame(link, flights.iter().filter_map(Flight::suspect), now);
         for flight in flights {
             self.strike(link, &flight, now);

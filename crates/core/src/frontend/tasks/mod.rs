@@ -212,6 +212,7 @@ impl<C: Code, T> Tasks<C, T> {
             && self.probation.accused().next().is_none()
             && self.probation.acquitted.is_empty()
             && self.probation.court.paroles.is_empty()
+            && !self.probation.newcomers.are_waiting()
             && self.copies.is_empty();
         let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
         [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()

@@ -3,6 +3,7 @@
 mod answers;
 mod appeal;
 mod failures;
+mod newcomers;
 mod parole;
 mod pen;
 mod probation;

@@ -9,11 +9,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::appeal::Court;
+use super::newcomers::Newcomers;
 use super::verdict::Verdict;
 use crate::frontend::servers::Servers;
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId};
-use crate::{Code, Digest, Fingerprint};
+use crate::{Code, Digest, Fingerprint, Time};
 
 /// It must be right this many times in a row, since it may be wrong only now and then.
 const TRIALS: u32 = 100;
@@ -45,6 +46,7 @@ pub struct Probation<C: Code> {
     /// Those that have been told on this link, and have yet to show that they heard.
     pub told: Vec<(Charge, LinkId)>,
     pub court: Court<C>,
+    pub newcomers: Newcomers,
     records: Vec<Record>,
 }
 
@@ -55,6 +57,7 @@ impl<C: Code> Probation<C> {
             acquitted: Vec::new(),
             told: Vec::new(),
             court: Court::new(),
+            newcomers: Newcomers::default(),
             records: Vec::new(),
         }
     }
@@ -75,6 +78,15 @@ impl<C: Code> Probation<C> {
     /// The same for every frontend's.
     pub fn accused_anywhere(&self) -> impl Iterator<Item = Culprit> {
         self.records.iter().filter(|it| it.is_listed).map(|it| it.culprit).chain(self.accused())
+    }
+
+    /// The links that get no queries until they have been tried, by us or by another frontend.
+    pub fn held(&mut self, servers: &Servers, now: Time) -> Vec<(LinkId, Digest)> {
+        let listed = self.records.iter().filter(|it| it.is_listed).map(|it| it.culprit);
+        let missing = listed.filter(|it| !servers.is_present(it.server)).map(|it| it.bundle);
+        let mut held = self.newcomers.held(&Vec::from_iter(missing), servers, now);
+        held.extend(self.verdicts.iter().flat_map(|it| it.held(servers, now)));
+        held
     }
 
     /// Those that are to run queries which others have answered.
