@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+from select import select
 
 import numpy as np
 from h2.connection import H2Connection
@@ -58,6 +59,16 @@ class BareGrpc:
         self.h2.send_data(number, struct.pack(">BI", 0, len(message)) + message, is_last)
         self.flush()
         return number
+
+    def fill(self, number: int, data: bytes):
+        """Sends it again and again, until the call's window stays too short for it."""
+        while True:
+            while self.h2.local_flow_control_window(number) >= len(data):
+                self.h2.send_data(number, data)
+            self.flush()
+            if not select([self.socket], [], [], 0.2)[0]:
+                return
+            self._read()
 
     def head(self, number: int) -> dict:
         """That of a refusal has its `reason`."""

@@ -17,8 +17,8 @@ class Flipper(ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, frontend: str):
-        super().__init__(("127.0.0.1", 0), Link)
+    def __init__(self, frontend: str, link: type[BaseRequestHandler] | None = None):
+        super().__init__(("127.0.0.1", 0), link or Link)
         self.frontend, self.target = frontend, None
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 

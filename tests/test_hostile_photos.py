@@ -93,6 +93,8 @@ def test_odd_but_sound_photos_are_answered(nodes, tmp_path):
     noise = np.random.default_rng(0).integers(0, 256, (300, 400, 4), np.uint8)
     noisy, jpeg, profile = Image.fromarray(noise), saved("JPEG"), noise.tobytes()
     tables, progressive = jpeg.index(b"\xff\xdb"), saved("JPEG", progressive=True)
+    restarts = saved("JPEG", restart_marker_blocks=3)
+    next_restart = 0xD0 + len(re.findall(rb"\xff[\xd0-\xd7]", restarts)) % 8
     files = {
         "lossless noise": saved("WEBP", noisy, lossless=True),
         "lossless and large": saved("WEBP", picture((2000, 1500)), lossless=True, method=0),
@@ -104,7 +106,8 @@ def test_odd_but_sound_photos_are_answered(nodes, tmp_path):
         "a wide progressive JPEG": saved("JPEG", picture((65_000, 17)), progressive=True),
         "a panorama": saved("JPEG", picture((16_000, 1100))),
         "large and progressive": saved("JPEG", picture((4000, 3000)), progressive=True),
-        "restarts": saved("JPEG", restart_marker_blocks=3),
+        "restarts": restarts,
+        "a restart after the last": restarts[:-2] + b"\xff%c" % next_restart + restarts[-2:],
         "bytes between headers": jpeg[:tables] + bytes(9) + jpeg[tables:],
         "bytes before the end": jpeg[:-2] + bytes(range(40)) + jpeg[-2:],
         "bytes before a progressive end": progressive[:-2] + bytes(40) + progressive[-2:],
@@ -267,6 +270,25 @@ def test_a_jpeg_with_a_flat_area_may_have_stray_bytes_before_its_end(fleet, stra
     boxed.paste(picture().resize((800, 400)), (0, 400))
     whole = saved("JPEG", boxed, optimize=True)
     assert request(fleet, PATIENT, whole[:-2] + b"x" * stray + whole[-2:])[0] == 200
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"optimize": True}, *({"restart_marker_rows": n} for n in (1, 8))]
+)
+def test_a_jpeg_in_which_a_part_came_twice_is_refused(fleet, options):
+    patches = np.random.default_rng(0).integers(0, 256, (150, 200, 3), np.uint8)
+    whole = saved("JPEG", Image.fromarray(patches).resize((800, 600)), **options)
+    assert request(fleet, PATIENT, whole)[0] == 200
+    for at in range(1000, len(whole) - 8192, 5000):
+        assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
+
+
+@pytest.mark.parametrize("options", [{}, {"optimize": True}, {"progressive": True}])
+def test_a_jpeg_may_repeat_itself_where_its_picture_does(fleet, options):
+    tile = np.random.default_rng(0).integers(0, 256, (32, 32, 3), np.uint8)
+    whole = saved("JPEG", Image.fromarray(np.tile(tile, (20, 20, 1))), **options)
+    for stray in [b"", b"x" * 200, bytes(5000)]:
+        assert request(fleet, PATIENT, whole[:-2] + stray + whole[-2:])[0] == 200
 
 
 def test_each_scan_of_a_progressive_jpeg_must_be_whole(fleet):

@@ -44,6 +44,16 @@ def jpeg_with(*segments: bytes) -> bytes:
     return b"\xff\xd8" + b"".join(framed) + saved("JPEG")[2:]
 
 
+def jpeg_with_a_scan_for_each_colour(image: Image.Image) -> bytes:
+    """Pillow writes none, so this joins three grey ones, which have the same tables."""
+    greys = [saved("JPEG", plane) for plane in image.convert("YCbCr").split()]
+    frame, scan = greys[0].index(b"\xff\xc0"), greys[0].index(b"\xff\xda")
+    size, components = greys[0][frame + 4 : frame + 9], b"\3\1\x11\0\2\x11\0\3\x11\0"
+    head = greys[0][:frame] + b"\xff\xc0\0\x11" + size + components + greys[0][frame + 13 : scan]
+    scans = (b"\xff\xda\0\x08\1%c" % n + it[scan + 6 : -2] for n, it in enumerate(greys, 1))
+    return head + b"".join(scans) + b"\xff\xd9"
+
+
 def png_ending_with(name: bytes, content: bytes, **options) -> bytes:
     file, chunk = saved("PNG", **options), name + content
     framed = struct.pack(">I", len(content)) + chunk + struct.pack(">I", zlib.crc32(chunk))
@@ -68,6 +78,13 @@ def photos() -> dict[str, bytes]:
         "an unknown orientation": jpeg_with(exif(262)),
         "two EXIF segments": jpeg_with(exif(6), exif(3)),
         "EXIF in two parts": jpeg_with(exif(6)[:20], b"Exif\0\0" + exif(6)[20:]),
+        **{
+            f"EXIF that starts with {start}": jpeg_with(
+                b"Exif\0\0" + start + tiff(6, SHORT, "<" if b"II" in start else ">")[4:]
+            )
+            for start in [b"II\0\0", b"MM\0\0", b"II\0*", b"MM*\0", b"II+\0", b"MM\0+"]
+        },
+        "XMP behind unreadable EXIF": saved("JPEG", exif=b"Exif\0\0II" + bytes(20), xmp=XMP),
         "early eXIf": saved("PNG", exif=exif(5)),
         "late eXIf": png_ending_with(b"eXIf", tiff(6)),
         "both eXIf": png_ending_with(b"eXIf", tiff(6), exif=exif(3)),
@@ -85,6 +102,7 @@ def photos() -> dict[str, bytes]:
         large = picture(size)
         files |= {f"{size} turned {n}": saved("JPEG", large, exif=exif(n)) for n in range(1, 9)}
         files |= {f"{size} {mode}": saved("JPEG", large.convert(mode)) for mode in ("L", "CMYK")}
+        files |= {f"{size} a scan for each colour": jpeg_with_a_scan_for_each_colour(large)}
         files |= {f"{size} progressive": saved("JPEG", large, progressive=True)}
         files |= {f"{size} chroma {n}": saved("JPEG", large, subsampling=n) for n in (0, 1)}
     return files

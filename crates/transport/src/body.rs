@@ -13,6 +13,7 @@ use tailcut_core::frontend::Cause;
 
 use crate::error::{Error, Reason};
 use crate::memory::{Lease, SMALL_BYTES};
+use crate::patience::within;
 use crate::{Limits, Origin};
 
 /// Room for a message's model, id and parameters.
@@ -35,13 +36,13 @@ pub async fn read(
         longest_wait = longest_wait.max(now - origin.last_read());
         origin.uploaded = now - longest_wait;
     });
-    let body = tokio::time::timeout(limits.read_timeout(), reading).await.unwrap_or_else(|_| {
+    let body = within(limits.read_timeout(), reading).await.unwrap_or_else(|| {
         let advice = format!(
             "the body was not complete after {} ms; send as many bytes as you declared, \
              without pausing",
             limits.read_timeout_ms
         );
-        Err(Error::new(Reason::Stalled, advice))
+        Err(origin.stalled(advice))
     })?;
     origin.body_was_read();
     Ok(body)

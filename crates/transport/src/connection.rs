@@ -20,6 +20,7 @@ use crate::glance::{self, Glanced};
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
 use crate::line::{Activity, Line, Spare, no_room_for_head};
+use crate::patience::nap;
 use crate::room::Room;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
@@ -327,8 +328,9 @@ impl<S: Service> Door<S> {
     async fn converse_upgraded(&self, socket: impl Io, agreement: &HeaderMap, line: &Arc<Line>) {
         let patience = self.limits.read_timeout();
         let unread = async {
-            while !is_unread(line, patience + SHARED_PATIENCE) {
-                sleep(patience / 4).await;
+            let mut paused = Duration::ZERO;
+            while !is_unread(line, patience + SHARED_PATIENCE + paused) {
+                paused = nap(patience / 4).await;
             }
         };
         let stop = async {
@@ -369,18 +371,20 @@ impl<S: Service> Door<S> {
             wait_for_requests(opened + FIRST_CALL).await;
         });
         loop {
-            tokio::select! {
+            let paused = tokio::select! {
                 biased;
                 _ = &mut connection => return Ending::Closed,
                 () = &mut stop => break,
-                () = sleep(patience / 4) => {}
-            }
+                paused = nap(patience / 4) => paused,
+            };
             let crowded = self.places.available_permits() <= self.few_places;
             let is_in_the_way = crowded || line.open_calls() > 0;
             match line.activity() {
-                _ if is_unread(line, to_read) => return Ending::Closed,
+                _ if is_unread(line, to_read + paused) => return Ending::Closed,
                 _ if line.has_lost_its_token(&*self.service) && is_in_the_way => break,
-                (Activity::ReadingHead, time) if time >= patience => return Ending::StalledHead,
+                (Activity::ReadingHead, time) if time >= patience + paused => {
+                    return Ending::StalledHead;
+                }
                 (Activity::Idle, time) if time >= patience && crowded => break,
                 // A stream may be silent for as long as nobody needs its place.
                 (Activity::Idle, time) if time >= IDLE_TIMEOUT && line.open_calls() == 0 => break,
@@ -389,13 +393,18 @@ impl<S: Service> Door<S> {
         }
         line.wind_down();
         let wound_down = Instant::now();
-        while timeout(LINGER, &mut connection).await.is_err() {
+        loop {
+            let paused = tokio::select! {
+                biased;
+                _ = &mut connection => break,
+                paused = nap(LINGER) => paused,
+            };
             let (is_sending, since_sent) = line.sending();
             let quiet = line.activity().1.min(since_sent).min(wound_down.elapsed());
             let is_done = !line.is_busy() && !is_sending && quiet >= 4 * LINGER;
             // By then any request has been read and has ended, but a slow reader could keep us for ever.
             let is_over = wound_down.elapsed() >= patience + MAX_TIMEOUT;
-            if is_done || is_over || is_unread(line, to_read) {
+            if is_done || is_over || is_unread(line, to_read + paused) {
                 break;
             }
         }

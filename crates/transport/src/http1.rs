@@ -24,6 +24,7 @@ use crate::error::Error;
 use crate::gate::Turn;
 use crate::hangup::{SharedSocket, Wanted};
 use crate::line::Line;
+use crate::patience::within;
 use crate::sketch::Sketch;
 use crate::{Due, Io, Limits, Origin, Service, http};
 
@@ -120,8 +121,8 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
     /// Returns whether the connection is open for another request.
     async fn refuse(&self, length: usize, refusal: Error) -> bool {
         let (_busy, mut socket) = (self.line.busy(), self.socket);
-        let rest = tokio::time::timeout(self.limits.read_timeout(), socket.discard(length));
-        let is_fit = matches!(rest.await, Ok(Ok(())));
+        let rest = within(self.limits.read_timeout(), socket.discard(length));
+        let is_fit = matches!(rest.await, Some(Ok(())));
         let response = http::spell_out(&refusal, !is_fit);
         socket.write_all(response.as_bytes()).await.is_ok()
             && socket.flush().await.is_ok()

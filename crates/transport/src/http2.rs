@@ -30,6 +30,9 @@ use crate::{Io, Origin, Service, charged, grpc};
 
 /// One gRPC connection may carry all of a frontend's traffic.
 const STREAMS: u32 = 4096;
+/// How much may wait unread: of one call, and of a connection. A stream that is at its limit keeps its
+/// part, so the connection's is twice what the eight streams that can be at theirs would take.
+const WINDOW_BYTES: (u32, u32) = (1 << 20, 16 << 20);
 /// A client that has been told to go has this long to hear of it. Later calls are refused.
 const LAST_CALLS: Duration = Duration::from_secs(1);
 /// How much is read in one turn: from a stranger, and from anyone else.
@@ -47,6 +50,8 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
     let connection = http2::Builder::new(begun.clone())
         .auto_date_header(false)
         .max_concurrent_streams(STREAMS)
+        .initial_stream_window_size(WINDOW_BYTES.0)
+        .initial_connection_window_size(WINDOW_BYTES.1)
         // After a pause of ours, many calls may have been cancelled before we saw them. By
         // default twenty would close the connection, and take its live calls along.
         .max_pending_accept_reset_streams(STREAMS as usize)

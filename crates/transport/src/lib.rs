@@ -4,7 +4,7 @@
 //! A request passes through these modules in order:
 //!
 //! 1. Its time counts from the `arrival` of its bytes at the `socket`.
-//! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client stalls. Until it shows a
+//! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client outlasts our [`patience`]. Until it shows a
 //!    token, it is among the `strangers`, who have a `rota`. When the client goes, the request's future is dropped, which
 //!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP. All connections share a
 //!    `room` in memory, and each has an `account` of what it holds.
@@ -36,6 +36,7 @@ mod limits;
 mod line;
 pub mod memory;
 mod origin;
+pub mod patience;
 mod records;
 pub mod relay;
 mod room;

@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::HeaderMap;
+use tailcut_core::frontend::Refusal;
 
 use crate::arrival::Arrival;
+use crate::error::{Error, Reason};
 use crate::gate::Turn;
 use crate::line::{Busy, Line, Work};
 use crate::triage::in_turn;
@@ -43,6 +45,16 @@ impl Origin {
     /// When the last bytes came that have been read from its connection.
     pub(crate) fn last_read(&self) -> Instant {
         self.line.as_ref().map_or(self.arrived, |line| line.intake.last().of_last().earliest)
+    }
+
+    /// For a request that stopped arriving. A proxy relays only what it has whole, so there the fault
+    /// is the proxy's or the link's, and the caller may try again.
+    pub(crate) fn stalled(&self, advice: impl Into<String>) -> Error {
+        if self.line.is_some() {
+            return Error::new(Reason::Stalled, advice);
+        }
+        let advice = "the request was held up between the proxy and its frontend; retry";
+        Error::new(Reason::Refused(Refusal::Unavailable), advice)
     }
 
     pub(crate) fn body_was_read(&mut self) {

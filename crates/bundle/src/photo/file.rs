@@ -100,9 +100,10 @@ impl Header {
     fn of_frame(encoding: Encoding, size: (u32, u32), samples: Vec<usize>, is_whole: bool) -> Self {
         let densest = samples.iter().copied().fold(1, usize::max);
         let in_a_pixel = samples.iter().sum::<usize>() as f32 / densest as f32;
-        // Unless the first scan has everything, each sample is kept until the last: two bytes, and
-        // a bit that says whether it is zero.
-        let scratch = if is_whole { 0.0 } else { 2.125 * in_a_pixel };
+        // Unless the first scan has everything, each sample is kept until the last: in four bytes,
+        // or if it is progressive in two, and a bit that says whether it is zero.
+        let each = if encoding == Encoding::ProgressiveJpeg { 2.125 } else { 4.0 };
+        let scratch = if is_whole { 0.0 } else { each * in_a_pixel };
         let depth = if samples.len() == 1 { 1 } else { 3 };
         Self { encoding, width: size.0, height: size.1, depth, scratch }
     }

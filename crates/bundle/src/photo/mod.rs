@@ -9,6 +9,7 @@ mod fit;
 mod meter;
 mod orientation;
 mod partitions;
+mod repeats;
 mod scans;
 mod zeros;
 
@@ -156,10 +157,10 @@ impl<'a> Photo<'a> {
         // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
         let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
         let Some(scans) = scans::walk(self.file).filter(|_| !is_too_short) else {
-            return Err(damaged(CUT_OFF));
+            return Err(damaged(format!("{CUT_OFF}, or its parts are out of order")));
         };
         if scans.with_fewer().is_some_and(|fewer| self.decode_scans(&fewer, 8, allowance).is_ok()) {
-            return Err(damaged("zeros stand in for a part of it"));
+            return Err(damaged("zeros stand in for a part of it, or a part came twice"));
         }
         self.decode_scans(&scans.with_tripwires(), self.reduction(), allowance)
     }

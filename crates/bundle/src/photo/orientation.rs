@@ -85,14 +85,16 @@ fn from_exif(mut tiff: &[u8]) -> Option<Result<u32, PhotoError>> {
     const ORIENTATION: u16 = 0x112;
     const SHORT: u16 = 3;
     const LONG: u16 = 4;
+    const UPRIGHT: u32 = 1;
 
     while let Some(rest) = tiff.strip_prefix(EXIF) {
         tiff = rest;
     }
-    let (to_short, to_long): (fn(_) -> _, fn(_) -> _) = match tiff.get(..2)? {
-        b"II" => (u16::from_le_bytes, u32::from_le_bytes),
-        b"MM" => (u16::from_be_bytes, u32::from_be_bytes),
-        _ => return None,
+    let (to_short, to_long): (fn(_) -> _, fn(_) -> _) = match tiff.get(..4)? {
+        b"II*\0" | b"II\0*" => (u16::from_le_bytes, u32::from_le_bytes),
+        b"MM\0*" | b"MM*\0" => (u16::from_be_bytes, u32::from_be_bytes),
+        // Pillow gives up at any other start, and does not go on to the XMP.
+        _ => return Some(Ok(UPRIGHT)),
     };
     let (short, long) =
         (|at| bytes_at(tiff, at).map(to_short), |at| bytes_at(tiff, at).map(to_long));

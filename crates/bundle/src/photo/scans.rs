@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use super::file::{END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
+use super::repeats::Repeats;
 use super::zeros::{self, Flat, Tables};
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
@@ -27,6 +28,8 @@ pub struct Scans<'a> {
     unlikely_zeros: Vec<Range<usize>>,
     /// The longest run of the others.
     flat: Option<Flat>,
+    /// The end of the first data that has [`Repeats`].
+    after_repeat: Option<Range<usize>>,
 }
 
 impl<'a> Scans<'a> {
@@ -35,9 +38,11 @@ impl<'a> Scans<'a> {
         self.with_ones(None)
     }
 
-    /// If it has zeros that may be [`Flat`], a copy that fails to decode if they are.
+    /// If it has zeros that may be [`Flat`], or [`Repeats`] that may be a pattern, a copy that fails
+    /// to decode if they are.
     pub fn with_fewer(&self) -> Option<Cow<'a, [u8]>> {
-        Some(self.with_ones(Some(&self.flat.as_ref()?.end)))
+        let end = self.flat.as_ref().map(|it| &it.end).or(self.after_repeat.as_ref())?;
+        Some(self.with_ones(Some(end)))
     }
 
     fn with_ones(&self, more: Option<&Range<usize>>) -> Cow<'a, [u8]> {
@@ -55,7 +60,7 @@ impl<'a> Scans<'a> {
     }
 }
 
-/// `None` if the image ends too soon, or another begins first.
+/// `None` if the image ends too soon, another begins first, or its restarts are out of order.
 pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
     let (mut frame, mut tables, mut interval, mut rest) = (None, Tables::default(), 0, &[][..]);
     // Look only after the segments before the scan: a thumbnail in one has an end marker of its own.
@@ -70,9 +75,11 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
     }
     let frame @ Frame { is_progressive, .. } = frame?;
     let (mut unfinished, mut restarts_due) = (COEFFICIENTS * frame.components.len(), 0_usize);
+    let (mut last_restart, mut restarts_spare) = (None, 0);
     let (mut most_zeros, mut unlikely_zeros) = (None, Vec::new());
-    // Where the data began, if it is all codes and zeros may be sound ones.
+    // Where the data began, if it is all codes.
     let (mut codes_from, mut flat) = (None, None);
+    let (mut repeats, mut after_repeat) = (Repeats::new(), None);
     let (mut ends, mut is_in_scan) = (Vec::new(), false);
     loop {
         let start = file.len() - rest.len();
@@ -82,10 +89,11 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
         }
         rest = &file[end..];
         if let (Some(from), 0xC0..=0xFE) = (codes_from, rest.get(1)?) {
-            flat = flat
-                .into_iter()
-                .chain(Flat::longest_in(file, from..end))
-                .max_by_key(|it| it.length);
+            if most_zeros.is_none() {
+                let runs = flat.into_iter().chain(Flat::longest_in(file, from..end));
+                flat = runs.max_by_key(|it| it.length);
+            }
+            after_repeat = after_repeat.or_else(|| repeats.end_of(file, from..end));
             codes_from = matches!(rest[1], 0xD0..=0xD7).then_some(end + 2);
         }
         if let marker @ (0xC0..=0xCF | 0xD8..=0xFE) = *rest.get(1)? {
@@ -96,6 +104,13 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
             // Data, or padding.
             ..0xC0 | 0xFF => 1,
             0xD0..=0xD7 => {
+                // They are numbered in turn, and an encoder may write one after the last interval.
+                let is_in_turn =
+                    last_restart.replace(rest[1]).is_none_or(|it| (it + 1) % 8 == rest[1] % 8);
+                restarts_spare += usize::from(restarts_due == 0);
+                if interval > 0 && is_in_scan && (!is_in_turn || restarts_spare > 1) {
+                    return None;
+                }
                 restarts_due = restarts_due.saturating_sub(1);
                 1
             }
@@ -103,7 +118,7 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
             _ if ends.len() > MOST_SCANS => return None,
             _ if restarts_due > 0 => return None,
             END_OF_IMAGE if unfinished > 0 => return None,
-            END_OF_IMAGE => return Some(Scans { file, ends, unlikely_zeros, flat }),
+            END_OF_IMAGE => return Some(Scans { file, ends, unlikely_zeros, flat, after_repeat }),
             marker => {
                 let length = 2 + number_at(rest, 2)?;
                 let segment = rest.get(4..length)?;
@@ -113,10 +128,11 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
                     START_OF_SCAN => {
                         let (units, finished) = frame.covered_by(segment)?;
                         restarts_due = units.saturating_sub(1).checked_div(interval).unwrap_or(0);
+                        (last_restart, restarts_spare) = (None, 0);
                         unfinished = unfinished.saturating_sub(finished);
                         most_zeros = tables.most_in(segment, is_progressive);
                         let refines = is_progressive && segment.last()? >> 4 != 0;
-                        codes_from = (most_zeros.is_none() && !refines).then_some(end + length);
+                        codes_from = (!refines).then_some(end + length);
                     }
                     _ => {}
                 }

@@ -14,7 +14,7 @@ const FEWEST_COEFFICIENTS: usize = 48;
 /// So many bytes are more than an encoder writes to close a WebP's stream.
 const END: usize = 16;
 /// Some cameras leave a few stray bytes after a JPEG's scan.
-const MOST_STRAY: usize = MOST_AS_BITS;
+pub const MOST_STRAY: usize = MOST_AS_BITS;
 
 /// For each of a JPEG's four tables of coefficients, whether zeros are its code for "no more".
 #[derive(Default)]

@@ -10,7 +10,6 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::task::AtomicWaker;
 use hyper::HeaderMap;
 use tailcut_core::frontend::Refusal;
-use tokio::time::timeout_at;
 
 use super::{PREFIX_BYTES, RequestBody, peek, timeout_in};
 use crate::arrival::Arrival;
@@ -18,9 +17,10 @@ use crate::body::{Encoding, too_large};
 use crate::error::{Error, Reason};
 use crate::line::Line;
 use crate::memory::{Lease, Memory, SMALL_BYTES};
+use crate::patience::within;
 use crate::{Limits, Origin};
 
-/// What follows a message in one read may be kept even if the memory is full.
+/// The start of a message, which has its `id`, is kept even if the memory is full.
 const UNCOUNTED_BYTES: usize = 16 << 10;
 
 pub struct Received {
@@ -113,9 +113,8 @@ impl<B: RequestBody> Reader<B> {
             return Err(closed());
         }
         let mut origin = Origin::new(line.as_ref(), self.arrival);
-        let until = Instant::now() + self.patience();
-        let (id, framed) = timeout_at(until.into(), self.message()).await.map_err(|_| {
-            Error::new(Reason::Stalled, "a message stopped arriving; send each without pausing")
+        let (id, framed) = within(self.patience(), self.message()).await.ok_or_else(|| {
+            origin.stalled("a message stopped arriving; send each without pausing")
         })??;
         origin.take_turn(|| timeout_in(framed.as_ref().ok()?).flatten()).await;
         Ok(Some((Received { id, framed, origin }, self)))
@@ -157,7 +156,10 @@ impl<B: RequestBody> Reader<B> {
             }
             self.fill_within_message().await?;
         };
-        self.count_buffer().map(|()| message)
+        // What follows is no more than the stream's window, and its connection's account has it.
+        // If there is no room for that, each of its messages is refused in its turn.
+        _ = self.count_buffer();
+        Ok(message)
     }
 
     fn count_buffer(&mut self) -> Result<(), Error> {

@@ -10,13 +10,13 @@ use hyper::header::HeaderValue;
 use prost::Message;
 use tailcut_core::frontend::Refusal;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::timeout;
 
 use super::proto::infer_parameter::Choice;
 use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
 pub use super::reader::{Reader, Received};
 use super::{PREFIX_BYTES, RequestBody, Response, ending, framed, respond};
 use crate::error::{Error, Reason};
+use crate::patience::within;
 use crate::{Due, charged};
 
 pub const METHOD: &str = "ModelStreamInfer";
@@ -131,7 +131,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
                 continue;
             }
         };
-        if timeout(patience, client.send(response)).await.is_err() {
+        if within(patience, client.send(response)).await.is_none() {
             let advice = "the stream's responses were left unread; read them as they come";
             return Err(Error::new(Reason::Stalled, advice));
         }
