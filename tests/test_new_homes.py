@@ -40,6 +40,18 @@ def test_a_model_stays_put_if_its_new_servers_die_once_they_have_loaded_it(nodes
     assert answer(fleet, images[:1]) == "1"
 
 
+def test_a_rollout_that_starts_during_a_move_to_fewer_servers_ends(nodes):
+    placed_on_old(nodes)
+    nodes.run("deploy", SECOND)
+    move = nodes.start("configure", "fashion", "--place-on=new")
+    move.wait_for_log("moving from")
+    report = nodes.folder / "store/reports/server-new"
+    wait_until(lambda: digest_of(DEMO_BUNDLE) in report.read_text(), "it to be loaded")
+    nodes.run("rollout", "start", "2", "--manual", "--detach")
+    assert move.process.wait() == 0
+    nodes.run("rollout", "promote")
+
+
 def deadly(folder, **names):
     """It divides the least integer by -1 on an image with no contrast, as a server's first is."""
     bundle = copy_of(SECOND, folder)

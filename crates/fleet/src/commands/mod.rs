@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tailcut_secure::Dialer;
 
-use crate::Report;
 use crate::recall::Holdouts;
 use crate::store::{Store, StoreArgs};
+use crate::{Placement, Report, Settings};
 
 /// How long a command waits for the nodes to hear of a change.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -33,6 +33,15 @@ async fn wait_for_nodes(
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+/// For [`Rollout::servers`](crate::rollout::Rollout::servers). A move that is under way may end at
+/// either of its placements, so the smaller counts. It is 0 only if no server has the model.
+async fn servers_for_rollout(store: &dyn Store, model: &str, fleet: &[Report]) -> usize {
+    let servers = Vec::from_iter(fleet.iter().filter(|node| node.is_server_of(model)));
+    let settings = Settings::of(store, model).await.unwrap_or_default();
+    let size = |place: &Placement| servers.iter().filter(|it| place.includes(&it.member)).count();
+    settings.placements().map(size).min().unwrap_or(0).max(1).min(servers.len())
 }
 
 #[derive(Debug, clap::Args)]

@@ -202,7 +202,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let mut before = Model::find(store, target.model.as_deref()).await?;
     let name = before.name.clone();
     let mut fleet = Report::list(store).await?;
-    let servers = fleet.iter().filter(|node| node.is_server_of(&name)).count();
+    let servers = super::servers_for_rollout(store, &name, &fleet).await;
 
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {

@@ -172,7 +172,7 @@ async fn step_to_removal(reading: Reading<'_>) -> Result<bool> {
 /// Moves the traffic by a rollout, so that no query misses, or else clears the way for one.
 async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces) -> Result<()> {
     let fleet = Report::list(store).await?;
-    let servers = fleet.iter().filter(|node| node.is_server_of(name)).count();
+    let servers = super::servers_for_rollout(store, name, &fleet).await;
     let order = |model: Option<Model>| {
         let model = model.context(GONE)?;
         // The other end of a rollout was checked when that began.
