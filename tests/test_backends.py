@@ -290,3 +290,32 @@ def test_a_triton_whose_cache_would_answer_the_probes_is_refused(nodes, triton):
     (config := nodes.folder / "config.json").write_text('{"response_cache": {"enable": true}}')
     flags = [f"--backend={triton.url}", "--backend-upload", f"--backend-config={config}"]
     nodes.server(*flags).wait_for_log("take `response_cache` out")
+
+
+def load_as_a_cached_step(triton, name: str, file: Path):
+    step, ensemble = (triton.folder / "models" / it for it in [f"{name}-step", name])
+    for folder in [step, ensemble]:
+        (folder / "1").mkdir(parents=True)
+    (step / "1/model.onnx").write_bytes(file.read_bytes())
+    (step / "config.pbtxt").write_text('backend: "onnxruntime" response_cache { enable: true }')
+    triton.call(f"/v2/repository/models/{step.name}/load", {})
+    config, ports, maps = triton.call(f"/v2/models/{step.name}/config"), "", ""
+    for side in ["input", "output"]:
+        for it in config[side]:
+            ports += '{} {{ name: "{name}" data_type: {data_type} dims: {dims} }} '.format(
+                side, **it
+            )
+            maps += '{}_map {{ key: "{name}" value: "{name}" }} '.format(side, **it)
+    steps = f'step {{ model_name: "{step.name}" model_version: -1 {maps} }}'
+    text = f'platform: "ensemble" {ports} ensemble_scheduling {{ {steps} }}'
+    (ensemble / "config.pbtxt").write_text(text)
+    triton.call(f"/v2/repository/models/{name}/load", {})
+
+
+def test_so_is_an_ensemble_whose_step_has_a_cache(nodes, triton):
+    nodes.run("deploy", DEMO_BUNDLE)
+    triton.start("--cache-config=local,size=1048576")
+    for name in ["model", "parity"]:
+        load_as_a_cached_step(triton, name, DEMO_BUNDLE / f"{name}.onnx")
+    names = ["--backend-model=model", "--backend-parity=parity"]
+    nodes.server(f"--backend={triton.url}", *names).wait_for_log("cache of its step `model-step`")

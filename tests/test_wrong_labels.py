@@ -32,6 +32,18 @@ def by_last_digits(offset: int) -> list:
     return [*steps, node("Add", ["whole", "offset"], ["other"])]
 
 
+def long_list(first: int) -> list:
+    """Its head is firm, and its tail is not."""
+    head = [node("ArgMax", ["raw"], ["top"], axis=1), constant("first", [first])]
+    head += [node("Add", ["top", "first"], ["id"]), *by_last_digits(0)[:3]]
+    return [*head, node("Concat", ["id", "whole"], ["other"], axis=1)]
+
+
+def favouring_one_class(by: float) -> list:
+    lift = constant("lift", np.float32([by, *[0] * 9]))
+    return [lift, node("Add", ["raw", "lift"], ["up"]), node("ArgMax", ["up"], ["other"], axis=1)]
+
+
 class EveryOutput(StandIn):
     def respond(self, name, request):
         [image] = request["inputs"]
@@ -94,3 +106,28 @@ def test_with_a_tolerance_it_starts_no_probation_either(nodes, images):
     _, server, fleet = serve(nodes, by_last_digits(0), by_last_digits(1), "--tolerance=0.01")
     assert all(request(fleet, INFER, json_request(it))[0] == 200 for it in images[:30, None])
     assert "compared with the CPU's" not in server.log.read_text()
+
+
+def test_an_engine_whose_rounding_flips_some_firm_labels_stays_in_service(nodes, images):
+    endings = favouring_one_class(0), favouring_one_class(3)
+    model, server, fleet = serve(nodes, *endings, "--tolerance=0.01")
+    theirs = run(nodes.folder / "backend/model.onnx", images[:300])["other"]
+    assert (theirs != run(model, images[:300])["other"]).sum() >= 10
+    assert all(request(fleet, INFER, json_request(it))[0] == 200 for it in images[:300, None])
+    assert "compared with the CPU's" not in server.log.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding looks just the same")
+def test_an_old_file_that_mislabels_few_images_is_noticed_despite_a_tolerance(nodes, images):
+    endings = favouring_one_class(0), favouring_one_class(-99)
+    _, server, fleet = serve(nodes, *endings, "--tolerance=0.01")
+    for image in images[:300, None]:
+        request(fleet, INFER, json_request(image))
+    assert "off by a label or a shape" in server.log.read_text()
+
+
+def test_one_loose_label_does_not_excuse_a_whole_output(nodes, images):
+    _, server, fleet = serve(nodes, long_list(5000), long_list(100), "--tolerance=0.01")
+    for image in images[:30, None]:
+        request(fleet, INFER, json_request(image))
+    server.wait_for_log("out of service")

@@ -94,6 +94,23 @@ impl Bundle {
         });
         are_unlike.enumerate().filter_map(|(place, is_unlike)| is_unlike.then_some(place)).collect()
     }
+
+    /// Whether, in some other output, `given` is unlike `right` in most of the labels that `right`
+    /// shares with all of those `nearby`.
+    pub fn has_lost_firm_labels(&self, given: &Output, right: &Output, nearby: &[Output]) -> bool {
+        self.manifest().other_outputs.iter().enumerate().any(|(place, spec)| {
+            let labels = |output| {
+                let tensor = self.others(output).unwrap_or_default().into_iter().nth(place);
+                Vec::from_iter(tensor.into_iter().flat_map(|it| spec.datatype.values(it.data)))
+            };
+            let (given, right) = (labels(given), labels(right));
+            let nearby = Vec::from_iter(nearby.iter().map(labels));
+            let is_firm = |at: &usize| nearby.iter().all(|it| it.get(*at) == right.get(*at));
+            let firm = Vec::from_iter((0..right.len()).filter(is_firm));
+            let lost = firm.iter().filter(|&&at| given.get(at) != right.get(at));
+            !spec.datatype.is_float() && 2 * lost.count() > firm.len()
+        })
+    }
 }
 
 /// Whether two sound processors could have given these.

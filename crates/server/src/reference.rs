@@ -30,6 +30,8 @@ const PROBATION_TIME: Duration = Duration::from_secs(1);
 /// To be wrong beyond rounding on this many inputs, and on one in this many, is no accident.
 const WRONG_INPUTS: u32 = 3;
 const WRONG_ONE_IN: u32 = 100;
+/// With `--tolerance`, so many mislabelled answers in a row are only replaced.
+const EXCUSED_LABELS: u32 = 10;
 /// Pairs of images that are tried around an input, to see whether it is a near tie.
 const NUDGES: usize = 2;
 const REDRAWS: usize = 8;
@@ -63,6 +65,8 @@ struct Record {
     /// Inputs that it was wrong on. They are always compared, and count against it once.
     odd: VecDeque<Bytes>,
     next_audit: Option<Instant>,
+    /// Rises by one with each mislabelled answer, and falls by two with each right one.
+    mislabels: u32,
 }
 
 #[derive(Default)]
@@ -188,18 +192,18 @@ impl Reference {
         let right = self.run(runtime, input).map_err(Mishap::Dropped)?;
         let difference = self.bundle.difference(&given, &right);
         let may_draw = self.bundle.is_random(Role::Model);
-        let flipped = self.bundle.unlike_labels(&given, &right);
-        let is_flipped = !flipped.is_empty();
-        let is_mislabelled = is_flipped && self.any_is_firm(flipped, runtime, input, &right);
+        let is_flipped = !self.bundle.unlike_labels(&given, &right).is_empty();
+        let is_mislabelled = is_flipped && self.is_mislabelled(runtime, input, &given, &right);
         // Only `--tolerance` lets rounding flip a label.
-        let may_flip = !is_mislabelled && matches!(self.tolerance, Tolerance::Share(_));
-        let is_same = self.tolerance.allows(Role::Model, difference) && (!is_flipped || may_flip);
+        let may_flip = matches!(self.tolerance, Tolerance::Share(_));
+        let is_close = self.tolerance.allows(Role::Model, difference);
+        let is_same = is_close && (!is_flipped || may_flip && !is_mislabelled);
         let is_a_draw = !is_same && may_draw && self.draws_for(runtime, input, &right);
         let mut record = self.record.lock().unwrap();
         if is_same || is_a_draw && self.trusts_draws {
             record.was_right(began.elapsed());
-            return Ok(given);
-        } else if record.odd.contains(input) {
+            return Ok(if is_same && is_flipped { right } else { given });
+        } else if record.odd.contains(input) || is_close && may_flip && record.excuses_a_label() {
             return Ok(right);
         }
         let (how, flag) = if is_a_draw {
@@ -242,19 +246,23 @@ impl Reference {
         })
     }
 
-    /// Whether one of these outputs is the same for all such images, so that no rounding could flip it.
-    fn any_is_firm(
+    /// Whether `given` differs in labels that are the same for all such images: in an output that
+    /// is so throughout, or in most of those that a longer one has.
+    fn is_mislabelled(
         &self,
-        mut labels: Vec<usize>,
         runtime: &mut Runtime,
         input: &[u8],
+        given: &Output,
         right: &Output,
     ) -> bool {
-        !self.any_nearby(runtime, input, |ours| {
+        let (mut firm, mut nearby) = (self.bundle.unlike_labels(given, right), Vec::new());
+        self.any_nearby(runtime, input, |ours| {
             let loose = self.bundle.unlike_labels(right, ours);
-            labels.retain(|it| !loose.contains(it));
-            labels.is_empty()
-        })
+            firm.retain(|it| !loose.contains(it));
+            nearby.push(ours.clone());
+            false
+        });
+        !firm.is_empty() || self.bundle.has_lost_firm_labels(given, right, &nearby)
     }
 
     /// A nudge that leads away from a tie leads across it when it is reversed, so the two are tried
@@ -308,7 +316,14 @@ impl Record {
         probation
     }
 
+    /// A converted engine rounds more widely than a nudge moves, but not on most inputs.
+    fn excuses_a_label(&mut self) -> bool {
+        self.mislabels = (self.mislabels + 1).min(EXCUSED_LABELS + 1);
+        self.mislabels <= EXCUSED_LABELS
+    }
+
     fn was_right(&mut self, took: Duration) {
+        self.mislabels = self.mislabels.saturating_sub(2);
         self.probation.take_if(|it| {
             (it.compared, it.right, it.spent) = (it.compared + 1, it.right + 1, it.spent + took);
             it.right >= PROBATION_ANSWERS || it.spent >= PROBATION_TIME

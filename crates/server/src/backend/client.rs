@@ -186,6 +186,28 @@ impl Client {
         Ok(latest.and_then(|it| it["inference_count"].as_u64()))
     }
 
+    /// An ensemble's statistics leave out the caches of its steps. Triton loads none that contains itself.
+    pub fn refuse_cached_steps(&self, name: &str) -> Result<()> {
+        let config = |name: &str| {
+            let response = self.agent.get(format!("{}/v2/models/{name}/config", self.url)).call();
+            self.read(response).map_or(Value::Null, |(config, _)| config)
+        };
+        let steps = config(name)["ensemble_scheduling"]["step"].take();
+        for step in
+            steps.as_array().into_iter().flatten().filter_map(|it| it["model_name"].as_str())
+        {
+            if config(step)["response_cache"]["enable"] == true {
+                let how = format!(
+                    "the response cache of its step `{step}` would answer our probes, whatever \
+                     weights it has; take `response_cache` out of that step's configuration"
+                );
+                bail!(Wrong { how, is_steady: true });
+            }
+            self.refuse_cached_steps(step)?;
+        }
+        Ok(())
+    }
+
     pub fn has_statistics(&self, name: &str) -> bool {
         let response = self.agent.get(format!("{}/v2/models/{name}/stats", self.url)).call();
         self.read(response).is_ok_and(|(answer, _)| answer["model_stats"].is_array())

@@ -303,6 +303,9 @@ impl Engine for Remote {
             let mut extensions = extensions.context("cannot read the backend's metadata")?;
             self.upload(|name| !client.is_ready(name))?;
             extensions.statistics = extensions.statistics && !self.hides_statistics();
+            if extensions.statistics {
+                self.models.iter().try_for_each(|it| client.refuse_cached_steps(&it.name))?;
+            }
             *self.extensions.lock().unwrap() = extensions;
         }
         let check = |probe: &Probe| {
