@@ -301,3 +301,32 @@ def test_the_rows_of_one_request_never_reach_every_server(start_fleet, images):
 
     # One job in 1,000 is run again for a spot check, once it has proved harmless.
     assert sum(map(reaches_all, images[:1280].reshape(10, 128, *images.shape[1:]))) <= 4
+
+
+class StuckOnBrightImages(Stuck):
+    def _model(self, shape):
+        graph = super()._model(shape)
+        [least] = (it for it in graph.node if it.output == ["nearly_white"])
+        least.attribute[0].f = 180
+        return graph
+
+
+def test_nor_do_their_mirrored_copies(nodes, deploy, tmp_path):
+    deploy(Odd())
+    stuck = StuckOnBrightImages().write(tmp_path / "stuck")
+    nodes.run("deploy", copy_of(stuck, tmp_path / "second", version="2"))
+    flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
+    servers = [nodes.server(f"--rack=r{i}", *flags, lanes=1) for i in range(8)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="auto", deadline_ms=5000)
+    nodes.run("rollout", "start", "2", "--mirror=1")
+    for _ in range(100):
+        ask(fleet, dim_pixels(4))
+
+    def exits() -> int:
+        return sum(server.process.poll() is not None for server in servers)
+
+    ask(fleet, odd_pixels(64) - np.arange(64, dtype=np.uint8).reshape(-1, 1, 1, 1), exact_only=True)
+    wait_until(exits, "the copies to end a server")
+    time.sleep(6)
+    assert exits() < len(servers)

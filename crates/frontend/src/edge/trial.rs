@@ -193,7 +193,6 @@ impl Edge {
             let Ok(Prediction { scores: served, reconstructed: None }) = row else { continue };
             let copy = self.dispatcher.submit(dispatch::Request {
                 bundle: new.clone(),
-                input,
                 tenant: Tenant::default(),
                 deadline: by,
                 delay: None,
@@ -202,7 +201,8 @@ impl Edge {
                 most_rebuilt: 0.0,
                 trace_parent: None,
                 tracking: None,
-                opens_batch: None,
+                opens_batch: (input.row == 0).then_some(rows.len()),
+                input,
             });
             let (old, served) = (batch.bundle.clone(), served.clone());
             let (new, trial) = (new.clone(), trial.clone());
