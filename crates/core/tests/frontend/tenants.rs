@@ -118,7 +118,11 @@ fn reached_by_requests_of(rows: u64) -> usize {
     for row in 0..128 {
         h.query_with(row as i64, |query| query.batch = Some(row / rows));
     }
-    // Their re-sends keep to the same servers.
+    killed_by_what_was_sent(h)
+}
+
+/// Re-sends count too.
+fn killed_by_what_was_sent(h: &mut Harness) -> usize {
     while let Some(sent) = h.sent.pop() {
         if !h.dead.contains(&sent.server) {
             h.dead.push(sent.server);
@@ -132,6 +136,23 @@ fn reached_by_requests_of(rows: u64) -> usize {
 #[test]
 fn one_request_cannot_reach_every_server_though_its_tenant_is_the_only_one() {
     assert_eq!([128, 8].map(reached_by_requests_of), [14, 16]);
+}
+
+#[test]
+fn nor_can_it_once_its_tenant_has_been_penned_for_it() {
+    for tenant in 0..8 {
+        let h = &mut Harness::new(Policy::Auto, 16, 4);
+        h.warm_up(10);
+        ask(h, 100, 0..1);
+        h.answer(0);
+        h.sent.clear();
+        for row in 1..=128 {
+            h.query_with(row, |query| (query.batch, query.tenant) = (Some(7), Tenant(tenant)));
+        }
+        let first = BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len();
+        assert!(first < 16);
+        assert_eq!(killed_by_what_was_sent(h), first, "tenant {tenant}");
+    }
 }
 
 /// How many servers the larger of two tenants reaches, on servers that have been this busy.

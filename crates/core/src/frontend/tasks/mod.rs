@@ -143,8 +143,10 @@ impl<C: Code, T> Tasks<C, T> {
         });
         let servers_left = self.strikes.allowance(fingerprint, now);
         self.pen.asked(tenant, now);
-        let fence =
-            query.batch.and_then(|it| self.pen.fence_for_batch(it, code.digest(), &self.servers));
+        let fence = query.batch.and_then(|batch| {
+            let tenants = self.fence_of(tenant, code.digest(), now);
+            self.pen.fence_for_batch(batch, code.digest(), &self.servers, tenants)
+        });
         if let Some(batch) = query.batch.filter(|_| !self.rules.is_blind) {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
         }

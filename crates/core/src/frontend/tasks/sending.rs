@@ -6,13 +6,13 @@ use smallvec::SmallVec;
 
 use super::Tasks;
 use super::task::{Cover, Setback, Task};
-use crate::frontend::api::{Action, Refusal};
+use crate::frontend::api::{Action, Refusal, Tenant};
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
 use crate::frontend::trust::{Fence, Leave};
 use crate::frontend::versions::Version;
 use crate::protocol::{Job, JobId, LinkId, ToServer};
-use crate::{Code, Role, Time};
+use crate::{Code, Digest, Role, Time};
 
 /// A task goes to no more servers than this, however many turn it away.
 const MOST_TRIES: usize = 10;
@@ -224,12 +224,16 @@ impl<C: Code, T> Tasks<C, T> {
         flight.held(link).for_each(|held| self.strikes.take(held, flight.sent_at + takes));
     }
 
-    /// What keeps the task from some servers, for its tenant's sake or else its request's.
+    /// What keeps the task from some servers, for its tenant's sake and its request's. The
+    /// tenant's fence can move, but never lets a request reach the servers that it was first kept from.
     pub(super) fn fence(&mut self, id: JobId, now: Time) -> Option<Fence> {
-        let task = &self.table[&id];
-        let bundle = task.code.digest();
+        let Task { owner, fence: first, ref code, .. } = self.table[&id];
+        self.fence_of(owner, code.digest(), now).map(|it| it.within(first)).or(first)
+    }
+
+    pub(super) fn fence_of(&mut self, tenant: Tenant, bundle: Digest, now: Time) -> Option<Fence> {
         let are_busy = self.versions.get(bundle).is_some_and(|it| it.budget.is_busy());
-        self.pen.fence(task.owner, bundle, &self.servers, are_busy, now).or(task.fence)
+        self.pen.fence(tenant, bundle, &self.servers, are_busy, now)
     }
 
     /// A server that has not had the task, and if possible runs nothing else that could answer it.

@@ -49,6 +49,8 @@ const WORK_HALVES_EVERY: Duration = Duration::from_secs(30);
 pub struct Fence {
     salt: u64,
     last: u64,
+    /// The same two of another fence, which holds as well.
+    outer: Option<(u64, u64)>,
 }
 
 impl Fence {
@@ -56,7 +58,7 @@ impl Fence {
     fn around(servers: usize, mut points: Vec<u64>, salt: u64) -> Option<Self> {
         (servers < points.len()).then(|| {
             let last = *points.select_nth_unstable_by_key(servers - 1, |it| it ^ salt).1;
-            Self { salt, last: last ^ salt }
+            Self { salt, last: last ^ salt, outer: None }
         })
     }
 
@@ -74,7 +76,11 @@ impl Fence {
     }
 
     pub fn admits(self, point: u64) -> bool {
-        point ^ self.salt <= self.last
+        point ^ self.salt <= self.last && self.outer.is_none_or(|(salt, last)| point ^ salt <= last)
+    }
+
+    pub fn within(self, outer: Option<Self>) -> Self {
+        Self { outer: outer.map(|it| (it.salt, it.last)), ..self }
     }
 }
 
@@ -196,16 +202,18 @@ impl Pen {
         Some(fence)
     }
 
-    /// What keeps the rows of one request from some of the servers.
+    /// What keeps the rows of one request from some of the servers: the fence that is their
+    /// `tenants` as the first of them comes, or else one of their own.
     pub fn fence_for_batch(
         &mut self,
         batch: u64,
         bundle: Digest,
         servers: &Servers,
+        tenants: Option<Fence>,
     ) -> Option<Fence> {
         self.batch.take_if(|it| it.0 != batch);
         let kept = servers.holding(bundle) / KEPT_FOR_OTHERS;
-        let new = || (batch, Fence::keeping(kept, servers, bundle, batch));
+        let new = || (batch, tenants.or_else(|| Fence::keeping(kept, servers, bundle, batch)));
         self.batch.get_or_insert_with(new).1
     }
 
