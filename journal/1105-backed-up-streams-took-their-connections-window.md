@@ -12,3 +12,5 @@
 for its memory. Reading on and refusing would take flow control from clients that rely on it, and requests with no `id` must be refused in order.
 
 **The test.** `test_streams_that_are_backed_up_hold_up_no_other_call_on_their_connection` in `tests/test_backed_up_clients.py` failed without the fix. The last test there shows what is left, and is expected to fail.
+
+**The attack** showed that the wider window lost responses, so [1099](1099-a-wider-window-lost-responses.md) undid it. This bug is open, and both tests are expected to fail.

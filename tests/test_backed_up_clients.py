@@ -126,6 +126,7 @@ def backed_up(door, streams: int, images):
         yield
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they take all of its window")
 def test_streams_that_are_backed_up_hold_up_no_other_call_on_their_connection(start_fleet, images):
     fleet = start_fleet(policy="plain")
     with (
@@ -142,7 +143,7 @@ def test_streams_that_are_backed_up_hold_up_no_other_call_on_their_connection(st
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="sixteen such streams take all of their connection's window",
+    reason="such streams take all of their connection's window",
 )
 def test_a_crowd_of_backed_up_streams_leaves_their_connection_some_window(start_fleet, images):
     fleet, message = start_fleet(policy="plain"), infer_message(images[:1], "a", timeout=PATIENT)

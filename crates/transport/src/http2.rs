@@ -30,9 +30,9 @@ use crate::{Io, Origin, Service, charged, grpc};
 
 /// One gRPC connection may carry all of a frontend's traffic.
 const STREAMS: u32 = 4096;
-/// How much may wait unread: of one call, and of a connection. A stream that is at its limit keeps its
-/// part, so the connection's is twice what the eight streams that can be at theirs would take.
-const WINDOW_BYTES: (u32, u32) = (1 << 20, 16 << 20);
+/// How much may wait unread: of one call, and of a connection. A wider one for the connection would
+/// invite more than there is room for, and it would be closed with its requests unanswered.
+const WINDOW_BYTES: (u32, u32) = (1 << 20, 1 << 20);
 /// A client that has been told to go has this long to hear of it. Later calls are refused.
 const LAST_CALLS: Duration = Duration::from_secs(1);
 /// How much is read in one turn: from a stranger, and from anyone else.
