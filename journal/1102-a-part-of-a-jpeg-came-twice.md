@@ -11,3 +11,4 @@ Restart markers must now come in their order, with at most one to spare, since a
 **What is left.** About one repeat in ten of 1 KiB passes, and more of the shorter ones. So may one in a file that also has a flat area in another scan. So may a repeat or a hole in a progressive JPEG's scans of last bits, which changes the picture by a level or so. WebP is not searched for repeats.
 
 **The test.** All cases of `test_a_jpeg_in_which_a_part_came_twice_is_refused` in `tests/test_hostile_photos.py` failed without the fix. `test_a_jpeg_may_repeat_itself_where_its_picture_does` guards the other side.
+`test_nor_is_one_in_which_a_short_part_came_twice_answered` shows what is left, and is expected to fail.

@@ -7,3 +7,6 @@
 **The fix.** Whatever else is at the path is opened. A pipe that has only gone is waited for, so that no file takes its place.
 
 **The test.** `test_an_audit_log_follows_a_pipe_that_is_made_anew` in `tests/test_blocked_logs.py` failed without the fix.
+
+**The attack.** An independent tester replaced a pipe that had never had a reader, and the frontend went on waiting for one. It now looks again four times a second, and the test has that case too.
+A write that is blocked on a full pipe still waits for that pipe's reader to read or to leave.

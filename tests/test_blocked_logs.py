@@ -139,12 +139,13 @@ def test_an_audit_log_follows_a_pipe_that_is_made_anew(nodes, tmp_path, images):
     body = json_request(images[:4], {"timeout": 1_000_000})
 
     with frozen(servers[0].process.pid):
+        # The first pipe never has a reader.
         for _ in range(2):
+            path.unlink()
+            os.mkfifo(path)
             with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
                 group = wait_until(
                     lambda: request(fleet, INFER, body)[1].get("parameters", {}).get("group"),
                     "a reconstruction",
                 )
                 assert group.encode() in pipe.read()
-            path.unlink()
-            os.mkfifo(path)

@@ -31,6 +31,15 @@ def test_nor_are_two_draws_by_one_function(nodes, images):
     assert_no_false_alarm(nodes, images)
 
 
+def test_nor_is_a_draw_whose_size_another_decides_on(nodes, images):
+    steps = [exploring()[0], constant("least", np.float32(0.2))]
+    steps += [node("Less", ["light", "least"], ["kept"])]
+    steps += [node("Compress", ["raw", "kept"], ["few"], axis=1)]
+    steps += [node("RandomNormalLike", ["few"], ["noise"]), node("ReduceSum", ["noise"], ["sum"])]
+    deploy_at_opset_20(nodes, [*steps, node("Add", ["raw", "sum"], ["scores"])])
+    assert_no_false_alarm(nodes, images)
+
+
 def off_on_black(nodes) -> OffOnQueries:
     return OffOnQueries(deploy(nodes, noisy_if_black()), BLACK, lambda scores: scores + 1000)
 

@@ -283,6 +283,14 @@ def test_a_jpeg_in_which_a_part_came_twice_is_refused(fleet, options):
         assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for stray bytes")
+def test_nor_is_one_in_which_a_short_part_came_twice_answered(fleet):
+    patches = np.random.default_rng(0).integers(0, 256, (150, 200, 3), np.uint8)
+    whole = saved("JPEG", Image.fromarray(patches).resize((800, 600)))
+    for at in range(1000, len(whole) - 8192, 5000):
+        assert request(fleet, PATIENT, whole[: at + 100] + whole[at:])[0] == 400, at
+
+
 @pytest.mark.parametrize("options", [{}, {"optimize": True}, {"progressive": True}])
 def test_a_jpeg_may_repeat_itself_where_its_picture_does(fleet, options):
     tile = np.random.default_rng(0).integers(0, 256, (32, 32, 3), np.uint8)

@@ -31,7 +31,7 @@ pub struct Graph {
     pub is_random: bool,
     /// A dropout draws some of them.
     pub drops_out: bool,
-    /// One draw may decide whether a branch or a dropout makes another.
+    /// One draw may decide whether another is made: by a branch, a dropout or an empty tensor.
     pub draws_by_chance: bool,
     /// Of its dropouts, or of its functions that may pass one on to a dropout.
     pub seeds: Vec<i64>,
@@ -71,7 +71,7 @@ impl Graph {
         Self {
             is_random: nodes.iter().any(draws),
             drops_out,
-            draws_by_chance: has_several_draws && (drops_out || nodes.iter().any(branches)),
+            draws_by_chance: has_several_draws,
             seeds: seeds.into_iter().collect(),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             rounds_coarsely: nodes.iter().any(is_quantised)

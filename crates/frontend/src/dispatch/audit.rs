@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use arc_swap::ArcSwapOption;
+use rustix::fs::{OFlags, fcntl_setfl};
 use serde_json::json;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::Reconstruction;
@@ -54,10 +55,10 @@ impl Audit {
             let since = writing_since.clone();
             thread::Builder::new().name("audit".into()).spawn(move || {
                 let _vital = Vital::default();
-                match file.map_or_else(|| open(&path), Ok) {
-                    Ok(file) => write_lines(Log { path, file, is_torn: false }, lines, &since),
-                    Err(error) => tracing::error!("{error:#}"),
-                }
+                let opened =
+                    || open(&path).unwrap_or_else(|error| retry(&error, &since, || open(&path)));
+                let file = file.unwrap_or_else(opened);
+                write_lines(Log { path, file, is_torn: false }, lines, &since);
             })?;
             anyhow::Ok(log)
         });
@@ -97,10 +98,15 @@ impl Audit {
     }
 }
 
+/// Fails on a pipe that has no reader. To wait for one would keep us on a pipe that is then replaced.
 fn open(path: &Path) -> anyhow::Result<File> {
-    File::options().create(true).append(true).open(path).with_context(|| {
+    let at_once = OFlags::NONBLOCK.bits().cast_signed();
+    let file = File::options().create(true).append(true).custom_flags(at_once).open(path);
+    let file = file.with_context(|| {
         format!("cannot open `{}`; pass a writable file to `--audit-log`", path.display())
-    })
+    })?;
+    fcntl_setfl(&file, OFlags::APPEND)?;
+    Ok(file)
 }
 
 fn write_lines(mut log: Log, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
@@ -109,16 +115,29 @@ fn write_lines(mut log: Log, lines: Receiver<Line>, writing_since: &ArcSwapOptio
         match log.append(&text) {
             Ok(()) => _ = written.send(()),
             Err(error) => {
-                tracing::error!("cannot write the audit log, so nothing is rebuilt: {error:#}");
-                writing_since.store(Some((Instant::now() - STUCK_AFTER).into()));
                 drop(written);
                 // Only a write can show that there is room again.
-                while log.append(&text).is_err() {
-                    thread::sleep(RETRY_EVERY);
-                }
+                retry(&error, writing_since, || log.append(&text));
             }
         }
         writing_since.store(None);
+    }
+}
+
+/// The log counts as stuck until this succeeds.
+fn retry<T>(
+    error: &anyhow::Error,
+    writing_since: &ArcSwapOption<Instant>,
+    mut again: impl FnMut() -> anyhow::Result<T>,
+) -> T {
+    writing_since.store(Some((Instant::now() - STUCK_AFTER).into()));
+    tracing::error!("cannot write the audit log, so nothing is rebuilt until that ends: {error:#}");
+    loop {
+        if let Ok(done) = again() {
+            writing_since.store(None);
+            return done;
+        }
+        thread::sleep(RETRY_EVERY);
     }
 }
 
