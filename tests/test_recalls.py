@@ -10,7 +10,7 @@ from etcd import own_host
 from fleets import DEMO_BUNDLE, frozen, wait_until
 from test_commands import OLD_BUNDLE
 from test_cut_off import wait_for_leases_to_end
-from test_dead_nodes import ANOTHER_MACHINE, UNDEPLOY, rewrite_traces, traces
+from test_dead_nodes import ANOTHER_MACHINE, CONFIGURE, UNDEPLOY, rewrite_traces, traces
 from test_upgrade import previous  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
 
@@ -88,6 +88,32 @@ def test_a_node_that_says_goodbye_while_it_loads_is_not_missed(nodes):
         server.process.wait()
     rewrite_traces(nodes, ANOTHER_MACHINE)
     assert "warning" not in nodes.run(*UNDEPLOY).stderr
+
+
+def test_a_namesake_that_never_joins_does_not_erase_a_trace(nodes):
+    _, empty_cache = deploy(nodes)
+    (server := nodes.server()).ready()
+    (nodes.folder / "link").symlink_to("store")
+    nodes.frontend(flags=["--name=far", f"--store={nodes.folder}/link"])
+    with cut_off(nodes), slow_fetches(nodes), frozen(server.process.pid):
+        ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
+        twin = nodes.start("frontend", "--name=far", *ports, empty_cache)
+        twin.wait_for_log("cannot load")
+        twin.process.kill()
+        wait_for_leases_to_end(nodes)
+        assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
+
+
+def test_no_setting_is_confirmed_while_a_loading_frontend_lacks_it(nodes):
+    flags = deploy(nodes)
+    (nodes.folder / "link").symlink_to("store")
+    with slow_fetches(nodes):
+        frontend = nodes.start("frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0", *flags)
+        frontend.wait_for_log("cannot load")
+        with cut_off(nodes):
+            assert "may go on answering" in nodes.run(*CONFIGURE, check=False).stderr
+        wait_until(lambda: "frontends 1" in nodes.run("status").stdout, "it to be back")
+        nodes.run(*CONFIGURE)
 
 
 def test_a_loopback_address_on_another_machine_has_no_heir_here(nodes):

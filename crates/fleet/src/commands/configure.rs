@@ -112,7 +112,7 @@ impl Args {
         }
         // A move is safe without them, and so is a model that they cannot know of yet.
         if has_defaults && model.is_some() {
-            let is_late = |node: &Report| !node.is_server() && !node.joining && !follows(node);
+            let is_late = |node: &Report| !node.is_server() && !follows(node);
             self.confirm_frontends(store, nodes, is_late).await?;
         }
         Ok(settings)

@@ -79,6 +79,18 @@ async fn is_replaced(store: &dyn Store, me: &Member) -> Result<bool> {
     Ok(holder.is_some_and(|holder| holder.address != me.address))
 }
 
+/// Whether the trace of our name is another node's. That one may be cut off and serve on, and we do
+/// not take its place until we have joined.
+async fn is_traced_elsewhere(store: &dyn Store, me: &Member) -> Result<bool> {
+    let key = Trace::key_of(me);
+    let stored = store.list_some(Section::Reports, &key, 1).await?.remove(&key);
+    let trace = stored.and_then(|json| serde_json::from_str::<Trace>(&json).ok());
+    Ok(trace.is_some_and(|Trace { last_seen, process, .. }| {
+        let is_distant = process.is_some_and(|it| it.is_on_another_host_than(&Process::ours()));
+        !last_seen.leaving && (is_distant || last_seen.address != me.address)
+    }))
+}
+
 /// All that a node's keys are made of.
 pub struct News {
     pub states: watch::Receiver<State>,
@@ -180,7 +192,9 @@ async fn write(
             }
         }
     }
-    if held.trace_at <= Instant::now() {
+    if held.trace_at <= Instant::now()
+        && !(report.joining && is_traced_elsewhere(store, &report.member).await?)
+    {
         held.leave_trace(store, &report.member).await?;
     }
     Ok(held.renew_at)
