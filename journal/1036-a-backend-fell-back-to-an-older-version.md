@@ -10,3 +10,5 @@ In two runs, 13 and 4 answers then came from the old weights and were marked `ex
 The cost is that backends behind one balancer must give the same weights the same version, or the server will keep proving them and may leave service.
 
 **The test.** `test_an_answer_from_another_of_the_backends_versions_waits_for_the_probes` in `tests/test_backend_names.py` failed before, and the one after it guards the cost.
+
+**The attack.** An independent tester repeated the fallback on a real Triton, and got no wrong answer.

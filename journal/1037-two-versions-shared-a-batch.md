@@ -9,3 +9,5 @@ Its probes were batched with version 1's queries. Three or four of those got wro
 The cost is that versions which share a name share that one lane.
 
 **The test.** `test_versions_that_share_a_name_give_the_backend_nothing_to_batch` in `tests/test_backend_names.py` failed before.
+
+**The attack.** An independent tester repeated the rollout on a real Triton, and no answer changed.

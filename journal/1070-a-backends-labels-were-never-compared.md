@@ -11,3 +11,5 @@ One that changes takes no backend out of service. It starts a probation, unless 
 The cost is up to four more inferences on the CPU for each answer that differs. Without `--tolerance`, a backend that often breaks ties in another way stays on probation, at the CPU's speed.
 
 **The test.** `tests/test_wrong_labels.py`. Ten of its eleven cases failed without the fix, and the last shows that an honest engine with a tolerance is left alone.
+
+**The attack.** An independent tester got no wrong answer from an old table of ids. With `--tolerance`, a long output passed whole ([1095](1095-one-loose-label-excused-a-whole-output.md)), and honest engines were put out ([1094](1094-an-honest-engine-was-put-out-for-its-labels.md), [1112](1112-a-client-chose-the-labels-that-flip.md)).

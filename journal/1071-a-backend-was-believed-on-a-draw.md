@@ -7,3 +7,5 @@
 **The fix.** Without that flag, such a query gets the reference's output and starts a probation. The warning names the flag. The cost is the CPU's speed for as long as such queries keep coming.
 
 **The test.** `test_a_backend_is_not_believed_on_an_input_that_its_model_draws_for` in `tests/test_draws.py` failed without the fix. The test after it has the flag.
+
+**The attack.** An independent tester read the change, and saw no new way to a wrong answer. Nothing was run.

@@ -10,3 +10,5 @@ The two ends agree to this by a header, `tailcut-checksums`, so older releases w
 **What is left.** Damage early in a long body may have it refused as `bad_input` before its end is read. A caller's own HTTP, and a backend's, have no place for a checksum: use TLS for the first, and loopback for the second.
 
 **The test.** Both cases of `tests/test_damaged_frames.py` failed without the fix. `no_flipped_bit_of_a_frame_goes_unseen` in `crates/transport/src/relay.rs` tries every bit.
+
+**The attack.** An independent tester flipped 767 bits at random under binary, JSON, gzip and gRPC requests, and no answer was wrong or late. Both older releases worked at either end of an undamaged link.

@@ -8,3 +8,5 @@
 The cost, which was not measured, is that a parity query may wait for one of another size.
 
 **The test.** `test_parity_queries_of_different_sizes_are_never_in_a_backend_together` in `tests/test_wrong_backends.py` failed without the fix.
+
+**The attack.** An independent tester paused three batching MLServers three times under load. No exact answer or probe was wrong, and all came back within a second. A parity query that has timed out may still be in the backend when the next size goes in, but probes come before any query then.

@@ -8,3 +8,5 @@
 The cost is that such a Triton must have its cache turned off for these models. A cache in a gateway, or behind one that hides the statistics, is not seen.
 
 **The test.** `test_a_triton_whose_cache_would_answer_the_probes_is_refused` in `tests/test_backends.py` failed without the fix.
+
+**The attack.** An independent tester got past it with a cache on an ensemble's step ([1096](1096-the-cache-of-an-ensembles-step.md)).

@@ -8,3 +8,5 @@
 So an input that is slow on both versions still excuses the canary, unless it takes that long. The cost is that a miss is counted only once its job has ended.
 
 **The test.** `test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version` in `tests/test_trust.py` failed without the fix.
+
+**The attack.** An independent tester's hanging input ended three of twelve servers at most, under a canary or a mirror, and behind a proxy.

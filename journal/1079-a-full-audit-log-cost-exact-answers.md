@@ -9,3 +9,5 @@
 **What is left.** The reconstructions that are under way when the log first fails are still refused.
 
 **The test.** `test_a_full_disk_under_the_audit_log_costs_no_exact_answer` in `tests/test_blocked_logs.py` failed without the fix.
+
+**The attack.** An independent tester removed and restored the log's folder three times under load, with a server paused each time. Every reconstruction had its line, and rebuilding resumed. Up to 26 queries in 600 were refused during each fault under `parm`, and 2 under `auto`.

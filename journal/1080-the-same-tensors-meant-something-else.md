@@ -8,3 +8,6 @@
 The classes' names are not compared, since a version may rightly add or mend them.
 
 **The test.** The three cases of `test_nor_may_the_same_tensors_mean_something_else` in `tests/test_withdrawals.py` failed without the fix.
+
+**The attack.** An independent tester upgraded from the commit before, whose records have the shorter list. The way back to its versions was refused, and the way on from them went unchecked.
+The list is now stored as `interface`, so the manifest is read for any older record. `test_a_shorter_list_of_what_a_version_offers_is_not_gone_by` failed without that.

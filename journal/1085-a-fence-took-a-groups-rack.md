@@ -7,3 +7,5 @@
 **The fix.** Of up to 16 fences, the first that leaves as many racks, or ten, is taken. A tenant that has been penned for harming servers may still have fewer.
 
 **The test.** `a_batch_is_not_kept_from_a_rack_that_its_group_needs` in `crates/core/tests/frontend/tenants.rs` failed without the fix.
+
+**The attack.** An independent tester repeated the case, and all 150 groups used all five racks.

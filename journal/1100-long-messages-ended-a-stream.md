@@ -8,3 +8,5 @@
 That is its window, and its connection's account counts it, so the bound on all connections holds as before.
 
 **The test.** `test_a_stream_goes_on_though_many_long_messages_in_a_row_find_no_memory` in `tests/test_backed_up_clients.py` failed without the fix.
+
+**The attack.** An independent tester sent 240 streams of long messages through a proxy whose memory was full, and got all 9,600 responses, where 2,015 were lost before. Directly at a frontend, some 200 connections that are all backed up still lose responses, as [the room for connections](../docs/api.md#limits) runs out and some are closed.

@@ -13,3 +13,5 @@ The tester's script then showed a second cause. A frontend called a request `sta
 
 **The test.** All cases of `test_a_request_has_not_stalled_while_its_door_was_paused` and `test_a_stream_has_not_stalled_while_its_door_was_paused` in `tests/test_backed_up_clients.py` failed without the fix. Each also has a client that does stall.
 `test_a_client_has_not_stalled_because_its_proxy_did` failed without the second mend.
+
+**The attack.** An independent tester froze a frontend and a proxy for 12 and 25 s under streams and half-sent requests. Every message got one response, and clients that really stalled were still cut off.

@@ -12,3 +12,6 @@ Restart markers must now come in their order, with at most one to spare, since a
 
 **The test.** All cases of `test_a_jpeg_in_which_a_part_came_twice_is_refused` in `tests/test_hostile_photos.py` failed without the fix. `test_a_jpeg_may_repeat_itself_where_its_picture_does` guards the other side.
 `test_nor_is_one_in_which_a_short_part_came_twice_answered` shows what is left, and is expected to fail.
+
+**The attack.** An independent tester repeated a part of a white sky, which has no byte of ones, and got a shifted picture. The start of each kilobyte is now searched for a short code that recurs.
+So a sound JPEG with a large flat area is decoded twice, as one with its own tables already was. `test_so_is_one_whose_flat_area_came_twice` failed without that.

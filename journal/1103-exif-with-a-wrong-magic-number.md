@@ -7,3 +7,5 @@
 **The fix.** We take the starts that Pillow takes. After any other the photo stays as it is, whatever its XMP says, as in Pillow.
 
 **The test.** `test_a_frontend_gives_the_model_the_pixels_that_training_did` in `tests/test_pixels.py` has seven more files for this, and failed without the fix.
+
+**The attack.** An independent tester found that EXIF of under eight bytes still let the XMP turn a photo, and that `train` crashed on a PNG whose EXIF starts as a BigTIFF's. Both are mended, with a file and a test more.

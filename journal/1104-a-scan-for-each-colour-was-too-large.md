@@ -7,3 +7,5 @@
 **The fix.** We allow for four, so such a photo also takes more of the memory for photos while it is decoded.
 
 **The test.** `test_a_frontend_gives_the_model_the_pixels_that_training_did` in `tests/test_pixels.py` has such files of three sizes, and failed without the fix.
+
+**The attack.** An independent tester's JPEGs of up to 8 megapixels matched training's pixels within one level. One of 12 is refused with the amount of memory that it needs, and none that was answered before is refused now.

@@ -13,3 +13,4 @@ The test that timed out then passed 8 of 8 runs, four at a time beside six busy 
 **The attack.** A model that loops on all seven probes had each stopped at its limit, and loaded without them, as a model that cannot bear stripes may. One that loops on the warm-up's input was refused, and `status` said why. We saw no hang go unnoticed, and by reading, the second try has the same limit. The draws of a random model were still one step ([966](966-draws-stayed-at-the-lowest-priority.md)).
 
 **The changed tests.** A second reader accepted the longer wait. The two tests are about the verdict on a canary, and ask the same of it as before. The load only sets them up, and nothing promises it in 60 s, while the rollout's 300 s still fail it. They are less strict about a load's time, which is how this bug was found. The new test guards its cause instead.
+A third reader found them weaker for that, so they have their 60 s again.

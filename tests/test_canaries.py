@@ -128,9 +128,7 @@ def deploy_a_quick_and_a_slow_version(nodes, folder, is_alike):
 
 
 def start_the_slow_canary(nodes, share):
-    """Its load runs it some twenty times, so that has the rollout's own limit."""
-    start = nodes.start("rollout", "start", "2", f"--canary={share}", "--manual", "--new-tensors")
-    assert start.process.wait() == 0, start.log.read_text()
+    nodes.run("rollout", "start", "2", f"--canary={share}", "--manual", "--new-tensors")
 
 
 @pytest.mark.parametrize("is_alike", [False, True])

@@ -283,6 +283,15 @@ def test_a_jpeg_in_which_a_part_came_twice_is_refused(fleet, options):
         assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
 
 
+def test_so_is_one_whose_flat_area_came_twice(fleet):
+    sky = picture().resize((4000, 3000))
+    sky.paste("white", (0, 0, 4000, 1200))
+    whole = saved("JPEG", sky)
+    assert request(fleet, PATIENT, whole)[0] == 200
+    for at in (8192, 16384, 32768):
+        assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for stray bytes")
 def test_nor_is_one_in_which_a_short_part_came_twice_answered(fleet):
     patches = np.random.default_rng(0).integers(0, 256, (150, 200, 3), np.uint8)

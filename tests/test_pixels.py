@@ -85,6 +85,7 @@ def photos() -> dict[str, bytes]:
             for start in [b"II\0\0", b"MM\0\0", b"II\0*", b"MM*\0", b"II+\0", b"MM\0+"]
         },
         "XMP behind unreadable EXIF": saved("JPEG", exif=b"Exif\0\0II" + bytes(20), xmp=XMP),
+        "XMP behind short EXIF": saved("JPEG", exif=b"Exif\0\0MM\0*\0\0", xmp=XMP),
         "early eXIf": saved("PNG", exif=exif(5)),
         "late eXIf": png_ending_with(b"eXIf", tiff(6)),
         "both eXIf": png_ending_with(b"eXIf", tiff(6), exif=exif(3)),
@@ -155,3 +156,7 @@ def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
         status, body = request(served[0], "/classify", file)
         assert status == 400 and fix in body["error"], body
     assert len(trained_on(grey, "squeeze", tmp_path)) == 0
+
+
+def test_training_passes_over_a_photo_whose_exif_pillow_cannot_read(tmp_path):
+    assert not len(trained_on(saved("PNG", exif=b"Exif\0\0II+\0" + bytes(4)), "crop", tmp_path))

@@ -203,9 +203,11 @@ def test_a_fault_outside_the_seal_is_found_by_running_a_query_again(nodes):
         assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
         flip_the_sigmoid(server)
         server.process.wait(PATIENCE_S)
-        return "its output for a known input is off" in server.log.read_text()
+        is_found = "its output for a known input is off" in (log := server.log.read_text())
+        assert is_found or "code has changed in memory" in log
+        return is_found
 
-    # The flip may come just as the code is being read, so it has a few tries.
+    # The flip may come just as the code is being read, and only then is there another try.
     assert any(is_found_so() for _ in range(5))
 
 

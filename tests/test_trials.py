@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 import onnx
 import onnx.parser
 import pytest
@@ -14,11 +15,11 @@ from onnx import helper
 from tritonclient.utils import InferenceServerException
 
 from clients import INFER, Triton, json_request, request
-from fleets import DEMO_BUNDLE, SECOND, Oracle, copy_of, rewrite_manifest, wait_until
+from fleets import DEMO_BUNDLE, SECOND, Oracle, rewrite_manifest, wait_until
 from handmade import sha256
 from operators import Operator
 from secured import Secured
-from variants import ending_in, node
+from variants import constant, ending_in, node
 
 
 def failing_on_trousers(folder: Path) -> Path:
@@ -69,13 +70,26 @@ def test_a_mirrored_version_serves_nothing_and_its_agreement_is_reported(
 
 
 @pytest.mark.parametrize(
-    "rename, same", [(lambda it: it[1:] + it[:1], 0), (lambda it: [f"{x}!" for x in it], 40)]
+    "moves_classes, rename, same",
+    [
+        (False, lambda it: it, 40),
+        (False, lambda it: it[::-1], 0),
+        (True, lambda it: it[::-1], 0),
+        (False, lambda it: [f"{name}!" for name in it[::-1]], 0),
+        (False, lambda _: None, 0),
+    ],
 )
-def test_a_mirror_goes_by_the_labels_that_clients_get(start_fleet, images, tmp_path, rename, same):
+def test_a_mirror_goes_by_the_labels_that_clients_get(
+    start_fleet, images, tmp_path, moves_classes, rename, same
+):
     operator = Operator(fleet := start_fleet(policy="plain"))
-    output = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["output"]
-    output["labels"] = rename(output["labels"])
-    operator.ok("deploy", copy_of(DEMO_BUNDLE, tmp_path / "renamed", version="3", output=output))
+    labels = rename(json.loads((DEMO_BUNDLE / "manifest.json").read_text())["output"]["labels"])
+    (tmp_path / "labels").write_text("\n".join(labels or []))
+    order = constant("order", np.arange(10)[:: -1 if moves_classes else 1])
+    ending = [order, node("Gather", ["raw", "order"], ["scores"], axis=1)]
+    model = ending_in(tmp_path / "fashion.onnx", ending, ["scores"])
+    names = [f"--labels={tmp_path}/labels"] if labels else []
+    operator.ok("deploy", model, "--version=3", "--form=logits", *names)
     operator.ok("rollout", "start", "3", "--mirror=1")
     for batch in images[:40].reshape(-1, 4, *images.shape[1:]):
         assert request(fleet, INFER, json_request(batch))[0] == 200
@@ -87,7 +101,9 @@ def test_a_version_that_disagrees_serves_only_by_force(start_fleet, images, tmp_
     fleet = start_fleet(policy="plain")
     operator = Operator(fleet)
     backwards = ending_in(tmp_path / "fashion.onnx", [node("Neg", ["raw"], ["scores"])], ["scores"])
-    operator.ok("deploy", backwards, "--version=3", "--form=logits")
+    labels = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["output"]["labels"]
+    (tmp_path / "labels").write_text("\n".join(labels))
+    operator.ok("deploy", backwards, "--version=3", "--form=logits", f"--labels={tmp_path}/labels")
     operator.ok("rollout", "start", "3", "--mirror=1")
     for batch in images[:40].reshape(-1, 4, *images.shape[1:]):
         assert request(fleet, INFER, json_request(batch))[0] == 200

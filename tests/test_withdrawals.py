@@ -125,7 +125,7 @@ def test_a_version_must_take_and_give_all_that_the_old_one_did(nodes, tmp_path, 
         nodes.run("deploy", bundle)
     if has_older_record:
         for record in nodes.folder.glob("store/models/*"):
-            record.write_text(record.read_text().replace('"offers"', '"dropped"'))
+            record.write_text(record.read_text().replace('"interface"', '"dropped"'))
 
     for model, lack in [("bare", "does not give the output raw"), ("fashion", "not take photos")]:
         start = ["rollout", "start", "2", f"--model={model}", "--detach"]
@@ -147,6 +147,17 @@ def test_nor_may_the_same_tensors_mean_something_else(nodes, tmp_path, part, cha
     nodes.run("deploy", copy_of(first, tmp_path / "second", version="2", **changed))
     assert lack in nodes.run("rollout", "start", "2", "--detach", check=False).stderr
     nodes.run("rollout", "start", "2", "--detach", "--new-tensors")
+
+
+def test_a_shorter_list_of_what_a_version_offers_is_not_gone_by(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    record = json.loads((path := nodes.folder / "store/models/fashion").read_text())
+    second = record["versions"]["2"]
+    offers = second.pop("interface", None) or second["offers"]
+    second["offers"] = [it for it in offers if not it.startswith("give its scores")]
+    path.write_text("\n" + json.dumps(record))
+    nodes.run("rollout", "start", "2", "--detach")
 
 
 def test_a_canary_that_turns_requests_away_rolls_back(nodes, tmp_path):
@@ -312,5 +323,5 @@ def test_undeploy_checks_the_version_that_takes_over_once_a_rollback_has_ended(n
     nodes.run("rollout", "rollback", "--detach")
     # As an older release leaves it.
     record = nodes.folder / "store/models/fashion"
-    record.write_text(record.read_text().replace('"offers"', '"dropped"'))
+    record.write_text(record.read_text().replace('"interface"', '"dropped"'))
     assert "not take photos" in nodes.run("undeploy", "fashion/1", "--force", check=False).stderr

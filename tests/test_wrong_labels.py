@@ -1,10 +1,12 @@
 """A backend whose scores are right, and whose whole numbers, flags or lengths are not."""
 
 import numpy as np
+import onnxruntime
 import pytest
 
 from backends.stand_in import StandIn
 from clients import INFER, json_request, request
+from test_wrong_backends import PAST_PROBATION
 from variants import constant, ending_in, node, run
 
 DATATYPES = {"float32": "FP32", "int64": "INT64", "bool": "BOOL"}
@@ -68,19 +70,17 @@ def serve(nodes, deployed: list, in_the_backend: list, *flags):
 
 
 def assert_none_wrong(fleet, model, images):
+    session = onnxruntime.InferenceSession(model)
     for image in images[:, None]:
         code, body = request(fleet, INFER, json_request(image))
         if code == 200:
-            expected = run(model, image)["other"].ravel()
+            expected = session.run(["other"], {"image": image})[0].ravel()
             np.testing.assert_allclose(body["outputs"][1]["data"], expected, atol=1e-4, rtol=0)
 
 
-@pytest.mark.parametrize("flags", [[], ["--tolerance=0.01"]])
 @pytest.mark.parametrize("ending, new, old", [(ids, 5000, 100), (tags, 1, -99), (found, 1, -99)])
-def test_an_old_file_that_differs_only_beside_its_scores_is_caught(
-    nodes, images, ending, new, old, flags
-):
-    _, server, fleet = serve(nodes, ending(new), ending(old), *flags)
+def test_an_old_file_that_differs_only_beside_its_scores_is_caught(nodes, images, ending, new, old):
+    _, server, fleet = serve(nodes, ending(new), ending(old))
     for image in images[:30, None]:
         request(fleet, INFER, json_request(image))
     server.wait_for_log("out of service")
@@ -91,6 +91,22 @@ def test_an_old_file_that_differs_only_beside_its_scores_is_caught(
 def test_and_gives_no_wrong_answer_meanwhile(nodes, images, ending, new, old):
     model, _, fleet = serve(nodes, ending(new), ending(old))
     assert_none_wrong(fleet, model, images[:30])
+
+
+@pytest.mark.parametrize("ending, new, old", [(ids, 5000, 100), (tags, 1, -99), (found, 1, -99)])
+def test_with_a_tolerance_it_stays_on_probation_for_good(nodes, images, ending, new, old):
+    model, server, fleet = serve(nodes, ending(new), ending(old), "--tolerance=0.01")
+    assert_none_wrong(fleet, model, images[:PAST_PROBATION])
+    assert "off by a label or a shape, so each answer is compared" in server.log.read_text()
+
+
+def test_a_client_that_chooses_flipped_labels_takes_no_tolerated_engine_out(nodes, images):
+    endings = favouring_one_class(0), favouring_one_class(3)
+    model, _, fleet = serve(nodes, *endings, "--tolerance=0.01")
+    theirs = run(nodes.folder / "backend/model.onnx", images)["other"]
+    flipped = images[(theirs != run(model, images)["other"]).ravel()]
+    assert len(flipped) >= 40
+    assert all(request(fleet, INFER, json_request(it))[0] == 200 for it in flipped[:, None])
 
 
 def test_a_near_tie_gets_the_models_own_label_and_takes_no_backend_out(nodes, images):
@@ -130,4 +146,4 @@ def test_one_loose_label_does_not_excuse_a_whole_output(nodes, images):
     _, server, fleet = serve(nodes, long_list(5000), long_list(100), "--tolerance=0.01")
     for image in images[:30, None]:
         request(fleet, INFER, json_request(image))
-    server.wait_for_log("out of service")
+    server.wait_for_log("off by a label or a shape, so each answer is compared")

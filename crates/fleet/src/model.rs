@@ -45,6 +45,8 @@ pub struct Version {
     pub tensors: String,
     /// The rest that clients may rely on, in words. An older release leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    // Some records have a shorter list, under the field's own name.
+    #[serde(rename = "interface")]
     pub offers: Option<BTreeSet<String>>,
     /// Why its bundle is good for exact answers only, at the default agreement floor.
     #[serde(default, skip_serializing_if = "Option::is_none")]

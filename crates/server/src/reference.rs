@@ -223,8 +223,9 @@ impl Reference {
         record.doubt();
         drop(record);
         // It may be a draw that is too rare for us to have seen, which is no reason to leave.
+        // Nor are labels beside floats that `--tolerance` allows, since a client can choose them.
         let is_far_off = !may_draw
-            && (is_mislabelled
+            && (is_mislabelled && !(is_close && may_flip)
                 || difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given));
         match self.record.lock().unwrap().was_wrong(input, is_far_off) {
             // Unless the probes then pass.

@@ -5,6 +5,7 @@ import hashlib
 import math
 import mmap
 import os
+import struct
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -107,7 +108,7 @@ class Images:
             index = indices[row]
             try:
                 pixels[row] = self._decode(self._sources[index])
-            except (OSError, SyntaxError, ValueError, Image.DecompressionBombError):
+            except (OSError, SyntaxError, ValueError, struct.error, Image.DecompressionBombError):
                 self.unreadable.add(self._sources[index])
                 continue
             found[row] = True

@@ -90,10 +90,13 @@ fn from_exif(mut tiff: &[u8]) -> Option<Result<u32, PhotoError>> {
     while let Some(rest) = tiff.strip_prefix(EXIF) {
         tiff = rest;
     }
+    if (1..8).contains(&tiff.len()) {
+        return Some(Ok(UPRIGHT));
+    }
     let (to_short, to_long): (fn(_) -> _, fn(_) -> _) = match tiff.get(..4)? {
         b"II*\0" | b"II\0*" => (u16::from_le_bytes, u32::from_le_bytes),
         b"MM\0*" | b"MM*\0" => (u16::from_be_bytes, u32::from_be_bytes),
-        // Pillow gives up at any other start, and does not go on to the XMP.
+        // Pillow gives up at any other start, as at a short one, and does not go on to the XMP.
         _ => return Some(Ok(UPRIGHT)),
     };
     let (short, long) =

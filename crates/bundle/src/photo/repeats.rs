@@ -8,6 +8,8 @@ use super::zeros::MOST_STRAY;
 
 /// So many bytes are the same in two places only by damage, or in a drawn pattern.
 const ALIKE: usize = 32;
+/// A flat area is one short code over and over, and may have no byte of ones. So it is looked for this often.
+const FLAT_BYTES: usize = 1024;
 const SLOT_BITS: u32 = 12;
 
 /// Where some stretches of a file were last seen, by their hash.
@@ -24,14 +26,18 @@ impl Repeats {
         let end = data.start + file[data.clone()].iter().rposition(|it| !matches!(it, 0 | 0xFF))?;
         let stretch = |at| bytes_at::<ALIKE>(&file[..end], at);
         let last = end.checked_sub(MOST_STRAY).filter(|&last| last >= data.start)?;
+        let mut stretches = file[data.start..last].chunks_exact(FLAT_BYTES);
+        let has_flat_area =
+            stretches.any(|it| memchr::memmem::find(&it[1..4 * ALIKE], &it[..ALIKE]).is_some());
         let mut places = memchr::memchr_iter(0xFF, &file[data.start..last]);
-        let has_repeat = places.any(|offset| {
-            let at = data.start + offset;
-            let start = bytes_at(file, at).map_or(0, u64::from_le_bytes);
-            let slot = start.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - SLOT_BITS);
-            let earlier = std::mem::replace(&mut self.0[slot as usize], at);
-            earlier >= data.start && stretch(earlier) == stretch(at)
-        });
+        let has_repeat = has_flat_area
+            || places.any(|offset| {
+                let at = data.start + offset;
+                let start = bytes_at(file, at).map_or(0, u64::from_le_bytes);
+                let slot = start.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - SLOT_BITS);
+                let earlier = std::mem::replace(&mut self.0[slot as usize], at);
+                earlier >= data.start && stretch(earlier) == stretch(at)
+            });
         has_repeat.then_some(last..end)
     }
 }

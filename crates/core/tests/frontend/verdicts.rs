@@ -194,6 +194,16 @@ fn whatever_else_fails_only_the_wrong_server_is_outvoted_and_then_no_answer_is_w
 /// While they are alone they look just like the new processors above.
 #[test]
 fn two_that_are_wrong_alike_are_out_again_once_the_rest_have_been_replaced() {
+    assert_out_again(true);
+}
+
+#[test]
+#[should_panic(expected = "they answered")]
+fn known_issue_they_are_out_as_soon_as_the_rest_are_listed() {
+    assert_out_again(false);
+}
+
+fn assert_out_again(waits_for_their_trial: bool) {
     let (h, is_wrong) = (&mut fleet(5), |server, _| server >= 5);
     for last in 5..7 {
         list(h, &Vec::from_iter(0..=last));
@@ -204,7 +214,9 @@ fn two_that_are_wrong_alike_are_out_again_once_the_rest_have_been_replaced() {
     list(h, &[5, 6]);
     serve(h, 500, is_wrong);
     list(h, &[5, 6, 1, 2, 3]);
-    end_jobs(h, is_wrong);
+    if waits_for_their_trial {
+        end_jobs(h, is_wrong);
+    }
     assert_eq!(serve(h, 200, is_wrong).0, 0, "they answered");
 }
 

@@ -220,15 +220,12 @@ fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) ->
     if old.is_absent() || new.is_absent() {
         return first == second;
     }
-    let (first, second) = (old.answer(first), new.answer(second));
-    let Some((old, new)) = old.labels.as_ref().zip(new.labels.as_ref()) else {
-        return first == second;
+    // Some clients go by a class's place, and some by its name.
+    let classes = old.answer(first);
+    let keeps_its_name = |&class: &usize| {
+        old.labels
+            .as_ref()
+            .is_none_or(|was| new.labels.as_ref().is_some_and(|is| is[class] == was[class]))
     };
-    let mut pairs = first.iter().map(|&class| (&old[class], class));
-    // A name that the other version lacks may have been mended, so its class goes by its place.
-    let is_given = |(name, class): (&String, usize)| match new.contains(name) {
-        true => second.iter().any(|&it| new[it] == *name),
-        false => second.contains(&class),
-    };
-    first.len() == second.len() && pairs.all(is_given)
+    classes == new.answer(second) && classes.iter().all(keeps_its_name)
 }
