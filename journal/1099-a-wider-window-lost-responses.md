@@ -6,4 +6,4 @@
 
 **The fix.** We undid 1105, since the old bug costs some calls their time and this one lost responses. A smaller window for each stream might mend both, and we did not try it.
 
-**The test.** We ran the tester's load again by hand, and the suite has no test of it. The two tests of 1105 are expected to fail.
+**The test.** The first case of `test_bulk_clients_keep_their_connections` in `tests/test_backed_up_clients.py` failed with the wider window. The two tests of 1105 are expected to fail.

@@ -3,6 +3,7 @@
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
@@ -10,7 +11,8 @@ from tritonclient.utils import InferenceServerException
 
 from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import INFER, Triton, connect, json_request, post_head, read_response, request
-from fleets import frozen, wait_until
+from fleets import DEMO_BUNDLE, frozen, wait_until
+from nodes import ANY_PORT
 from proxies import running_proxy
 from test_damaged_frames import Flipper, Link
 from test_triton_api import stream
@@ -157,3 +159,41 @@ def test_a_crowd_of_backed_up_streams_leaves_their_connection_some_window(start_
         for call in [client.call(path, message, is_last=False) for _ in range(32)]:
             client.fill(call, framed)
         assert client.h2.outbound_flow_control_window >= len(framed)
+
+
+@pytest.mark.parametrize(
+    "connections, streams",
+    [
+        (24, 16),
+        pytest.param(
+            400,
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="their windows outgrow the room"
+            ),
+        ),
+    ],
+)
+def test_bulk_clients_keep_their_connections(nodes, images, connections, streams):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server()).ready()
+    ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
+    frontend = nodes.start("frontend", "--policy=plain", *ports)
+    address = frontend.ready()["grpc"]
+    message = infer_message(images[:1], "a", timeout=PATIENT)
+    framed = (b"\0" + len(message).to_bytes(4, "big") + message) * 16
+    with frozen(server.process.pid), ThreadPoolExecutor(64) as pool, ExitStack() as stack:
+        path = f"{INFERENCE}/ModelStreamInfer"
+        clients = [stack.enter_context(BareGrpc(address)) for _ in range(connections)]
+        calls = [[it.call(path, message, is_last=False) for _ in range(streams)] for it in clients]
+
+        def back_up(client: BareGrpc, its_calls: list):
+            # A connection that is closed fails in any of several ways.
+            with suppress(Exception):
+                for call in its_calls:
+                    client.fill(call, framed)
+
+        # A frontend that waits for a core looks like one that has stopped reading.
+        for _ in range(3):
+            list(pool.map(back_up, clients, calls))
+        assert "some are closed" not in frontend.log.read_text()
