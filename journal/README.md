@@ -465,8 +465,73 @@ The rows and scripts beside an entry have its number.
 - [1010](1010-our-own-queue-passed-for-a-deadline.md) A frontend's own queue passed for a deadline
 - [1015](1015-absent-servers-let-a-wrong-one-back.md) Absent servers let a wrong one back
 - [1016](1016-a-charge-was-lost-for-want-of-room.md) A charge was lost for want of room
-- [1017](1017-an-appeal-earns-no-strike.md) An appeal earns no strike
+- [1017](1017-an-appeal-earns-no-strike.md) An appeal earned no strike
 - [1020](1020-a-test-of-rollouts-failed-once.md) A test of rollouts failed once
+
+## Bugs: found by independent testers, and by their attacks on the mends
+
+- [1030](1030-an-acquittal-outlasted-its-majority.md) An acquittal outlasted its majority
+- [1031](1031-an-old-acquittal-ended-a-new-charge.md) An old acquittal ended a new charge
+- [1032](1032-a-mirror-revived-a-rolled-back-version.md) A mirror revived a version that was rolled back
+- [1033](1033-an-unwanted-reconstruction-stopped-a-resend.md) An unwanted reconstruction stopped a re-send
+- [1034](1034-five-seconds-stood-still.md) An idle frontend's five seconds stood still
+- [1035](1035-a-hasty-query-cost-a-patient-one-its-link.md) A hasty query cost a patient one its link
+- [1036](1036-a-backend-fell-back-to-an-older-version.md) A backend fell back to an older version
+- [1037](1037-two-versions-shared-a-batch.md) Two versions shared a batch
+- [1038](1038-a-load-outlasted-its-withdrawal.md) A load outlasted its version's withdrawal
+- [1039](1039-others-used-a-newcomer-before-its-trial.md) Other frontends used a newcomer before its trial
+- [1040](1040-no-room-was-called-a-deadline.md) No room was called a deadline
+- [1050](1050-a-second-deploy-spoilt-the-stored-copy.md) A second `deploy` could spoil the stored copy
+- [1051](1051-classify-moved-after-the-store-was-lost.md) `/classify` went to another model after the store was lost
+- [1052](1052-a-lost-models-next-version-served-at-once.md) The next version of a lost model served with no rollout
+- [1053](1053-a-version-that-a-restore-had-lost-answered-on.md) A version that a restore had lost answered after `undeploy`
+- [1054](1054-configure-confirmed-for-a-cut-off-frontend.md) `configure` confirmed what a cut-off frontend had not heard
+- [1055](1055-a-model-came-before-its-settings.md) A node that reconnected served a model without its settings
+- [1056](1056-a-damaged-record-was-passed-over.md) A node that started passed over a damaged record
+- [1057](1057-a-restore-in-place-left-an-undeploy.md) A restore in place left the sign of an `undeploy`
+- [1058](1058-history-undid-a-restore.md) etcd's history brought back a setting that a restore had removed
+- [1059](1059-a-move-to-servers-that-were-no-home.md) A move was confirmed to servers that were dead or out of reach
+- [1060](1060-a-version-that-kills-its-servers.md) A version that kills the servers which load it
+- [1061](1061-a-rollout-during-a-move-waited-for-the-old-servers.md) A rollout that began during a move waited for the old servers
+- [1070](1070-a-backends-labels-were-never-compared.md) A backend's labels were never compared
+- [1071](1071-a-backend-was-believed-on-a-draw.md) A backend was believed wherever its model drew
+- [1072](1072-two-more-draws-by-chance.md) Two more draws by chance passed for damage
+- [1073](1073-a-hanging-input-was-taken-to-a-second-frontend.md) A hanging input was taken to a second frontend
+- [1074](1074-a-proxys-frames-had-no-checksum.md) A proxy's frames had no checksum
+- [1075](1075-mlserver-batched-unlike-shapes.md) MLServer batched parity queries of unlike shapes
+- [1076](1076-a-cache-answered-the-probes.md) Triton's cache answered the probes
+- [1077](1077-a-frontend-stayed-on-a-mirrored-version.md) A frontend stayed on a version that was only mirrored
+- [1078](1078-a-retrial-hung-three-more-servers.md) A retrial hung three more servers
+- [1079](1079-a-full-audit-log-cost-exact-answers.md) A full audit log cost exact answers
+- [1080](1080-the-same-tensors-meant-something-else.md) The same tensors meant something else
+- [1081](1081-the-tap-hung-up-after-a-pause.md) The survey's tap hung up after a pause
+- [1082](1082-a-hung-mount-froze-every-node.md) A hung mount kept every node from the store
+- [1083](1083-a-bundle-store-was-named-by-a-detour.md) A bundle store was recorded by a detour
+- [1084](1084-each-row-had-a-fence-of-its-own.md) Each row of a request had a fence of its own
+- [1085](1085-a-fence-took-a-groups-rack.md) A fence took a rack that a group needed
+- [1086](1086-a-32nd-of-a-long-timeout.md) A 32nd of any timeout was kept back
+- [1087](1087-a-mirror-compared-places-not-labels.md) A mirror compared places, not labels
+- [1088](1088-up-wrote-over-files-beside-a-store.md) `up` wrote over a user's files beside a store
+- [1089](1089-a-deleted-cache-passed-for-a-bad-bundle.md) A deleted cache passed for a bad bundle
+- [1090](1090-a-node-served-before-it-left-a-trace.md) A node served before it had left a trace
+- [1091](1091-a-loading-server-ignored-its-recall.md) A server that was still loading ignored its recall
+- [1092](1092-a-loopback-address-on-another-machine.md) A frontend on another machine's loopback was taken for dead
+- [1093](1093-an-older-frontend-served-through-an-older-server.md) An older frontend served a withdrawn version through an older server
+- [1094](1094-an-honest-engine-was-put-out-for-its-labels.md) An honest engine was put out of service for its labels
+- [1095](1095-one-loose-label-excused-a-whole-output.md) One loose label excused a whole output
+- [1096](1096-the-cache-of-an-ensembles-step.md) The cache of an ensemble's step answered the probes
+- [1097](1097-a-mirrored-first-row-had-no-fence.md) A mirrored request's first row had no fence
+- [1098](1098-a-tenants-fence-moved-under-its-request.md) A tenant's fence moved under its request
+- [1099](1099-a-wider-window-lost-responses.md) A wider window lost bulk clients their responses
+- [1100](1100-long-messages-ended-a-stream.md) Long messages that found no room ended their stream
+- [1101](1101-a-paused-door-called-its-clients-stalled.md) A paused door called its clients stalled
+- [1102](1102-a-part-of-a-jpeg-came-twice.md) A part of a JPEG came twice
+- [1103](1103-exif-with-a-wrong-magic-number.md) EXIF with a wrong magic number turned a photo
+- [1104](1104-a-scan-for-each-colour-was-too-large.md) A JPEG with a scan for each colour was too large
+- [1105](1105-backed-up-streams-took-their-connections-window.md) Backed-up streams took their connection's window
+- [1110](1110-an-audit-log-kept-an-old-pipe.md) An audit log kept a pipe that had been replaced
+- [1112](1112-a-client-chose-the-labels-that-flip.md) A client chose the labels that flip
+- [1114](1114-hundreds-of-backed-up-connections.md) Hundreds of backed-up connections outgrow their room
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
@@ -485,3 +550,5 @@ The rows and scripts beside an entry have its number.
 - [825](825-a-soak-and-a-search-for-disagreements.md) A soak, odd limits, and a search for disagreements
 - [980](980-the-promises-checked-a-third-time.md) The promises, checked a third time
 - [981](981-the-cost-of-slice-once-more.md) What the mends cost on `slice`, once more
+- [1111](1111-an-open-bug-hid-by-chance.md) An open bug hid by chance
+- [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
