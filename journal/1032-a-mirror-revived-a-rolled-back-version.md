@@ -14,3 +14,5 @@ Servers could instead tell frontends which rollout they hold a version for. That
 The cost is that a frontend which died on another machine holds up such an order until the operator passes `--forget-absent`. The command of an older release makes no such check, and a frontend of release 0.2 is not missed once its lease has ended.
 
 **The test.** In `tests/test_revivals.py`, the two tests of a frontend that has not heard failed before. The other two guard the cost.
+
+**The attack.** An independent tester found two ways round the check ([1120](1120-a-lowered-share-revived-a-version.md), [1121](1121-a-mirror-waited-out-a-rollback-unchecked.md)).

@@ -10,3 +10,5 @@ The model stays where it was unless more than half of them do, and one of those 
 A link that is cut without a word counts until the server notices. Servers of older releases are taken to have a frontend.
 
 **The test.** The first two in `tests/test_new_homes.py` failed before.
+
+**The attack.** An independent tester found that a rollout during a move made it fail ([1125](1125-a-rollout-made-a-sound-move-fail.md)).

@@ -13,6 +13,4 @@ The cost: a node that can read the store but not write to it no longer serves. I
 **The test.** `test_a_frontend_that_is_cut_off_while_it_loads_is_missed` and `test_a_server_that_is_cut_off_while_it_loads_lets_go` in `tests/test_recalls.py` failed before.
 `test_a_node_that_says_goodbye_while_it_loads_is_not_missed` guards what worked.
 
-**The attack.** An independent tester found that the early trace erased that of a cut-off node with the same name, even if the newcomer never joined. A node now leaves such a trace alone until it has joined.
-`test_a_namesake_that_never_joins_does_not_erase_a_trace` failed before. So a node that loads under the name of one that crashed at another address still has no trace of its own meanwhile.
-Another found that `configure` passed over a frontend that was cut off while it loaded. It now waits for that one too, as `test_no_setting_is_confirmed_while_a_loading_frontend_lacks_it` shows.
+**The attack.** Independent testers found that the early trace erased that of a cut-off node with the same name ([1127](1127-a-namesake-erased-a-trace.md)), and that `configure` passed over a frontend that was cut off while it loaded ([1128](1128-configure-passed-over-a-loading-frontend.md)).

@@ -102,3 +102,15 @@ def test_a_dead_frontend_holds_up_a_setting_only_if_nobody_can_tell(nodes):
     assert "--forget-absent" in nodes.run(*CONFIGURE, check=False).stderr
     nodes.run(*CONFIGURE, "--forget-absent")
     nodes.run(*CONFIGURE)
+
+
+def test_a_frontend_on_every_address_is_shown_to_be_dead_by_its_process_alone(nodes):
+    cut = traced_island(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        rewrite_traces(nodes, {}, address="0.0.0.0:8000")
+        assert nodes.run(*CONFIGURE, check=False).returncode
+        crash(*cut)
+    wait_until(lambda: nodes.run(*CONFIGURE, check=False).returncode == 0, "it to count as dead")
+    rewrite_traces(nodes, ANOTHER_BOOT)
+    assert nodes.run(*CONFIGURE, check=False).returncode

@@ -1,7 +1,9 @@
 """A store that has been wiped, restored or damaged."""
 
 import json
+import os
 import shutil
+import signal
 from contextlib import contextmanager
 
 import pytest
@@ -12,7 +14,7 @@ from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
 from test_commands import OLD_BUNDLE, PHOTO, models
 from test_cut_off import island, wait_for_leases_to_end
 from test_upgrade import previous  # noqa: F401
-from test_withdrawals import answer, cut_off
+from test_withdrawals import answer, cut_off, distant_frontend
 
 
 def lose(nodes):
@@ -69,6 +71,58 @@ def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous
     for bundle in [one, two]:
         nodes.run("deploy", bundle)
     assert models(nodes)[0]["current"] == "1"
+
+
+@pytest.mark.parametrize("are_all_older", [False, True])
+def test_nor_does_a_canary_that_an_older_server_has_loaded(nodes, previous, are_all_older):  # noqa: F811
+    one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
+    for bundle in [one, two]:
+        nodes.run("deploy", bundle)
+    nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+    if not are_all_older:
+        nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--manual")
+    wait_for_nodes_to_follow(nodes, 1 if are_all_older else 2)
+    lose(nodes)
+    assert nodes.run("deploy", two, check=False).returncode and not models(nodes)
+    nodes.run("deploy", one, **({"program": previous} if are_all_older else {}))
+
+
+def test_nor_do_other_weights_under_the_serving_versions_name(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    wait_for_nodes_to_follow(nodes, 1)
+    lose(nodes)
+    other = copy_of(SECOND, nodes.folder / "other", version="1")
+    assert nodes.run("deploy", other, check=False).returncode and not models(nodes)
+    nodes.run("deploy", DEMO_BUNDLE)
+
+
+@pytest.mark.parametrize("is_deployed_anew", [False, True])
+def test_nor_does_the_version_of_a_node_that_was_cut_off(nodes, is_deployed_anew):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    for _ in range(2):
+        nodes.server().ready()
+    fleet = distant_frontend(nodes)
+    wait_for_nodes_to_follow(nodes, 3)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes, servers=2)
+        if is_deployed_anew:
+            nodes.run("undeploy", "fashion", "--force")
+            nodes.run("deploy", SECOND)
+        else:
+            nodes.run("rollout", "start", "2", "--hold-s=0")
+        wait_for_nodes_to_follow(nodes, 2)
+        lose(nodes)
+    wait_until(lambda: "frontends 1" in nodes.run("status").stdout, "the frontend to be back")
+    refused = nodes.run("deploy", DEMO_BUNDLE, check=False)
+    assert refused.returncode and not models(nodes)
+    assert ("they disagree" if is_deployed_anew else "version `2` first") in refused.stderr
+    if is_deployed_anew:
+        os.kill(fleet.pids("frontends")[0], signal.SIGTERM)
+        wait_for_leases_to_end(nodes, servers=2)
+    nodes.run("deploy", SECOND)
 
 
 def test_a_lost_model_that_was_undeployed_can_begin_with_any_version(nodes):

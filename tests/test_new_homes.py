@@ -3,13 +3,14 @@
 import json
 import platform
 import resource
+import time
 
 import numpy as np
 import onnx
 import pytest
 from onnx import TensorProto, helper, numpy_helper
 
-from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, rewrite_manifest, wait_until
+from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, rewrite_manifest, wait_until
 from test_withdrawals import answer
 
 ONLY_X86_TRAPS = pytest.mark.skipif(platform.machine() != "x86_64", reason="no division traps")
@@ -34,7 +35,7 @@ def test_a_model_stays_put_if_its_new_servers_die_once_they_have_loaded_it(nodes
     new, fleet = placed_on_old(nodes)
     move = nodes.start("configure", "fashion", "--place-on=new")
     report = nodes.folder / "store/reports/server-new"
-    wait_until(lambda: digest_of(DEMO_BUNDLE) in report.read_text(), "it to be loaded")
+    wait_until(lambda: digest_of(DEMO_BUNDLE) in loaded_by(report), "it to be loaded")
     new.process.kill()
     assert move.process.wait() and "stays on old" in move.log.read_text()
     assert answer(fleet, images[:1]) == "1"
@@ -46,10 +47,28 @@ def test_a_rollout_that_starts_during_a_move_to_fewer_servers_ends(nodes):
     move = nodes.start("configure", "fashion", "--place-on=new")
     move.wait_for_log("moving from")
     report = nodes.folder / "store/reports/server-new"
-    wait_until(lambda: digest_of(DEMO_BUNDLE) in report.read_text(), "it to be loaded")
+    wait_until(lambda: digest_of(DEMO_BUNDLE) in loaded_by(report), "it to be loaded")
     nodes.run("rollout", "start", "2", "--manual", "--detach")
     assert move.process.wait() == 0
     nodes.run("rollout", "promote")
+
+
+def test_a_move_ends_though_a_version_is_deployed_and_rolled_out_meanwhile(nodes):
+    placed_on_old(nodes)
+    move = nodes.start("configure", "fashion", "--place-on=new")
+    report = nodes.folder / "store/reports/server-new"
+    wait_until(lambda: digest_of(DEMO_BUNDLE) in loaded_by(report), "it to be loaded")
+    # The command then waits 6 s for frontends to connect.
+    time.sleep(1)
+    with frozen(move.process.pid):
+        nodes.run("deploy", SECOND)
+        nodes.run("rollout", "start", "2", "--hold-s=0")
+        wait_until(lambda: digest_of(DEMO_BUNDLE) not in loaded_by(report), "it to be let go")
+    assert move.process.wait() == 0
+
+
+def loaded_by(report):
+    return json.loads(report.read_text().split("\n", 1)[1])["loaded"]
 
 
 def deadly(folder, **names):

@@ -1,6 +1,8 @@
 """Nodes that a withdrawal could miss: still loading, on another machine, or of an older release."""
 
 import json
+import os
+import signal
 import time
 from contextlib import contextmanager
 
@@ -104,6 +106,20 @@ def test_a_namesake_that_never_joins_does_not_erase_a_trace(nodes):
         assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a name has only one trace")
+def test_a_frontend_that_loads_under_the_name_of_one_that_crashed_is_missed_too(nodes):
+    flags = deploy(nodes)
+    (server := nodes.server()).ready()
+    os.kill(nodes.frontend(flags=["--name=far"]).pids("frontends")[0], signal.SIGKILL)
+    (nodes.folder / "link").symlink_to("store")
+    with slow_fetches(nodes):
+        ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
+        nodes.start("frontend", "--name=far", *ports, *flags).wait_for_log("cannot load")
+        with cut_off(nodes), frozen(server.process.pid):
+            wait_for_leases_to_end(nodes)
+            assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
+
+
 def test_no_setting_is_confirmed_while_a_loading_frontend_lacks_it(nodes):
     flags = deploy(nodes)
     (nodes.folder / "link").symlink_to("store")
@@ -142,6 +158,33 @@ def forgotten_frontend(nodes, release):
         for key in traces(nodes):
             key.unlink()
         yield fleet
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_frontend_tells_of_an_older_server_that_may_be_cut_off_with_it(
+    nodes,
+    previous,  # noqa: F811
+    is_upgraded,
+):
+    nodes.run("deploy", OLD_BUNDLE)
+    nodes.server().ready()
+    distant_frontend(nodes)
+    flags = ["--listen=127.0.0.1:0", f"--store={nodes.folder}/link"]
+    (older := nodes.start("server", *flags, program=previous)).ready()
+
+    def is_told():
+        return any('"has_older_servers":true' in it.read_text() for it in traces(nodes))
+
+    wait_until(is_told, "the frontend to tell of it")
+    if is_upgraded:
+        older.process.terminate()
+        wait_until(lambda: not is_told(), "the frontend to forget it")
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes, servers=1)
+        undeploy = nodes.run(*UNDEPLOY, check=False)
+        assert (undeploy.returncode == 0) == is_upgraded
+        assert is_upgraded or "with servers of an older release" in undeploy.stderr
+        nodes.run(*UNDEPLOY, "--forget-absent")
 
 
 def test_an_older_server_gives_away_a_frontend_that_left_no_trace(nodes, previous, images):  # noqa: F811

@@ -41,6 +41,30 @@ def test_a_mirror_does_not_bring_a_version_back_at_a_frontend_that_is_cut_off(
     nodes.run(*MIRROR)
 
 
+@pytest.mark.parametrize("plan", [["--canary=1", "--manual"], ["--hold-s=0", "--detach"]])
+def test_nor_does_a_share_that_is_lowered_after_the_start(nodes, images, plan):
+    fleet = start(nodes)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with cut_off(nodes):
+        nodes.run("rollout", "rollback")
+        wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
+        orders = [["start", "2", *plan], ["canary", "0"]]
+        errors = [nodes.run("rollout", *order, check=False).stderr for order in orders]
+        assert any("may not have heard" in error for error in errors)
+        rollout = models(nodes)[0]["rollout"]
+        assert not rollout or rollout["plan"]["hold_s"] == 0
+
+
+def test_nor_does_a_mirror_that_waits_for_the_rollback_of_its_version(nodes):
+    start(nodes)
+    nodes.run("rollout", "start", "2", "--canary=0.9", "--manual")
+    with cut_off(nodes):
+        nodes.run("rollout", "rollback", "--detach")
+        assert "may not have heard" in nodes.run(*MIRROR, "--replace", check=False).stderr
+        assert not models(nodes)[0]["rollout"]
+        nodes.run(*MIRROR, "--forget-absent", "--detach")
+
+
 def test_nor_at_one_whose_lease_has_yet_to_end(nodes):
     fleet = start(nodes)
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
@@ -60,6 +84,7 @@ def test_an_absent_frontend_holds_up_no_new_version_and_no_move_of_all_the_traff
         wait_for_leases_to_end(nodes, servers=1)
         for order in [MIRROR, MIRROR]:
             nodes.run(*order)
+        nodes.run("rollout", "canary", "0.5", "--force")
         nodes.run("rollout", "rollback")
         nodes.run("rollout", "start", "2", "--hold-s=0")
         assert nodes.run("rollout", "start", "1", "--manual", check=False).returncode

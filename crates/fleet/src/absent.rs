@@ -33,6 +33,9 @@ pub struct Trace {
     /// Differs each time, so that a node which has just come back is not forgotten.
     #[serde(default)]
     pub nonce: u32,
+    /// A frontend that knows of servers which leave no trace, and which may be cut off with it.
+    #[serde(default)]
+    pub has_older_servers: bool,
 }
 
 impl Trace {
@@ -49,6 +52,7 @@ pub struct RollCall {
     traces: Entries,
     /// Of all that have a trace, by their keys.
     processes: BTreeMap<String, Process>,
+    with_older_servers: BTreeSet<String>,
 }
 
 impl RollCall {
@@ -65,8 +69,11 @@ impl RollCall {
         present.retain(|node| !node.member.leaving);
 
         let (mut seen, mut traces, mut processes) = (Vec::new(), Entries::new(), BTreeMap::new());
+        let mut with_older_servers = BTreeSet::new();
         for (key, json) in entries {
-            let Ok(Trace { last_seen, process, .. }) = serde_json::from_str(json) else { continue };
+            let Ok(trace) = serde_json::from_str(json) else { continue };
+            let Trace { last_seen, process, has_older_servers, .. } = trace;
+            with_older_servers.extend(has_older_servers.then(|| last_seen.key()));
             processes.extend(process.map(|process| (last_seen.key(), process)));
             if !known.contains(&last_seen.key()) && !last_seen.leaving {
                 traces.insert(key.clone(), json.clone());
@@ -85,7 +92,12 @@ impl RollCall {
         };
         let absent = seen.filter(|it| known.insert(it.key()) && !it.leaving && !has_heir(it));
         let absent = absent.collect();
-        Self { present, absent, traces, processes }
+        Self { present, absent, traces, processes, with_older_servers }
+    }
+
+    /// As its [`Trace`] says.
+    pub fn has_older_servers(&self, frontend: &Member) -> bool {
+        self.with_older_servers.contains(&frontend.key())
     }
 
     /// All but those that are shown to be dead. A port that refuses is not enough, since a firewall
@@ -93,10 +105,15 @@ impl RollCall {
     pub async fn those_that_may_run(&self, nodes: Vec<Member>) -> Vec<Member> {
         let we = &Process::ours();
         let may_run = |node: Member| async move {
+            let process = self.processes.get(&node.key());
+            // There is no port to ask. While its name has a lease, the trace may be a forerunner's.
+            if !has_own_address(&node) && self.traces.contains_key(&Trace::key_of(&node)) {
+                return !process.is_some_and(|it| it.has_ended_beside(we));
+            }
             if !refuses(&node).await {
                 return true;
             }
-            let Some(process) = self.processes.get(&node.key()) else { return false };
+            let Some(process) = process else { return false };
             !process.has_ended(&node.address, we).await
         };
         those_that(nodes, may_run).await
@@ -166,7 +183,8 @@ mod tests {
         let trace = async |name: &str, nonce| {
             let last_seen = Member::server(name, name, "rack");
             let key = Trace::key_of(&last_seen);
-            let json = serde_json::to_string(&Trace { last_seen, process: None, nonce }).unwrap();
+            let trace = Trace { last_seen, process: None, nonce, has_older_servers: false };
+            let json = serde_json::to_string(&trace).unwrap();
             store.put(Section::Reports, &key, &json, Lease::NONE).await.unwrap();
         };
         trace("back", 0).await;

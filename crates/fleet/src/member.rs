@@ -31,6 +31,9 @@ pub struct Member {
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.
     pub leaving: bool,
+    /// It can be missed once its lease has ended. A node of an older release cannot.
+    #[serde(default)]
+    pub leaves_trace: bool,
 }
 
 impl Member {
@@ -46,6 +49,7 @@ impl Member {
             labels: BTreeSet::new(),
             metrics: None,
             leaving: false,
+            leaves_trace: true,
         }
     }
 
@@ -109,11 +113,15 @@ pub struct Memory {
     pub rank: u64,
     /// The name of its [default version](Model::default_version).
     pub serving: String,
+    /// That version's bundle.
+    #[serde(default)]
+    pub digest: String,
 }
 
 impl Memory {
     pub(crate) fn of(model: &Model) -> Self {
-        Self { rank: model.rank, serving: model.default_name().to_owned() }
+        let digest = model.default_version().digest.clone();
+        Self { rank: model.rank, serving: model.default_name().to_owned(), digest }
     }
 }
 

@@ -114,6 +114,11 @@ impl Plan {
         mirror_share: 0.0,
         keep_if_worse: false,
     };
+
+    /// Whether a canary or a mirror comes before the promotion.
+    pub fn has_trial(&self) -> bool {
+        self.hold_s != Some(0)
+    }
 }
 
 impl Rollout {

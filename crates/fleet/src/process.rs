@@ -29,12 +29,21 @@ impl Process {
 
     /// Whether `we` can show that it has. It took connections at `address`.
     pub async fn has_ended(&self, address: &str, we: &Self) -> bool {
-        if self.scope.is_some() && self.scope == we.scope {
+        if self.is_beside(we) {
             self.is_gone()
         } else {
             // Our machine or its container may have been started again.
             self.host.is_some() && self.host == we.host && is_ours_and_free(address).await
         }
+    }
+
+    /// The same, for one whose address says nothing.
+    pub fn has_ended_beside(&self, we: &Self) -> bool {
+        self.is_beside(we) && self.is_gone()
+    }
+
+    fn is_beside(&self, we: &Self) -> bool {
+        self.scope.is_some() && self.scope == we.scope
     }
 
     pub fn is_on_another_host_than(&self, other: &Self) -> bool {

@@ -39,6 +39,8 @@ pub struct Holdouts {
     /// Servers of older releases that have heard. They keep a version for as long as it gets
     /// queries, and frontends of those releases leave no trace.
     older: Vec<Member>,
+    /// One of the frontends had such servers, which nothing else shows if they are cut off too.
+    may_have_untraced: bool,
     ended: BTreeSet<String>,
 }
 
@@ -73,9 +75,9 @@ impl Holdouts {
         let Some(names) = warnings::names_of(self.frontends.iter().chain(&self.servers)) else {
             return Ok(());
         };
-        if let (Some(frontends), Some(servers)) =
-            (warnings::names_of(self.frontends.iter()), warnings::names_of(self.servers.iter()))
-        {
+        let untraced = || self.may_have_untraced.then(|| "servers of an older release".into());
+        let servers = warnings::names_of(self.servers.iter()).or_else(untraced);
+        if let Some((frontends, servers)) = warnings::names_of(self.frontends.iter()).zip(servers) {
             let trace = Trace::key_of(&self.frontends[0]);
             bail!(
                 "the order is stored and the rest of the fleet follows it, but {frontends} may go \
@@ -206,7 +208,8 @@ pub async fn recall(
         Err(error) => tracing::debug!("cannot forget the nodes that are dead: {error:#}"),
         Ok(()) => {}
     }
-    Ok(Holdouts { frontends, servers, older, ended: now.digests })
+    let may_have_untraced = frontends.iter().any(|it| roll.has_older_servers(it));
+    Ok(Holdouts { frontends, servers, older, may_have_untraced, ended: now.digests })
 }
 
 /// Of all the models, whether they are deployed or not.

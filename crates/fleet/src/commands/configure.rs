@@ -180,8 +180,7 @@ impl Args {
         let Some(from) = &moving.moving_from else { return Ok(()) };
 
         eprintln!("{name}: moving from {from} to {to}");
-        let model = deployed(&Reading::of(store, name).await?)?;
-        let arrived = self.wait_for_arrival(store, &model, &moving).await?;
+        let arrived = self.wait_for_arrival(store, &moving).await?;
         let settled = Settings::update_if(store, name, |reading, settings| {
             deployed(reading)?;
             if settings.placement == *to
@@ -208,28 +207,29 @@ impl Args {
     async fn wait_for_arrival(
         &self,
         store: &dyn Store,
-        model: &Model,
         moving: &Settings,
     ) -> Result<Result<(), String>> {
-        // A rollback may change the version meanwhile.
-        let digests = || model.versions.values().map(|version| &version.digest);
-        let has_loaded = |node: &Report| digests().any(|digest| node.loaded.contains(digest));
+        let has_loaded = |model: &Model, node: &Report| {
+            model.versions.values().any(|it| node.loaded.contains(&it.digest))
+        };
         let is_new_home =
             |node: &Report| node.is_server() && moving.placement.includes(&node.member);
-        let has_tried = |node: &Report| {
-            let ended = has_loaded(node) || digests().any(|it| node.problems.contains_key(it));
+        let has_tried = |model: &Model, node: &Report| {
+            let has_failed =
+                model.versions.values().any(|it| node.problems.contains_key(&it.digest));
+            let ended = has_loaded(model, node) || has_failed;
             node.settings_epoch(&model.name) >= moving.epoch && (ended || !is_new_home(node))
         };
         let patience = Duration::from_secs(self.load_timeout_s);
-        let mut nodes = tokio::select! {
-            nodes = wait_for_nodes(store, patience, has_tried) => nodes?,
+        let (model, mut nodes) = tokio::select! {
+            state = self.wait_with_model(store, patience, has_tried) => state?,
             why = self.interruption(store, &moving.placement) => bail!(why),
         };
         nodes.retain(is_new_home);
-        let loaded = nodes.iter().filter(|node| has_loaded(node)).count();
+        let loaded = nodes.iter().filter(|node| has_loaded(&model, node)).count();
         if loaded < nodes.len() || nodes.is_empty() && !moving.placement.is_everywhere() {
             let late = || format!("only {loaded} of the {} new servers loaded it", nodes.len());
-            return Ok(Err(warnings::failed_loads(model, &nodes).next().unwrap_or_else(late)));
+            return Ok(Err(warnings::failed_loads(&model, &nodes).next().unwrap_or_else(late)));
         }
         tokio::time::sleep(CONNECTING).await;
 
@@ -240,14 +240,33 @@ impl Args {
             Ok(())
         });
         let epoch = asked.await?.epoch;
-        let has_answered = |node: &Report| node.settings_epoch(&model.name) >= epoch;
-        let is_done = |node: &Report| has_answered(node) || !is_new_home(node);
-        let mut nodes = wait_for_nodes(store, CONFIRMING, is_done).await?;
+        let has_answered = |node: &Report| node.settings_epoch(&self.model) >= epoch;
+        let is_done = |_: &Model, node: &Report| has_answered(node) || !is_new_home(node);
+        let (model, mut nodes) = self.wait_with_model(store, CONFIRMING, is_done).await?;
         let has_frontends = nodes.iter().any(|node| {
             !node.is_server() && !node.joining && node.settings_epoch(&model.name) >= moving.epoch
         });
-        nodes.retain(|node| is_new_home(node) && has_answered(node) && has_loaded(node));
+        nodes.retain(|node| is_new_home(node) && has_answered(node) && has_loaded(&model, node));
         Ok(check_arrivals(&nodes, loaded, has_frontends))
+    }
+
+    /// As [`wait_for_nodes`], with the model as it is then, since its versions may change meanwhile.
+    async fn wait_with_model(
+        &self,
+        store: &dyn Store,
+        patience: Duration,
+        is_done: impl Fn(&Model, &Report) -> bool,
+    ) -> Result<(Model, Vec<Report>)> {
+        let (name, began) = (&self.model, Instant::now());
+        loop {
+            let nodes = Report::list(store).await?;
+            let model = Model::list(store).await?.into_iter().find(|it| it.name == *name);
+            let model = model.with_context(|| format!("`{name}` was undeployed meanwhile"))?;
+            if nodes.iter().all(|node| is_done(&model, node)) || began.elapsed() >= patience {
+                return Ok((model, nodes));
+            }
+            tokio::time::sleep(super::LOOK_EVERY).await;
+        }
     }
 
     /// Ends, with the reason, once the model is no longer on its way to that placement.

@@ -182,32 +182,10 @@ async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<
     let mut reading = Reading::of(store, &bundle.manifest().model).await?;
     check_unused(&reading, bundle)?;
     if reading.may_be_lost() {
-        check_serving(&fleet, bundle)?;
+        super::lost::check_serving(&fleet, bundle)?;
     }
     reading.keep_order_of(&fleet);
     Ok(reading)
-}
-
-/// A record's first version serves at once, so one that was lost must begin with the same again.
-fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
-    let Manifest { model, version, .. } = bundle.manifest();
-    let running = || fleet.iter().filter(|node| node.epochs.contains_key(model));
-    let serves_it = |node: &Report| match node.memories.get(model) {
-        Some(memory) => memory.serving == *version,
-        None => node.loaded.contains(bundle.digest_hex()),
-    };
-    let Some(names) = warnings::names(running()).filter(|_| !running().any(serves_it)) else {
-        return Ok(());
-    };
-    let serving = running().find_map(|node| node.memories.get(model));
-    let serving =
-        serving.map_or("the serving version".into(), |it| format!("version `{}`", it.serving));
-    bail!(
-        "the store has lost `{model}`, which still runs on {names}, so version `{version}` would \
-         take all of its traffic with no rollout\n\
-         hint: give it its settings again with `tailcut configure {model} --before-deploy`, and \
-         deploy {serving} first; or stop it with `tailcut undeploy {model} --force`"
-    )
 }
 
 fn check_unused(reading: &Reading, bundle: &Bundle) -> Result<()> {

@@ -2,6 +2,7 @@
 
 pub mod configure;
 pub mod deploy;
+mod lost;
 mod revival;
 pub mod rollout;
 pub mod undeploy;

@@ -1,7 +1,8 @@
 use anyhow::{Context, Result, ensure};
 
-use super::share;
+use super::{revival, share};
 use crate::interface::Interfaces;
+use crate::reading::Reading;
 use crate::rollout::{Counts, Driver, Plan, Rollout, lacks_counts};
 use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
@@ -100,12 +101,6 @@ struct Start {
 }
 
 impl Start {
-    /// Whether the version is at first to have only some of the traffic, or none.
-    fn holds_traffic_back(&self) -> bool {
-        let Plan { canary_share, hold_s, .. } = self.plan();
-        canary_share < 1.0 && hold_s != Some(0)
-    }
-
     fn plan(&self) -> Plan {
         Plan {
             canary_share: if self.mirror.is_some() { 0.0 } else { self.canary },
@@ -128,7 +123,7 @@ struct Target {
     // Saves the wait, which was not measured. Off, as the exit status then says nothing of the
     // outcome, and a secured fleet's frontends may not carry a rollout on. Use it if you follow
     // with `status` (journals 011 and 053).
-    #[arg(long, conflicts_with = "forget_absent")]
+    #[arg(long)]
     detach: bool,
     #[command(flatten)]
     recall: super::RecallArgs,
@@ -199,6 +194,12 @@ impl Args {
 
 async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let target = order.target();
+    let may_begin_a_trial = matches!(order, Order::Start(_) | Order::Canary { .. });
+    ensure!(
+        may_begin_a_trial || !(target.detach && target.recall.forget_absent),
+        "with `--detach` this looks for no absent nodes, so it cannot forget them\n\
+         hint: leave out `--detach` or `--forget-absent`"
+    );
     let mut before = Model::find(store, target.model.as_deref()).await?;
     let name = before.name.clone();
     let mut fleet = Report::list(store).await?;
@@ -211,10 +212,11 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             // Here too, so that an order which will be refused abandons nothing.
             known.check(&before, version, OTHER_TENSORS)?;
         }
-        if start.holds_traffic_back() {
-            super::revival::check(store, &before, version, &target.recall).await?;
-        }
         if *replace {
+            // Likewise.
+            if start.plan().has_trial() && before.rollout.is_some() && !before.is_live(version) {
+                revival::check(store, &before, version, &target.recall).await?;
+            }
             make_way(store, &name, version, &fleet).await?;
         }
     }
@@ -224,8 +226,17 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let (counts, judged) = (Counts::of(&before, &fleet), mirror_of(&before));
 
-    let change = |model: Option<_>| order.carry_out(model.context(GONE)?, servers, &known, judged);
-    let model = Model::update(store, &name, change).await?;
+    let model = loop {
+        let reading = Reading::of(store, &name).await?;
+        let now = reading.model()?.context(GONE)?;
+        let next = order.carry_out(now.clone(), servers, &known, judged)?;
+        if let Some(version) = revival::put_on_trial(&now, &next) {
+            revival::check(store, &now, version, &target.recall).await?;
+        }
+        if let Some(stored) = reading.write_model(next).await? {
+            break stored;
+        }
+    };
     if matches!(order, Order::Rollback(_)) && model.rollout.is_none() {
         eprintln!(
             "note: that was rolled back already, and version {} goes on serving; `tailcut rollout \

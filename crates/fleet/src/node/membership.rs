@@ -34,6 +34,7 @@ pub async fn follow(
     me: Member,
     host: Arc<dyn Host>,
     has_ring: watch::Sender<bool>,
+    has_older_servers: watch::Sender<bool>,
     mut states: watch::Receiver<State>,
 ) {
     let (is_driver, on_duty) = watch::channel(false);
@@ -55,6 +56,8 @@ pub async fn follow(
         let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
         let placements = states.borrow().placements.clone();
         let view = (roster.servers(), names, placements.clone());
+        let has_older = view.0.iter().any(|server| !server.leaves_trace);
+        has_older_servers.send_if_modified(|had| std::mem::replace(had, has_older) != has_older);
         if routed.as_ref() != Some(&view) {
             host.route(ring(&view.0, &view.1, &view.2));
             has_ring.send_replace(true);

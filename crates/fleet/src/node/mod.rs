@@ -187,12 +187,14 @@ impl Node {
             standing.clone(),
             tell_contact,
         );
+        let (tell_of_older_servers, has_older_servers) = watch::channel(false);
         let news = News {
             states: states.clone(),
             contact: contact.clone(),
             findings,
             suspects,
             is_leaving,
+            has_older_servers,
         };
 
         let mut traced = standing.clone();
@@ -208,6 +210,7 @@ impl Node {
                     me,
                     host,
                     has_ring,
+                    tell_of_older_servers,
                     states,
                 )));
             } else {

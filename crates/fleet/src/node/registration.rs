@@ -29,6 +29,8 @@ struct Registration {
     written: BTreeMap<Section, String>,
     /// When the [`Trace`] is next to be written.
     trace_at: Instant,
+    /// What it is to say of [them](Trace::has_older_servers).
+    has_older_servers: bool,
 }
 
 impl Registration {
@@ -39,8 +41,9 @@ impl Registration {
     /// A node that says goodbye takes its trace with it.
     async fn leave_trace(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
         let lease = if me.leaving { self.lease } else { Lease::NONE };
-        let process = Some(Process::ours());
-        let trace = Trace { last_seen: me.clone(), process, nonce: rand::random() };
+        let (process, has_older_servers) = (Some(Process::ours()), self.has_older_servers);
+        let trace =
+            Trace { last_seen: me.clone(), process, nonce: rand::random(), has_older_servers };
         store
             .put(Section::Reports, &Trace::key_of(me), &serde_json::to_string(&trace)?, lease)
             .await?;
@@ -98,10 +101,18 @@ pub struct News {
     pub findings: watch::Receiver<Findings>,
     pub suspects: watch::Receiver<Vec<Suspect>>,
     pub is_leaving: watch::Receiver<bool>,
+    pub has_older_servers: watch::Receiver<bool>,
 }
 
 pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Standing>) {
-    let News { mut states, mut contact, mut findings, mut suspects, mut is_leaving } = news;
+    let News {
+        mut states,
+        mut contact,
+        mut findings,
+        mut suspects,
+        mut is_leaving,
+        mut has_older_servers,
+    } = news;
     let (mut registration, mut backoff, mut cut_off) = (None, Backoff::default(), false);
     let mut written_after = None;
     loop {
@@ -114,7 +125,9 @@ pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Sta
         report.member.leaving = *is_leaving.borrow_and_update();
         report.findings = findings.borrow_and_update().clone();
         let suspected = suspects.borrow_and_update().clone();
-        let renew_at = match write(&*store, &mut registration, &report, &suspected).await {
+        let has_older = *has_older_servers.borrow_and_update();
+        let renew_at = match write(&*store, &mut registration, &report, &suspected, has_older).await
+        {
             Ok(renew_at) => renew_at,
             Err(error) => {
                 if !std::mem::replace(&mut cut_off, true) {
@@ -140,6 +153,7 @@ pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Sta
             Ok(()) = findings.changed() => {}
             Ok(()) = suspects.changed() => {}
             Ok(()) = is_leaving.changed() => {}
+            Ok(()) = has_older_servers.changed() => {}
         }
     }
 }
@@ -150,6 +164,7 @@ async fn write(
     registration: &mut Option<Registration>,
     report: &Report,
     suspects: &[Suspect],
+    has_older_servers: bool,
 ) -> Result<Instant> {
     let next_renewal = || Instant::now() + jittered(RENEW_EVERY);
     if report.member.leaving && is_replaced(store, &report.member).await? {
@@ -169,9 +184,18 @@ async fn write(
         None => {
             let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
             let (renew_at, trace_at) = (next_renewal(), Instant::now());
-            registration.insert(Registration { lease, renew_at, written, trace_at })
+            registration.insert(Registration {
+                lease,
+                renew_at,
+                written,
+                trace_at,
+                has_older_servers,
+            })
         }
     };
+    if std::mem::replace(&mut held.has_older_servers, has_older_servers) != has_older_servers {
+        held.trace_at = Instant::now();
+    }
 
     // The report is there from the start, so that `status` can say why a node has not joined. A
     // frontend that has never had a suspect writes no key, for every other one to hear of.
