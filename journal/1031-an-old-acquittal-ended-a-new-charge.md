@@ -12,3 +12,5 @@ The cost is one job for each such verdict and new link. If the frontend has drop
 In 215 of the seeded runs of [1030](1030-an-acquittal-outlasted-its-majority.md), refusals were as before, and sound servers were out a little less.
 
 **The test.** Both tests in `crates/core/tests/frontend/acquittals.rs` failed before.
+
+**The attack.** An independent tester read the change, and saw no way round it.

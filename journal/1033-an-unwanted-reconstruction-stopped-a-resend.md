@@ -8,3 +8,5 @@ A few that the server held were sent nowhere else, and were refused as `deadline
 **The fix.** A group counts as a hope only if the client may have what it rebuilds. It costs one more decoding for a query in trouble, and the re-sends that were missing.
 
 **The test.** `nor_does_it_keep_a_lost_job_from_being_sent_again` in `crates/core/tests/frontend/coding.rs` failed before.
+
+**The attack.** An independent tester paused or killed six servers in turn under patient queries, with and without a least confidence. None was refused under `auto` or `coded`.

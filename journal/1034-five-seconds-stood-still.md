@@ -9,3 +9,5 @@ All of some 260 answers in the next five seconds were rebuilt, though `--most-re
 The cost is that the first burst after an idle spell, or after a long pause of the frontend, has no allowance from before. Queries with no room are then refused, as at a new frontend.
 
 **The test.** `answers_from_before_an_idle_spell_allow_none` in `crates/core/tests/frontend/busy.rs` failed before.
+
+**The attack.** An independent tester only repeated the case, and it held.

@@ -8,3 +8,5 @@ When the load ended, 16 s later, that frontend gave 212 answers from the undeplo
 **The fix.** It offers a bundle only if the fleet still wants it there when the load ends.
 
 **The test.** `one_whose_load_ends_after_its_withdrawal_is_never_offered` in `crates/server/src/manager.rs` failed before.
+
+**The attack.** One independent tester undeployed a model during a slow load, and another ran twelve rounds of rollouts while nodes were paused and killed. No answer came from a withdrawn version.

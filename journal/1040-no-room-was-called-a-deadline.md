@@ -7,3 +7,5 @@
 **The fix.** It is `overloaded` while its own job would still have had time.
 
 **The test.** `one_that_declines_its_smaller_jobs_answer_is_told_that_there_is_no_room` in `crates/core/tests/frontend/busy.rs` failed before.
+
+**The attack.** An independent tester only repeated the case, and it held.

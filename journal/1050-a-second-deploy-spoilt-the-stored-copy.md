@@ -8,3 +8,5 @@ The command failed, but the new files had replaced the stored ones, and the orig
 **The fix.** Each file's bytes are checked just before those same bytes are stored, and the manifest's against the digest. It costs one more hash of each file.
 
 **The test.** `a_folder_that_changes_under_a_second_deploy_does_not_spoil_the_stored_copy` in `crates/fleet/tests/fleet/disks.rs` failed before.
+
+**The attack.** An independent tester repeated the case on a secured store, and it held.

@@ -13,3 +13,5 @@ The new test then showed a second cause. A node watches the records and `lasting
 
 **The test.** `test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_again` in `tests/test_lost_stores.py` failed before.
 So did `models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again` in `crates/fleet/src/node/records/tests.rs`.
+
+**The attack.** An independent tester wiped a secured store and filled it in the other order, and `/classify` kept its model.

@@ -11,3 +11,5 @@ Such a bundle is not recalled, since it may be that of another model which the s
 The cost: if another fleet's server has taken a dead one's address and will talk to us, the dead one stays in doubt, and `--forget-absent` fails. Its error names the key to delete.
 
 **The test.** `test_no_undeploy_is_confirmed_while_a_version_that_the_store_has_lost_answers` in `tests/test_lost_stores.py` failed before. The test after it guards what worked with several models.
+
+**The attack.** On a secured fleet that an independent tester restored from a backup, `undeploy` failed while the lost version still answered.

@@ -13,3 +13,4 @@ The cost: the command waits up to 15 s more for a frontend that is late. After o
 **The test.** `test_no_setting_is_confirmed_while_a_frontend_that_is_cut_off_lacks_it` and the test after it, in `tests/test_dead_nodes.py`, failed before.
 
 **The attack.** An independent tester found that a frontend on `0.0.0.0` never counted as dead ([1126](1126-a-frontend-on-every-address-never-counted-as-dead.md)).
+It failed as it should for a frontend that an independent tester cut off, and worked beside both older releases. It missed a frontend that was still loading, which is mended.

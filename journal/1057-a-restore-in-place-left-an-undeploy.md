@@ -7,3 +7,5 @@
 **The fix.** A command that writes a model's record also writes its settings, if there are none. A backup that was made before any such command still lacks them, so empty the store before you restore one.
 
 **The test.** `test_classify_comes_back_with_a_model_that_is_restored_in_place` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** An independent tester repeated the case at a running frontend and a new one, and it held.

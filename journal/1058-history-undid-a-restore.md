@@ -7,3 +7,5 @@
 **The fix.** It goes back only while each write has kept the epoch or added one.
 
 **The test.** `test_etcds_history_brings_back_no_setting_that_a_restore_has_removed` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** An independent tester repeated the case on a secured store, and it held.

@@ -7,3 +7,5 @@
 **The fix.** It counts the smaller of the two, since the move may end at either.
 
 **The test.** `test_a_rollout_that_starts_during_a_move_to_fewer_servers_ends` in `tests/test_new_homes.py` failed before.
+
+**The attack.** On an independent tester's secured fleet, a rollout that began during a move finished.

@@ -7,3 +7,5 @@
 **The fix.** It stays only on the version that a promotion is leaving, and otherwise refuses.
 
 **The test.** `test_nor_does_it_once_the_bad_one_is_mirrored` in `tests/test_withdrawals.py` failed without the fix.
+
+**The attack.** An independent tester ran twelve rounds of mirror, rollback and promotion while nodes were killed and lost their caches. None of about 17,800 answers came from the wrong version.

@@ -7,3 +7,5 @@
 **The fix.** The path is resolved up to its last `..`. Paths that are stored already stay as they are: deploy again to mend one.
 
 **The test.** `test_nodes_need_not_have_the_folder_that_a_deploy_ran_in` in `tests/test_bundle_folders.py` failed without the fix.
+
+**The attack.** An independent tester only repeated the case, and it held.

@@ -7,3 +7,5 @@
 **The fix.** It is 100 ms at most, and PROMISES.md says so. Less would make more refusals late. The cost is that a longer hiccup at just that moment now makes a patient query's refusal late.
 
 **The test.** `little_of_a_long_timeout_is_kept_back` in `crates/core/tests/frontend/tenants.rs` failed without the fix.
+
+**The attack.** An independent tester sent large patient batches to full servers, and got no late refusal.

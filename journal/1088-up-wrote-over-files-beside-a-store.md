@@ -7,3 +7,5 @@
 **The fix.** `up` replaces only a `fleet.json` that has the form of its own, and adds to logs where it used to empty them. So a crash's log now outlives a restart too.
 
 **The test.** `test_nor_does_up_beside_a_store_that_the_user_made` in `tests/test_stores.py` failed without the fix.
+
+**The attack.** An independent tester only repeated the case, and it held.

@@ -7,3 +7,5 @@
 **The fix.** If a file could not be read, or the cached copy is no longer whole, the node fetches it again.
 
 **The test.** `a_cache_that_is_deleted_during_a_load_says_nothing_against_the_bundle` in `crates/fleet/src/node/loader.rs` failed without the fix.
+
+**The attack.** An independent tester deleted every cache again and again during 24 rollouts, and all finished.

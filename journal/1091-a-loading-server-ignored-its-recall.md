@@ -13,3 +13,5 @@ The cost: where a server has to be told and offers none of the bundles, the comm
 One gap is left. Nothing on the wire says what a server is loading. So one that is cut off, is still loading and also cannot heed the recall, as after a change of the admin token, is taken to have let go.
 
 **The test.** `test_a_server_that_is_cut_off_while_it_loads_lets_go[False]` in `tests/test_recalls.py` failed before. The gap has `test_a_loading_server_that_heeds_no_recall_is_not_trusted`, which is expected to fail.
+
+**The attack.** A server that an independent tester cut off while it loaded gave no answer after a rollback or an undeploy.

@@ -10,3 +10,5 @@
 The cost: a frontend on loopback that crashes and is replaced under another name on another host stays in doubt until `--forget-absent`.
 
 **The test.** `test_a_loopback_address_on_another_machine_has_no_heir_here` in `tests/test_recalls.py` failed before. `test_a_refusal_from_another_machine_may_be_its_firewalls` in `tests/test_dead_nodes.py` covers the refusal.
+
+**The attack.** An independent tester only read the change.
