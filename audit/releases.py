@@ -138,8 +138,14 @@ class Operator:
         for model in models:
             if model == "bare":
                 self.deploy_bare()
-            else:
-                self.insist("deploy", self.bundles / model, "--bundle-store", self.bundle_store)
+                continue
+            words = ("deploy", self.bundles / model, "--bundle-store", self.bundle_store)
+            succeeded, said = self.fleet.run(*words)
+            # A move may have left it a placement, which a wipe has lost.
+            if "has lost the settings" in said:
+                self.insist("configure", model, "--before-deploy", "--place-on", "all")
+            if not succeeded:
+                self.insist(*words)
 
     def deploy_bare(self):
         self.insist("deploy", *bare_model(1), "--bundle-store", self.bundle_store)
@@ -161,7 +167,16 @@ class Operator:
         demos = (DEMO / "bundles" / each for each in "12")
         other = next(each for each in demos if sha256(each / "model.onnx") != sha256(mine))
         _copy_as(other, self.bundles / folder, version)
-        self.insist("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
+
+        def is_deployed():
+            words = ("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
+            succeeded, said = self.fleet.run(*words)
+            # Some node has registered again after a wipe, so we do as the hint says.
+            if "the store has lost" in said:
+                self.fleet.run("undeploy", "fashion", "--force")
+            return succeeded
+
+        wait_for(is_deployed, f"tailcut deploy {folder}")
 
     def learn_bare_manifest(self):
         """`deploy` writes a bare model's manifest, so it is asked for one in a store of its own."""

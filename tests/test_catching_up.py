@@ -33,14 +33,16 @@ def wait_for_answers_of(bundle, fleet, images):
 
 def test_a_frontend_that_missed_a_wipe_takes_up_the_new_weights(nodes, etcd, images, tmp_path):
     nodes.run("deploy", SECOND)
-    nodes.server().ready()
+    (server := nodes.server()).ready()
     fleet = nodes.frontend()
     etcd.pass_revisions(20)
     nodes.run("deploy", SECOND)
     other_weights = copy_of(DEMO_BUNDLE, tmp_path / "other", version="2")
     with frozen(*fleet.pids("frontends")):
-        etcd.lose_data()
-        nodes.run("deploy", other_weights)
+        # Once a node has registered again, `deploy` refuses other weights.
+        with frozen(server.process.pid):
+            etcd.lose_data()
+            nodes.run("deploy", other_weights)
         etcd.pass_revisions(60)
     wait_for_answers_of(other_weights, fleet, images)
 

@@ -181,7 +181,8 @@ def test_what_one_older_release_dropped_of_anothers_is_found_in_etcds_history(no
         bundles, key = str(nodes.folder / "bundles"), "/tailcut/settings/fashion"
         nodes.environment |= {"TAILCUT_STORE": etcd.address, "TAILCUT_BUNDLE_STORE": bundles}
         nodes.run("deploy", OLD_BUNDLE)
-        etcd.control("put", key, json.dumps({"epoch": 1, "defaults": {"most_rebuilt": 0}}))
+        defaults = {"min_confidence": 0, "most_rebuilt": 0}
+        etcd.control("put", key, json.dumps({"epoch": 1, "defaults": defaults}))
         for share in [0.4, 0.5]:
             nodes.run("configure", "fashion", f"--default-min-confidence={share}", program=previous)
         assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout

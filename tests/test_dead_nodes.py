@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -114,3 +115,16 @@ def test_a_frontend_on_every_address_is_shown_to_be_dead_by_its_process_alone(no
     wait_until(lambda: nodes.run(*CONFIGURE, check=False).returncode == 0, "it to count as dead")
     rewrite_traces(nodes, ANOTHER_BOOT)
     assert nodes.run(*CONFIGURE, check=False).returncode
+
+
+CLONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reboot")
+
+
+@pytest.mark.parametrize("is_our_boot", [True, pytest.param(False, marks=CLONE)])
+def test_a_free_loopback_port_says_nothing_of_another_host_with_our_name(nodes, is_our_boot):
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip() if is_our_boot else "other"
+    traced_island(nodes)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes)
+        rewrite_traces(nodes, {"scope": f"{boot} pid:[1] "}, address="127.0.0.1:1")
+        assert nodes.run(*UNDEPLOY, check=False).returncode

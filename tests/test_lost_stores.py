@@ -223,3 +223,31 @@ def test_a_frontend_that_starts_refuses_a_model_whose_records_are_damaged(nodes,
     assert [classifier(it) for it in [running, new]] == ["fashion", None]
     key.write_bytes(sound)
     wait_until(lambda: classifier(new) == "fashion", "the mended record to be read")
+
+
+def test_a_lost_models_settings_are_not_dropped_unawares(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    nodes.server().ready()
+    wait_for_nodes_to_follow(nodes, 1)
+    lose(nodes)
+    assert "would drop them" in nodes.run("deploy", DEMO_BUNDLE, check=False).stderr
+    nodes.run("configure", "fashion", "--before-deploy", "--default-deadline-ms=0")
+    nodes.run("deploy", DEMO_BUNDLE)
+
+
+NO_CHECKSUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are still valid")
+
+
+@pytest.mark.parametrize(
+    ("sound", "flipped"),
+    [("min_conf", "mio_conf"), pytest.param("0.95", "0.15", marks=NO_CHECKSUM)],
+)
+def test_settings_with_a_flipped_bit_are_not_believed(nodes, images, sound, flipped):
+    for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "second", model="second")]:
+        nodes.run("deploy", bundle)
+    nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    nodes.server().ready()
+    key = nodes.folder / "store/settings/fashion"
+    key.write_text(key.read_text().replace(sound, flipped))
+    assert answer(nodes.frontend(), images[:1]) == "unavailable"

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::process::Process;
+use crate::process::{Process, is_on_loopback};
 use crate::store::{Entries, Entry, Section, Store};
 use crate::{Member, Report};
 
@@ -88,7 +88,8 @@ impl RollCall {
         let has_heir = |node: &Member| {
             let mut heirs = present.iter().filter(|it| it.member.address == node.address);
             has_own_address(node)
-                && heirs.any(|heir| !(is_on_loopback(node) && are_apart(node, &heir.member)))
+                && heirs
+                    .any(|heir| !(is_on_loopback(&node.address) && are_apart(node, &heir.member)))
         };
         let absent = seen.filter(|it| known.insert(it.key()) && !it.leaving && !has_heir(it));
         let absent = absent.collect();
@@ -163,12 +164,6 @@ async fn refuses(node: &Member) -> bool {
 /// A frontend may be known only as `0.0.0.0`, which is every machine's name for itself.
 fn has_own_address(node: &Member) -> bool {
     !node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified())
-}
-
-/// Every machine has those addresses to itself.
-fn is_on_loopback(node: &Member) -> bool {
-    node.address.starts_with("localhost:")
-        || node.address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
 }
 
 #[cfg(test)]

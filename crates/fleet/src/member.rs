@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::Model;
 use crate::store::{Section, Store};
 use crate::trial::Counts;
+use crate::{Model, Settings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -116,12 +116,16 @@ pub struct Memory {
     /// That version's bundle.
     #[serde(default)]
     pub digest: String,
+    /// Any of its settings differs from a new model's.
+    #[serde(default)]
+    pub has_settings: bool,
 }
 
 impl Memory {
-    pub(crate) fn of(model: &Model) -> Self {
+    pub(crate) fn of(model: &Model, settings: &Settings) -> Self {
+        let has_settings = settings.summary().is_some();
         let digest = model.default_version().digest.clone();
-        Self { rank: model.rank, serving: model.default_name().to_owned(), digest }
+        Self { rank: model.rank, serving: model.default_name().to_owned(), digest, has_settings }
     }
 }
 

@@ -33,13 +33,21 @@ impl Process {
             self.is_gone()
         } else {
             // Our machine or its container may have been started again.
-            self.host.is_some() && self.host == we.host && is_ours_and_free(address).await
+            let is_our_host = self.host.is_some() && self.host == we.host;
+            // But each container of a running machine has a loopback of its own.
+            let may_be_anothers =
+                is_on_loopback(address) && self.boot().is_some() && self.boot() == we.boot();
+            is_our_host && !may_be_anothers && is_ours_and_free(address).await
         }
     }
 
     /// The same, for one whose address says nothing.
     pub fn has_ended_beside(&self, we: &Self) -> bool {
         self.is_beside(we) && self.is_gone()
+    }
+
+    fn boot(&self) -> Option<&str> {
+        self.scope.as_ref()?.split(' ').next()
     }
 
     fn is_beside(&self, we: &Self) -> bool {
@@ -83,6 +91,12 @@ fn our_scope() -> Option<String> {
     link("/proc/self").filter(|pid| *pid == std::process::id().to_string())?;
     let (boot, pids) = (kernel("random/boot_id")?, link("/proc/self/ns/pid")?);
     Some(format!("{boot} {pids} {}", link("/proc/self/ns/time").unwrap_or_default()))
+}
+
+/// Every machine has those addresses to itself.
+pub fn is_on_loopback(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
 }
 
 /// No firewall has a say in this. We do not listen, so a node that starts meanwhile still can.

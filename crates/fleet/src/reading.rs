@@ -90,6 +90,11 @@ impl<'a> Reading<'a> {
         self.stored_model.is_some()
     }
 
+    /// Likewise for its settings.
+    pub fn has_settings(&self) -> bool {
+        self.stored_settings.is_some()
+    }
+
     pub fn model(&self) -> Result<Option<Model>> {
         match (&self.model, &self.stored_model) {
             (None, Some(unreadable)) => Model::parse(self.name, unreadable).map(Some),

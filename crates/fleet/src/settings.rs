@@ -31,9 +31,9 @@ pub struct Settings {
     pub undeployed: bool,
 }
 
-/// What holds for a request that does not say.
+/// What holds for a request that does not say. Every release writes `min_confidence`, so only damage
+/// leaves it out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Defaults {
     /// `None` leaves it to each frontend.
     pub deadline_us: Option<u64>,

@@ -183,6 +183,9 @@ async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<
     check_unused(&reading, bundle)?;
     if reading.may_be_lost() {
         super::lost::check_serving(&fleet, bundle)?;
+        if !reading.has_settings() {
+            super::lost::check_settings(&fleet, &bundle.manifest().model)?;
+        }
     }
     reading.keep_order_of(&fleet);
     Ok(reading)

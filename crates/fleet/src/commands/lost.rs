@@ -54,3 +54,18 @@ pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
          deploy {serving} first; {stop}"
     )
 }
+
+/// For a model whose settings are lost too. Nodes keep theirs only until it has a record again.
+pub fn check_settings(fleet: &[Report], model: &str) -> Result<()> {
+    let has_some = |node: &&Report| match node.memories.get(model) {
+        Some(memory) => memory.has_settings,
+        None => node.epochs.contains_key(model) && node.settings_epoch(model) > 0,
+    };
+    let Some(names) = warnings::names(fleet.iter().filter(has_some)) else { return Ok(()) };
+    bail!(
+        "the store has lost the settings of `{model}`, which are still in force on {names}, and this \
+         would drop them\n\
+         hint: first give them again with `tailcut configure {model} --before-deploy` and their \
+         flags, or with `--default-deadline-ms 0` if it is to have none"
+    )
+}

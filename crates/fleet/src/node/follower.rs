@@ -58,6 +58,8 @@ pub struct Follower {
     intakes: Intakes,
     joining: Joining,
     state: watch::Sender<State>,
+    /// What the next [`Loader::sweep`] goes by.
+    sweeps: watch::Sender<(Vec<Version>, BTreeSet<String>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,10 +75,25 @@ impl Follower {
         let (report, placements) = (Report::new(me.clone()), Placements::default());
         let (state, states) =
             watch::channel(State { report, read_at: None, rolling_out: [].into(), placements });
-        let (records, slots, served, trials, intakes) = Default::default();
+        let (records, slots, served, trials, intakes, sweeps) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
         let life = rand::random();
-        (Self { me, life, loader, records, slots, served, trials, intakes, joining, state }, states)
+        (
+            Self {
+                me,
+                life,
+                loader,
+                records,
+                slots,
+                served,
+                trials,
+                intakes,
+                joining,
+                state,
+                sweeps,
+            },
+            states,
+        )
     }
 
     pub async fn run(
@@ -84,6 +101,9 @@ impl Follower {
         mut records: watch::Receiver<Records>,
         mut has_ring: watch::Receiver<bool>,
     ) {
+        let loader = self.loader.clone();
+        let sweep = move |(stored, retired): (Vec<_>, _)| drop(loader.sweep(&stored, &retired));
+        tokio::spawn(one_at_a_time(self.sweeps.subscribe(), SWEEP_AFTER, sweep));
         let _ = has_ring.wait_for(|has| *has).await;
         let Ok(()) = records.changed().await else { return };
         records.mark_changed();
@@ -153,12 +173,8 @@ impl Follower {
 
     fn sweep_cache(&self) {
         let retired = self.records.settings.values().flat_map(|it| it.retired.values());
-        let (loader, retired) = (self.loader.clone(), retired.cloned().collect());
         let stored = Vec::from_iter(self.models().flat_map(|it| it.versions.values()).cloned());
-        tokio::spawn(async move {
-            sleep(SWEEP_AFTER).await;
-            spawn_blocking(move || loader.sweep(&stored, &retired)).await
-        });
+        self.sweeps.send_replace((stored, retired.cloned().collect()));
     }
 
     /// The nearest to the model's state that the loaded versions allow.
@@ -237,11 +253,12 @@ impl Follower {
         let Records { models, settings, read_at, .. } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
         let finishing = self.models().filter(|model| self.intakes.is_finishing(model));
+        let memory = |model| Memory::of(model, self.records.settings_of(model));
         let mut report = Report {
             life: Some(self.life),
             epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
-            memories: models.iter().map(|(name, it)| (name.clone(), Memory::of(it))).collect(),
+            memories: models.iter().map(|(name, it)| (name.clone(), memory(it))).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
             trials: self.trials.counts(),
             finishing: finishing.map(|model| model.name.clone()).collect(),
@@ -266,10 +283,53 @@ impl Follower {
     }
 }
 
+/// Does a `job` that may hang, `after` a change of its `inputs`. Each call that hung at once would take
+/// one of the threads that loads need.
+async fn one_at_a_time<T: Clone + Send + 'static>(
+    mut inputs: watch::Receiver<T>,
+    after: Duration,
+    job: impl FnOnce(T) + Clone + Send + 'static,
+) {
+    while inputs.changed().await.is_ok() {
+        let (job, input) = (job.clone(), inputs.borrow_and_update().clone());
+        sleep(after).await;
+        let _ = spawn_blocking(move || job(input)).await;
+    }
+}
+
 impl Joining {
     async fn is_overdue(self) -> Option<()> {
         let Self::AtTheLatest(time) = self else { return None };
         sleep_until(time).await;
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_sweep_that_hangs_is_joined_by_no_other_and_the_latest_follows_it() {
+        let (mount, hung) = std::sync::mpsc::channel::<()>();
+        let (hung, (tell, mut begun)) = (Arc::new(Mutex::new(hung)), unbounded_channel());
+        let sweep = move |change: u32| {
+            tell.send(change).unwrap();
+            let _ = hung.lock().unwrap().recv();
+        };
+        let changes = watch::Sender::new(0);
+        tokio::spawn(one_at_a_time(changes.subscribe(), Duration::ZERO, sweep));
+        changes.send_replace(1);
+        assert_eq!(begun.recv().await, Some(1));
+        for change in 2..=10 {
+            changes.send_replace(change);
+            sleep(Duration::from_millis(5)).await;
+        }
+        drop(mount);
+        assert_eq!(begun.recv().await, Some(10));
     }
 }

@@ -140,14 +140,23 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     }
 }
 
+/// Of a model's servers, as a driver has seen them.
+#[derive(Default)]
+pub(super) struct Lives {
+    first: BTreeSet<u32>,
+    /// Those that had not loaded the rollout's version when it last saw them.
+    loading: BTreeSet<u32>,
+}
+
 /// A server that dies of a load cannot report it, and dies again whenever it is started. So a rollout
 /// stops once the fleet has been lost twice over while it loads, which one power cut does not do.
+/// Nor do a few servers that keep restarting while most live on.
 ///
-/// The caller keeps `loading` for as long as the model's state lasts.
+/// The caller keeps the [`Lives`] for as long as the model's state lasts.
 pub(super) fn stop_if_deadly(
     model: &Model,
     fleet: &[Report],
-    loading: &mut BTreeSet<u32>,
+    Lives { first, loading }: &mut Lives,
 ) -> Option<Model> {
     let rollout = model.rollout.as_ref().filter(|it| it.phase == Phase::Loading && !it.reverts)?;
     let servers = fleet.iter().filter(|node| node.is_server_of(&model.name));
@@ -161,7 +170,11 @@ pub(super) fn stop_if_deadly(
         }
     }
     let lost = loading.difference(&living).count();
-    (lost >= 2 * rollout.servers.max(living.len()).max(1)).then(|| {
+    if first.is_empty() {
+        first.clone_from(&living);
+    }
+    let most_live_on = 2 * first.intersection(&living).count() > first.len();
+    (!most_live_on && lost >= 2 * rollout.servers.max(living.len()).max(1)).then(|| {
         let reason = format!(
             "servers stopped {lost} times before they had loaded it, so it may crash them or not fit \
              in their memory"

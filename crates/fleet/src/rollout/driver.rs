@@ -1,10 +1,10 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use super::Phase;
-use super::advance::{advance, is_barely_tried, present, stop_if_deadly};
+use super::advance::{Lives, advance, is_barely_tried, present, stop_if_deadly};
 use crate::store::{Section, Store};
 use crate::{Model, Report};
 
@@ -24,8 +24,7 @@ struct Seen {
     /// The most frontends that have acted on it at once.
     frontends: usize,
     since: Instant,
-    /// The life of each server that had not loaded the rollout's version when we last saw it.
-    loading: BTreeSet<u32>,
+    lives: Lives,
 }
 
 impl Driver {
@@ -53,7 +52,7 @@ impl Driver {
             // A record that we cannot read must not hold up the other models.
             let Ok(model) = Model::parse(name, stored) else { continue };
             let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
-            let afresh = || Seen { epoch, frontends, since: now, loading: [].into() };
+            let afresh = || Seen { epoch, frontends, since: now, lives: Lives::default() };
             let seen = self.seen.entry(name.clone()).or_insert_with(afresh);
             // A canary's time does not pass while the frontends that would try it have not heard of it.
             let is_canary = model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Canary);
@@ -62,8 +61,7 @@ impl Driver {
                 *seen = afresh();
             }
             let next = advance(&model, &fleet, now - seen.since);
-            if let Some(mut next) =
-                next.or_else(|| stop_if_deadly(&model, &fleet, &mut seen.loading))
+            if let Some(mut next) = next.or_else(|| stop_if_deadly(&model, &fleet, &mut seen.lives))
             {
                 next.epoch += 1;
                 let json = serde_json::to_string(&next)?;

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 
-use super::advance::{PATIENCE, stop_if_deadly};
+use super::advance::{Lives, PATIENCE, stop_if_deadly};
 use super::{Counts, Phase, Plan, Tally, advance};
 use crate::member::Problem;
 use crate::{Member, Model, Outcome, Report, Version};
@@ -407,7 +407,7 @@ fn nor_does_one_that_is_still_rolling_back() {
 
 #[test]
 fn it_stops_once_every_server_has_died_twice_before_loading_it() {
-    let (model, loading) = (started(), &mut [].into());
+    let (model, loading) = (started(), &mut Lives::default());
     let mut stops_after = |restarts: u32, have_loaded: bool| {
         let mut nodes = fleet(&model);
         for node in &mut nodes {
@@ -419,4 +419,14 @@ fn it_stops_once_every_server_has_died_twice_before_loading_it() {
     assert!(!stops_after(0, false));
     assert!((0..5).all(|restarts| !stops_after(restarts, true)), "those died of something else");
     assert_eq!([5, 6, 7].map(|restarts| stops_after(restarts, false)), [false, false, true]);
+}
+
+#[test]
+fn one_server_that_keeps_restarting_stops_no_rollout() {
+    let (model, lives) = (started(), &mut Lives::default());
+    let server = |life| Report { life: Some(life), ..Report::new(Member::server("s", "s", "r")) };
+    for restarted in 9..100 {
+        let nodes = Vec::from_iter((0..9).chain([restarted]).map(server));
+        assert!(stop_if_deadly(&model, &nodes, lives).is_none());
+    }
 }
