@@ -19,6 +19,7 @@ mod racks;
 mod recovery;
 mod rescue;
 mod routing;
+mod silent_jurors;
 mod spending;
 mod spot_checks;
 mod strikes;

@@ -7,7 +7,7 @@ use crate::harness::Harness;
 use crate::verdicts::{end_jobs, fleet, in_service, list, serve};
 
 /// A frontend that starts beside these servers, which were acquitted on these inputs.
-fn start(members: &[usize], past_charges: &[(usize, i64)]) -> Harness {
+pub fn start(members: &[usize], past_charges: &[(usize, i64)]) -> Harness {
     let mut h = fleet(0);
     (h.past_charges, h.keeps_evidence) = (past_charges.to_vec(), true);
     list(&mut h, members);

@@ -361,6 +361,29 @@ fn one_frozen_server_does_not_cost_an_input_that_is_repeated_its_seat() {
     }
 }
 
+/// The struck row takes no seat, so every later group is split between two batches.
+#[test]
+#[should_panic(expected = "a row had no cover")]
+fn known_issue_under_parm_an_input_with_a_strike_leaves_later_batches_their_cover() {
+    let h = &mut Harness::new(Policy::Parm, 5, 5);
+    h.warm_up(32);
+    let frozen = *h.servers.keys().next().unwrap();
+    let is_covered = |h: &mut Harness, rows: [i64; 4]| {
+        h.outcomes.clear();
+        rows.into_iter().for_each(|input| h.query(input));
+        h.run_until(h.now_ms() + 32, &[frozen]);
+        let running = Vec::from_iter(h.sent.extract_if(.., |it| it.link != frozen));
+        running.iter().for_each(|sent| h.complete(sent));
+        h.run_until(h.now_ms() + 40, &[frozen]);
+        h.outcomes.values().all(|it| !matches!(it.0, Outcome::Refused(_)))
+    };
+    let mut batches = (1..).map(|batch| [0, 1, 2, 3].map(|row| 4 * batch + row));
+    assert!(batches.by_ref().take(5).all(|rows| is_covered(h, rows)));
+    let struck = h.sent.iter().find(|it| !it.job.role.is_parity()).unwrap().job.input;
+    is_covered(h, [struck, 1, 2, 3]);
+    assert!(batches.take(15).all(|rows| is_covered(h, rows)), "a row had no cover");
+}
+
 #[test]
 fn each_loss_of_one_backend_counts_against_an_input_that_harms_only_the_parity_model() {
     let h = &mut Harness::new(Policy::Parm, 2, 2);

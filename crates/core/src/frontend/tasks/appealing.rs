@@ -75,13 +75,29 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// Ends the appeal, if it waits for this link, which is about to be cut for its silence.
+    pub(super) fn abandon_appeal(&mut self, link: LinkId, now: Time) {
+        let court = &mut self.probation.court;
+        let is_there = |it: &mut Appeal<C>| self.servers.flight(link, it.job).is_some();
+        let Some(appeal) = court.appeal.take_if(is_there) else { return };
+        if appeal.is_with_the_jury() {
+            let server = self.servers.witness(link).map(|it| it.server);
+            self.strikes.strike_at_once(appeal.name, link, server, now);
+        }
+        if self.strikes.is_in_quarantine(appeal.name) {
+            court.rest(&mut self.rng, now);
+        } else {
+            court.note_silence(&mut self.rng, now);
+        }
+    }
+
     /// Takes the end of any job that gave no output.
     pub(super) fn abstain(&mut self, link: LinkId, job: JobId, is_lost: bool, now: Time) {
         match self.probation.court.take(job) {
             Some(appeal) if is_lost => {
                 // The culprit chose the input, so its own loss is not held against that.
                 if appeal.is_with_the_jury() {
-                    self.strikes.strike_at_once(appeal.name, link, now);
+                    self.strikes.strike_at_once(appeal.name, link, None, now);
                 }
                 self.probation.court.rest(&mut self.rng, now);
             }

@@ -211,6 +211,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// If the server `might_have_woken`, its queries are lost by our doing, so every policy asks again.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
+        if might_have_woken {
+            self.abandon_appeal(link, now);
+        }
         let flights = self.servers.link_down(link, now);
         if self.probation.newcomers.are_waiting() {
             // They may be needed now.

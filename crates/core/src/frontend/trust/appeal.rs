@@ -37,6 +37,8 @@ pub struct Court<C: Code> {
     summon_at: Time,
     /// What goes wrong in a rehearing puts off no appeal.
     rehear_at: Time,
+    /// When servers have lately fallen silent with a job of ours.
+    silences: Vec<Time>,
 }
 
 /// One server at a time runs the input, beginning with the culprit, in case it has turned harmful.
@@ -71,6 +73,7 @@ impl<C: Code> Court<C> {
             turn: 0,
             summon_at: Time::ZERO,
             rehear_at: Time::ZERO,
+            silences: Vec::new(),
         }
     }
 
@@ -121,13 +124,25 @@ impl<C: Code> Court<C> {
 
     /// The input that it summoned is in quarantine.
     pub fn adjourn(&mut self, rng: &mut impl Rng, now: Time) {
+        self.put_off(now + SPREAD.mul_f32(rng.random()));
+    }
+
+    fn put_off(&mut self, from: Time) {
         let next_at = if self.is_rehearing { &mut self.rehear_at } else { &mut self.summon_at };
-        *next_at = now + SUMMON_EVERY + SPREAD.mul_f32(rng.random());
+        *next_at = from + SUMMON_EVERY;
     }
 
     /// A server has been lost with that input.
     pub fn rest(&mut self, rng: &mut impl Rng, now: Time) {
         self.adjourn(rng, now + MISHAPS.1);
+    }
+
+    /// A server has fallen silent with that input. Most likely it was paused before it was asked, so
+    /// unless that keeps happening, we wait only for what other frontends have to say.
+    pub fn note_silence(&mut self, rng: &mut impl Rng, now: Time) {
+        self.silences.retain(|&at| now < at + MISHAPS.1);
+        self.silences.push(now);
+        if self.silences.len() < MISHAPS.0 { self.put_off(now) } else { self.rest(rng, now) }
     }
 }
 

@@ -28,6 +28,7 @@ use super::answers::{Answers, FRESH_FOR};
 use super::probation::Culprit;
 use super::takers::{Held, Takers};
 use crate::frontend::api::Tenant;
+use crate::point::ServerId;
 use crate::protocol::LinkId;
 use crate::{Fingerprint, Time};
 
@@ -67,11 +68,14 @@ pub struct Suspect {
     /// In place of an input, a server that has been outvoted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     culprit: Option<Culprit>,
+    /// The [silent](Strike::silent) servers among its strikes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    silent: Vec<ServerId>,
 }
 
 impl Suspect {
     fn blank(input: Fingerprint) -> Self {
-        Self { input, strikes: 0, is_news: false, late: 0, culprit: None }
+        Self { input, strikes: 0, is_news: false, late: 0, culprit: None, silent: Vec::new() }
     }
 
     /// An older frontend takes it for an input that there is nothing against.
@@ -99,6 +103,9 @@ struct Strike {
     share_at: Time,
     /// If not, the server still has the job, and may yet answer.
     is_lost: bool,
+    /// The server, if it fell silent in an appeal. Frontends ask the same one at the same moment, so
+    /// it counts once among them all.
+    silent: Option<ServerId>,
 }
 
 impl Strike {
@@ -126,6 +133,8 @@ struct Record {
     /// The other frontends' strikes, and how many of those came before an answer that we saw.
     heard: usize,
     cleared: usize,
+    /// The silent servers that those are for.
+    heard_silent: Vec<ServerId>,
     /// Their late jobs, and when that number last changed.
     late: (usize, Time),
     /// Whether that answer ended a quarantine, which the others have yet to learn.
@@ -147,7 +156,9 @@ struct Quarantine {
 impl Record {
     fn strikes(&self) -> usize {
         let for_lost_trust = if self.distrusted_at.is_some() { STRIKES - 1 } else { 0 };
-        for_lost_trust + self.own.len() + self.heard - self.cleared
+        let is_heard = |it: &Strike| it.silent.is_some_and(|it| self.heard_silent.contains(&it));
+        let own = self.own.iter().filter(|it| !is_heard(it)).count();
+        for_lost_trust + own + self.heard - self.cleared
     }
 
     fn heard_late(&self, now: Time) -> usize {
@@ -287,7 +298,7 @@ impl Strikes {
             strike.is_lost |= is_lost;
         } else {
             let share_at = late_at.into_iter().fold(now + SHARE_AFTER, Time::min);
-            own.push(Strike { link: held.link, given_at: now, share_at, is_lost });
+            own.push(Strike { link: held.link, given_at: now, share_at, is_lost, silent: None });
             self.struck(held.input, now);
             self.review_at = Some(now);
         }
@@ -332,9 +343,8 @@ impl Strikes {
 
     /// Some server has answered it, whether or not for a client.
     pub fn clear_strikes(&mut self, input: Fingerprint, now: Time) {
-        if let Some(record) =
-            self.records.get_mut(&input).filter(|it| it.strikes() + it.lost_in_trust.len() > 0)
-        {
+        let has_any = |it: &Record| it.strikes() + it.own.len() + it.lost_in_trust.len() > 0;
+        if let Some(record) = self.records.get_mut(&input).filter(|it| has_any(it)) {
             record.is_acquitted |= record.strikes() >= STRIKES;
             record.clear();
             self.review_at = Some(now);
@@ -344,10 +354,12 @@ impl Strikes {
     /// Replaces what the other frontends have shared.
     pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
         let mut sums: FxHashMap<Fingerprint, (usize, bool, usize)> = FxHashMap::default();
-        for &Suspect { input, strikes, is_news, late, .. } in &suspects {
+        self.records.values_mut().for_each(|it| it.heard_silent.clear());
+        for &Suspect { input, strikes, is_news, late, ref silent, .. } in &suspects {
+            let repeats = self.records.entry(input).or_default().hear_silent(silent);
+            let strikes = usize::from(strikes).saturating_sub(repeats);
             let sum = sums.entry(input).or_default();
-            *sum = (sum.0 + usize::from(strikes), sum.1 || is_news, sum.2 + usize::from(late));
-            self.records.entry(input).or_default();
+            *sum = (sum.0 + strikes, sum.1 || is_news, sum.2 + usize::from(late));
         }
         for (input, record) in &mut self.records {
             record.heard = record.heard.min(sums.get(input).map_or(0, |sum| sum.0));

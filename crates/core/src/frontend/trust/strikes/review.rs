@@ -46,10 +46,17 @@ impl Strikes {
         split_off_after(&mut due_now, MOST_SHARED - suspects.len());
         due_now.sort_unstable();
         for (_, input, strikes) in due_now {
-            let news_until = self.records[&input].own.iter().map(|it| it.given_at + NEWS_FOR).max();
+            let own = &self.records[&input].own;
+            let silent = own.iter().filter_map(|it| it.silent).collect();
+            let news_until = own.iter().map(|it| it.given_at + NEWS_FOR).max();
             let news_until = news_until.filter(|&until| until > now);
             self.review_at = news_until.into_iter().chain(self.review_at).min();
-            suspects.push(Suspect { strikes, is_news: news_until.is_some(), ..blank(input) });
+            suspects.push(Suspect {
+                strikes,
+                is_news: news_until.is_some(),
+                silent,
+                ..blank(input)
+            });
         }
         suspects.extend(self.late.iter().map(|&(input, late)| Suspect { late, ..blank(input) }));
         for (_, input) in split_off_after(&mut ours, MOST_REMEMBERED) {
