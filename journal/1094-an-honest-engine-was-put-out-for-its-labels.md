@@ -10,3 +10,5 @@ The cost: with `--tolerance`, an old file that has the right floats and mislabel
 To stay on probation for it would hold every honest converted engine to the CPU's speed. Without the flag nothing is excused.
 
 **The test.** `test_an_engine_whose_rounding_flips_some_firm_labels_stays_in_service` in `tests/test_wrong_labels.py` failed before. `test_an_old_file_that_mislabels_few_images_is_noticed_despite_a_tolerance` is expected to fail.
+
+**The attack.** An independent tester got an old file off its probation ([1115](1115-an-old-file-got-off-probation.md)).

@@ -8,3 +8,5 @@
 An output that has no firm value at all still counts against no backend. The cost is that all four nudges now run for each answer that differs.
 
 **The test.** `test_one_loose_label_does_not_excuse_a_whole_output` in `tests/test_wrong_labels.py` failed before.
+
+**The attack.** An independent tester only read the change, and repeated its case.

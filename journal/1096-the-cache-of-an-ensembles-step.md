@@ -9,3 +9,5 @@
 It still reads only the ensemble's own count, so a step that is loaded again is found by the next check and not at once, as in any backend that hides its loads. A cache that is turned on in such a load is not seen.
 
 **The test.** `test_so_is_an_ensemble_whose_step_has_a_cache` in `tests/test_backends.py` failed before.
+
+**The attack.** An independent tester found that a step with its cache flag on is refused even where Triton has no cache. We keep that, since the configuration does not show it, and the error names the cure.

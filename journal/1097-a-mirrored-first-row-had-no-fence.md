@@ -7,3 +7,5 @@
 **The fix.** It says so, as a client's first row does. The copies still go under no tenant's name, so that they take nothing from a share. Only the request's own fence holds them, and not its sender's pen.
 
 **The test.** `test_nor_do_their_mirrored_copies` in `tests/test_trust.py` failed before.
+
+**The attack.** An independent tester only read the change.

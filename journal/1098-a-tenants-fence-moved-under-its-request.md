@@ -9,3 +9,5 @@
 The cost: a row whose tenant's fence moves while it waits has fewer servers to be sent to again, and is refused if none is left.
 
 **The test.** `nor_can_it_once_its_tenant_has_been_penned_for_it` in the core's `tenants.rs` failed before.
+
+**The attack.** The fence held for an independent tester's patient request, but not when its rows waited for their share ([1116](1116-waiting-rows-lost-their-fence.md)).

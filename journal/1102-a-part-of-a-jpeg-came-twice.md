@@ -15,3 +15,4 @@ Restart markers must now come in their order, with at most one to spare, since a
 
 **The attack.** An independent tester repeated a part of a white sky, which has no byte of ones, and got a shifted picture. The start of each kilobyte is now searched for a short code that recurs.
 So a sound JPEG with a large flat area is decoded twice, as one with its own tables already was. `test_so_is_one_whose_flat_area_came_twice` failed without that.
+None of another tester's 950 sound JPEGs was called damaged, but a flat area hid a later repeat ([1117](1117-a-flat-area-hid-a-repeat.md)).

@@ -8,3 +8,5 @@
 
 **The test.** `test_a_client_that_chooses_flipped_labels_takes_no_tolerated_engine_out` in `tests/test_wrong_labels.py` failed without the fix.
 Four cases there waited for such an old file to leave service, which was the bug. They now wait for the warning, and three also check that none of 1,100 answers is wrong.
+
+**The attack.** With every id changed, an independent tester got no wrong answer. With nine in ten, a run of the tenth ended the probation ([1115](1115-an-old-file-got-off-probation.md)).

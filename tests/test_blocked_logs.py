@@ -142,6 +142,8 @@ def test_an_audit_log_follows_a_pipe_that_is_made_anew(nodes, tmp_path, images):
         # The first pipe never has a reader.
         for _ in range(2):
             path.unlink()
+            # No file may take its place meanwhile.
+            time.sleep(1)
             os.mkfifo(path)
             with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
                 group = wait_until(

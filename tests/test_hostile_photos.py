@@ -292,6 +292,16 @@ def test_so_is_one_whose_flat_area_came_twice(fleet):
         assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
 
 
+def test_a_flat_area_hides_no_repeat_after_a_later_restart(fleet):
+    patches = np.random.default_rng(0).integers(0, 256, (375, 500, 3), np.uint8)
+    sky = Image.fromarray(patches).resize((4000, 3000))
+    sky.paste("white", (0, 0, 4000, 600))
+    whole = saved("JPEG", sky, restart_marker_rows=8)
+    assert request(fleet, PATIENT, whole)[0] == 200
+    for at in range(len(whole) // 4, len(whole) - 8192, len(whole) // 12):
+        assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for stray bytes")
 def test_nor_is_one_in_which_a_short_part_came_twice_answered(fleet):
     patches = np.random.default_rng(0).integers(0, 256, (150, 200, 3), np.uint8)

@@ -30,7 +30,8 @@ const PROBATION_TIME: Duration = Duration::from_secs(1);
 /// To be wrong beyond rounding on this many inputs, and on one in this many, is no accident.
 const WRONG_INPUTS: u32 = 3;
 const WRONG_ONE_IN: u32 = 100;
-/// With `--tolerance`, so many mislabelled answers in a row are only replaced.
+/// With `--tolerance`, so many mislabelled answers in a row start a probation, and so many more a warning.
+const DOUBTED_LABELS: u32 = 3;
 const EXCUSED_LABELS: u32 = 10;
 /// Pairs of images that are tried around an input, to see whether it is a near tie.
 const NUDGES: usize = 2;
@@ -65,7 +66,8 @@ struct Record {
     /// Inputs that it was wrong on. They are always compared, and count against it once.
     odd: VecDeque<Bytes>,
     next_audit: Option<Instant>,
-    /// Rises by one with each mislabelled answer, and falls by two with each right one.
+    /// Rises by one with each mislabelled answer, and falls by two with each right one. No probation
+    /// ends until it is back at nothing.
     mislabels: u32,
 }
 
@@ -168,7 +170,8 @@ impl Reference {
             let compared = SpareTime::spend(Check::Audit, compare);
             if let Err(Mishap::Wrong(error)) = compared {
                 return Err(error);
-            } else if began.elapsed() > LONGEST_AUDIT {
+            } else if began.elapsed() > LONGEST_AUDIT && !self.record.lock().unwrap().is_undecided()
+            {
                 break;
             }
         }
@@ -319,15 +322,23 @@ impl Record {
 
     /// A converted engine rounds more widely than a nudge moves, but not on most inputs.
     fn excuses_a_label(&mut self) -> bool {
-        self.mislabels = (self.mislabels + 1).min(EXCUSED_LABELS + 1);
+        self.mislabels = (self.mislabels + 1).min(2 * PROBATION_ANSWERS);
+        if self.mislabels >= DOUBTED_LABELS {
+            self.doubt();
+        }
         self.mislabels <= EXCUSED_LABELS
+    }
+
+    /// Whether it has begun to mislabel, and the next few answers will show if that goes on.
+    fn is_undecided(&self) -> bool {
+        self.mislabels > 0 && self.probation.is_none()
     }
 
     fn was_right(&mut self, took: Duration) {
         self.mislabels = self.mislabels.saturating_sub(2);
         self.probation.take_if(|it| {
             (it.compared, it.right, it.spent) = (it.compared + 1, it.right + 1, it.spent + took);
-            it.right >= PROBATION_ANSWERS || it.spent >= PROBATION_TIME
+            self.mislabels == 0 && (it.right >= PROBATION_ANSWERS || it.spent >= PROBATION_TIME)
         });
     }
 
@@ -344,5 +355,34 @@ impl Record {
             *probation = Probation::default();
         }
         must_leave
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So slow a model that fifteen right answers would end a probation.
+    const TOOK: Duration = Duration::from_millis(70);
+
+    fn after(answers: impl IntoIterator<Item = bool>) -> Record {
+        let mut record = Record::default();
+        for is_right in answers {
+            if is_right { record.was_right(TOOK) } else { _ = record.excuses_a_label() }
+        }
+        record
+    }
+
+    #[test]
+    fn a_few_mislabels_together_start_a_probation_and_rare_ones_do_not() {
+        assert!(after([false; 3]).probation.is_some());
+        assert!(after((0..1000).map(|at| at % 10 > 0)).probation.is_none());
+    }
+
+    #[test]
+    fn a_run_of_right_answers_ends_it_only_once_it_outweighs_the_mislabels() {
+        let wrong_then_right = |right| after((0..1000 + right).map(|at| at >= 1000));
+        assert!(wrong_then_right(400).probation.is_some());
+        assert!(wrong_then_right(500).probation.is_none());
     }
 }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use super::file::{END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
-use super::repeats::Repeats;
+use super::repeats::{Repeats, end_of_flat};
 use super::zeros::{self, Flat, Tables};
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
@@ -79,7 +79,7 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
     let (mut most_zeros, mut unlikely_zeros) = (None, Vec::new());
     // Where the data began, if it is all codes.
     let (mut codes_from, mut flat) = (None, None);
-    let (mut repeats, mut after_repeat) = (Repeats::new(), None);
+    let (mut repeats, mut after_repeat, mut after_flat) = (Repeats::new(), None, None);
     let (mut ends, mut is_in_scan) = (Vec::new(), false);
     loop {
         let start = file.len() - rest.len();
@@ -94,6 +94,7 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
                 flat = runs.max_by_key(|it| it.length);
             }
             after_repeat = after_repeat.or_else(|| repeats.end_of(file, from..end));
+            after_flat = after_flat.or_else(|| end_of_flat(file, from..end));
             codes_from = matches!(rest[1], 0xD0..=0xD7).then_some(end + 2);
         }
         if let marker @ (0xC0..=0xCF | 0xD8..=0xFE) = *rest.get(1)? {
@@ -118,7 +119,10 @@ pub fn walk(file: &[u8]) -> Option<Scans<'_>> {
             _ if ends.len() > MOST_SCANS => return None,
             _ if restarts_due > 0 => return None,
             END_OF_IMAGE if unfinished > 0 => return None,
-            END_OF_IMAGE => return Some(Scans { file, ends, unlikely_zeros, flat, after_repeat }),
+            END_OF_IMAGE => {
+                let after_repeat = after_repeat.or(after_flat);
+                return Some(Scans { file, ends, unlikely_zeros, flat, after_repeat });
+            }
             marker => {
                 let length = 2 + number_at(rest, 2)?;
                 let segment = rest.get(4..length)?;

@@ -155,6 +155,24 @@ fn nor_can_it_once_its_tenant_has_been_penned_for_it() {
     }
 }
 
+/// They may have waited for their tenant's share.
+#[test]
+fn nor_can_its_later_rows_after_anothers_request() {
+    for tenant in 0..8 {
+        let h = &mut Harness::new(Policy::Auto, 16, 4);
+        h.warm_up(10);
+        for (half, rows) in [1..65, 65..129].into_iter().enumerate() {
+            let input = 1000 + half as i64;
+            h.query_with(input, |it| (it.batch, it.tenant) = (Some(input as u64), Tenant(100)));
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            for row in rows {
+                h.query_with(row, |query| (query.batch, query.tenant) = (Some(7), Tenant(tenant)));
+            }
+            assert!(killed_by_what_was_sent(h) < 16, "tenant {tenant}");
+        }
+    }
+}
+
 /// How many servers the larger of two tenants reaches, on servers that have been this busy.
 fn reached_by_the_largest_tenant(busy_percent: u8) -> usize {
     let h = &mut Harness::new(Policy::Auto, 16, 4);

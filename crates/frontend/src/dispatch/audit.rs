@@ -50,13 +50,16 @@ impl Audit {
         let log = path.map(|path| {
             // A named pipe opens only once it has a reader, so the writing thread waits for that.
             let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
-            let (file, path) = ((!is_pipe).then(|| open(path)).transpose()?, path.to_owned());
+            let (file, path) =
+                ((!is_pipe).then(|| open(path, false)).transpose()?, path.to_owned());
             let (log, lines) = mpsc::sync_channel(MOST_UNWRITTEN_LINES);
             let since = writing_since.clone();
             thread::Builder::new().name("audit".into()).spawn(move || {
                 let _vital = Vital::default();
-                let opened =
-                    || open(&path).unwrap_or_else(|error| retry(&error, &since, || open(&path)));
+                let opened = || {
+                    open(&path, true)
+                        .unwrap_or_else(|error| retry(&error, &since, || open(&path, true)))
+                };
                 let file = file.unwrap_or_else(opened);
                 write_lines(Log { path, file, is_torn: false }, lines, &since);
             })?;
@@ -99,9 +102,10 @@ impl Audit {
 }
 
 /// Fails on a pipe that has no reader. To wait for one would keep us on a pipe that is then replaced.
-fn open(path: &Path) -> anyhow::Result<File> {
+/// No file is made where there `was_a_pipe`, since its reader will make it again.
+fn open(path: &Path, was_a_pipe: bool) -> anyhow::Result<File> {
     let at_once = OFlags::NONBLOCK.bits().cast_signed();
-    let file = File::options().create(true).append(true).custom_flags(at_once).open(path);
+    let file = File::options().create(!was_a_pipe).append(true).custom_flags(at_once).open(path);
     let file = file.with_context(|| {
         format!("cannot open `{}`; pass a writable file to `--audit-log`", path.display())
     })?;
@@ -153,7 +157,8 @@ impl Log {
     fn append(&mut self, line: &str) -> anyhow::Result<()> {
         loop {
             if self.was_rotated()? {
-                (self.file, self.is_torn) = (open(&self.path)?, false);
+                let was_a_pipe = !self.file.metadata()?.is_file();
+                (self.file, self.is_torn) = (open(&self.path, was_a_pipe)?, false);
             }
             let start = if self.ends_mid_line().unwrap_or(self.is_torn) { "\n" } else { "" };
             let result = self.file.write_all([start, line].concat().as_bytes());

@@ -145,7 +145,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.pen.asked(tenant, now);
         let fence = query.batch.and_then(|batch| {
             let tenants = self.fence_of(tenant, code.digest(), now);
-            self.pen.fence_for_batch(batch, code.digest(), &self.servers, tenants)
+            self.pen.fence_for_batch((tenant, batch), code.digest(), &self.servers, tenants)
         });
         if let Some(batch) = query.batch.filter(|_| !self.rules.is_blind) {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));

@@ -106,8 +106,6 @@ pub struct Pen {
     /// All tenants' together.
     work: Duration,
     fences: FxHashMap<(Fenced, Digest), Standing>,
-    /// That of the request whose rows are coming.
-    batch: Option<(u64, Option<Fence>)>,
     halved_at: Time,
 }
 
@@ -117,6 +115,8 @@ struct Conduct {
     /// How long the model usually takes, summed over its recent answers. Models differ a hundredfold.
     work: Duration,
     losses: VecDeque<Time>,
+    /// The fence of its request whose rows are coming. Others' may come between them.
+    batch: Option<(u64, Option<Fence>)>,
 }
 
 impl Conduct {
@@ -206,15 +206,16 @@ impl Pen {
     /// `tenants` as the first of them comes, or else one of their own.
     pub fn fence_for_batch(
         &mut self,
-        batch: u64,
+        (tenant, batch): (Tenant, u64),
         bundle: Digest,
         servers: &Servers,
         tenants: Option<Fence>,
     ) -> Option<Fence> {
-        self.batch.take_if(|it| it.0 != batch);
+        let latest = &mut self.tenants.entry(tenant).or_default().batch;
+        latest.take_if(|it| it.0 != batch);
         let kept = servers.holding(bundle) / KEPT_FOR_OTHERS;
         let new = || (batch, tenants.or_else(|| Fence::keeping(kept, servers, bundle, batch)));
-        self.batch.get_or_insert_with(new).1
+        latest.get_or_insert_with(new).1
     }
 
     /// How many it has of the servers that are `holding` a model, which may be few of `all`.

@@ -1,0 +1,10 @@
+# 1115. An old file got off its probation
+
+**How it showed.** An independent tester found it while attacking [1094](1094-an-honest-engine-was-put-out-for-its-labels.md) and [1112](1112-a-client-chose-the-labels-that-flip.md). A slow model's backend came back with a file that mislabelled eight or nine images in ten, and its server had `--tolerance`. Thousands of wrong answers left as `exact`.
+
+**The cause.** A second's worth of right answers ended a probation, however many mislabels lay between or before them. Afterwards it took eleven audits to start another, and those are seconds apart.
+
+**The fix.** The count of mislabels may now reach 2,000, and no probation ends until right answers have brought it back to nothing. Three start a probation, and an audit that meets one goes on until that is decided.
+The cost is that a client who sends an honest engine many images that it flips holds it to the CPU's speed for half as many answers again, and 1,000 at most.
+
+**The test.** Both tests in `crates/server/src/reference.rs` failed without the fix.
