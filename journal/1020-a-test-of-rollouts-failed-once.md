@@ -10,3 +10,5 @@ More rarely, one row took another's place in the table of answers, and so earned
 None of 724 batches was refused then. The cost is that an input which hangs only the parity model may hold more than one lane of each of its three servers.
 
 **The test.** `one_frozen_server_does_not_cost_an_input_that_is_repeated_its_seat` in `crates/core/tests/frontend/strikes.rs` failed without either half of the fix. The test after it shows that a harmful input is still stopped. The first test is unchanged.
+
+**The attack.** With one of five servers frozen, none of an independent tester's batches of new images was refused. With images that recur, `parm` still refused many ([1142](1142-a-struck-row-put-groups-out-of-step.md)).

@@ -8,3 +8,5 @@
 An unreadable file among the records is a model only if `lasting` has its name, so a stray file still costs nothing. So a store that no command of this release has written to has no such guard for `/classify`.
 
 **The test.** `test_a_frontend_that_starts_refuses_a_model_whose_records_are_damaged` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** An independent tester's empty and truncated settings and damaged records were refused. A flipped bit in a field's name was not ([1131](1131-damaged-settings-passed-for-none.md)).

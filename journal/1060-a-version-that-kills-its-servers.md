@@ -12,3 +12,5 @@ Queries are refused until then, and until the servers have been started once mor
 To be safe, a load would have to be tried in another process. We considered a mark in the cache for a load that never ended, and did not build it. It would also blame the sound versions that were loading at the same time, and a container may lose its cache as it restarts.
 
 **The test.** `test_a_rollout_stops_if_its_version_keeps_killing_the_servers` in `tests/test_new_homes.py` failed before. The test after it shows what is left, and is expected to fail.
+
+**The attack.** On an independent tester's secured fleet, the deadly rollout stopped after about 4 s and 16 deaths. But one restarting server also stopped a sound rollout ([1132](1132-one-restarting-server-stopped-a-rollout.md)).

@@ -7,3 +7,5 @@
 **The fix.** Each fetch has a thread of its own, which ends when the version is no longer wanted, or once its call returns.
 
 **The test.** `test_a_mount_that_hangs_keeps_no_node_from_following_the_store` in `tests/test_bundle_folders.py` failed without the fix.
+
+**The attack.** With one folder hung, an independent tester's node followed the store through 600 changes, but could then load nothing ([1134](1134-sweeps-of-a-hung-mount-took-every-thread.md)).

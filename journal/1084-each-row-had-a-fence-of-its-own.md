@@ -11,4 +11,4 @@ The mend of [704](704-a-batchs-parity-takes-its-rows-lanes.md) goes by the same 
 
 **The test.** `test_the_rows_of_one_request_never_reach_every_server` in `tests/test_trust.py`, on real processes, failed without the fix.
 
-**The attack.** An independent tester's 64 harmful rows left one server in eight, under a canary too. But a mirror's first row and a patient request's re-sends each still ended all (1097, 1098).
+**The attack.** An independent tester's 64 harmful rows left one server in eight, under a canary too. But a mirror's first row and a patient request's re-sends each still ended all ([1097](1097-a-mirrored-first-row-had-no-fence.md), [1098](1098-a-tenants-fence-moved-under-its-request.md)).

@@ -14,3 +14,5 @@ It stays open for a frontend that is quiet meanwhile, and asks again within the 
 To wait that time out would make every rollback during an upgrade take a minute, and we did not try it.
 
 **The test.** `test_an_older_server_gives_away_a_frontend_that_left_no_trace` in `tests/test_recalls.py` failed before. `test_an_older_server_gives_away_a_quiet_one_too` is expected to fail.
+
+**The attack.** An independent tester's healthy fleets with either older release got only the warning, and a cut-off frontend of 0.2 made both commands fail. An older server that was itself cut off was missed ([1129](1129-an-older-server-was-cut-off-with-its-frontend.md)).

@@ -532,6 +532,28 @@ The rows and scripts beside an entry have its number.
 - [1110](1110-an-audit-log-kept-an-old-pipe.md) An audit log kept a pipe that had been replaced
 - [1112](1112-a-client-chose-the-labels-that-flip.md) A client chose the labels that flip
 - [1114](1114-hundreds-of-backed-up-connections.md) Hundreds of backed-up connections outgrow their room
+- [1115](1115-an-old-file-got-off-probation.md) An old file got off its probation
+- [1116](1116-waiting-rows-lost-their-fence.md) Rows that waited for their share lost their fence
+- [1117](1117-a-flat-area-hid-a-repeat.md) A flat area hid a later repeat
+- [1118](1118-a-file-took-a-pipes-place.md) A file took the place of an audit log's pipe
+- [1120](1120-a-lowered-share-revived-a-version.md) A lowered share revived a version that was rolled back
+- [1121](1121-a-mirror-waited-out-a-rollback-unchecked.md) A mirror waited out its version's rollback, and was not checked
+- [1122](1122-an-older-server-vouched-for-a-canary.md) An older server vouched for a lost model's canary
+- [1123](1123-other-weights-took-a-lost-versions-name.md) Other weights took a lost version's name and all its traffic
+- [1124](1124-a-stale-node-vouched-for-an-old-version.md) A stale node vouched for a version that had been undeployed
+- [1125](1125-a-rollout-made-a-sound-move-fail.md) A rollout made a sound move fail
+- [1126](1126-a-frontend-on-every-address-never-counted-as-dead.md) A frontend on `0.0.0.0` never counted as dead
+- [1127](1127-a-namesake-erased-a-trace.md) A namesake that never joined erased a trace
+- [1128](1128-configure-passed-over-a-loading-frontend.md) `configure` passed over a frontend that was loading
+- [1129](1129-an-older-server-was-cut-off-with-its-frontend.md) An older server was cut off with its frontend, and nobody missed it
+- [1130](1130-a-lost-models-settings-were-dropped.md) Deploying a lost model again dropped its settings
+- [1131](1131-damaged-settings-passed-for-none.md) Damaged settings passed for none
+- [1132](1132-one-restarting-server-stopped-a-rollout.md) One server that kept restarting stopped a sound rollout
+- [1133](1133-another-containers-loopback-looked-free.md) Live nodes on another container's loopback were taken for dead
+- [1134](1134-sweeps-of-a-hung-mount-took-every-thread.md) Sweeps of a hung mount took every thread
+- [1140](1140-one-paused-juror-quarantined-an-input.md) One paused juror put a good input in quarantine
+- [1141](1141-one-paused-juror-put-off-rehearings.md) One paused juror put off rehearings for five minutes
+- [1142](1142-a-struck-row-put-groups-out-of-step.md) Under `parm`, a struck row put groups out of step
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator

@@ -47,6 +47,9 @@ pub struct Args {
     before_deploy: bool,
     /// The frontends that have vanished are down for good, so stop counting them among those that
     /// may still answer by the old settings
+    // Lets a setting be confirmed after a machine has gone. Off, as a frontend that is only cut off
+    // looks the same. Use it once you know that those which the error names are down. Nothing was
+    // measured (journal 1054).
     #[arg(long)]
     forget_absent: bool,
     #[command(flatten)]
