@@ -160,7 +160,7 @@ class Operator:
     def digest(self, bundle: str) -> str:
         return sha256(self.bundles / bundle / "manifest.json")
 
-    def reuse_name(self, version: str):
+    def reuse_name(self, version: str, was_wiped=False):
         """Gives a name that the store has lost to other weights."""
         folder = f"{version}-again"
         mine = self.bundles / version / "model.onnx"
@@ -172,7 +172,7 @@ class Operator:
             words = ("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
             succeeded, said = self.fleet.run(*words)
             # Some node has registered again after a wipe, so we do as the hint says.
-            if "the store has lost" in said:
+            if was_wiped and "the store has lost" in said:
                 self.fleet.run("undeploy", "fashion", "--force")
             return succeeded
 

@@ -227,7 +227,7 @@ class Scenes:
         self.wait_until_well()
         with self._unaware(lost):
             self.faults.lose_etcd_data()
-            self.operator.reuse_name(lost)
+            self.operator.reuse_name(lost, was_wiped=True)
             self.operator.deploy_others(self.venue.models)
             # Past the revision that the nodes last saw, so that they cannot tell by that.
             for _ in range(100):

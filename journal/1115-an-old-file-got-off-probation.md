@@ -8,3 +8,7 @@
 The cost is that a client who sends an honest engine many images that it flips holds it to the CPU's speed for half as many answers again, and 1,000 at most.
 
 **The test.** Both tests in `crates/server/src/reference.rs` failed without the fix.
+
+**The attack.** An independent tester still got dozens of wrong answers, since a slow model's count was low enough for 3 s of right ones to clear. The eleventh mislabel now raises it to 2,000 at once, and `test_nor_does_a_run_of_right_answers_let_a_slow_model_off` failed without that.
+A thousand right answers still let a wrong file off until the next audit, as they must an honest engine whose flips a client has chosen. `known_issue_no_run_of_right_answers_lets_a_wrong_file_off` is expected to fail.
+The tester also measured a cost. An engine that flips three labels in ten hardly ever leaves probation, and a 7 ms model then had up to 2,779 of 3,200 queries refused, where 19 had been. At two in ten it had 14. The server now warns of that.

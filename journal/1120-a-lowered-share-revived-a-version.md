@@ -11,3 +11,5 @@ A frontend that was cut off, and had not heard of version 2's rollback, gave it 
 The cost is that an absent frontend now also holds up `--canary 1` of a version that has ended. So it does a `rollout canary` that interrupts a rollout with no canary, even of a new version, since the record no longer says that it was new.
 
 **The test.** `test_nor_does_a_share_that_is_lowered_after_the_start` in `tests/test_revivals.py` failed before.
+
+**The attack.** An independent tester had nothing honest refused while every frontend was present. With one that had vanished, an order to hold back a version that was loading for all the traffic was refused, and that rollout went on. The error now says so, and names `rollout rollback`.

@@ -7,3 +7,5 @@
 **The fix.** The check is made on the very record that the order replaces ([1120](1120-a-lowered-share-revived-a-version.md)), and again if anybody else writes first.
 
 **The test.** `test_nor_does_a_mirror_that_waits_for_the_rollback_of_its_version` in `tests/test_revivals.py` failed before.
+
+**The attack.** An independent tester only read the change.

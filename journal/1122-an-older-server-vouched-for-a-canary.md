@@ -9,3 +9,5 @@
 The cost is that a fleet of only older nodes, whose store is lost amid a rollout, must be given its serving version with their own release's command.
 
 **The test.** `test_nor_does_a_canary_that_an_older_server_has_loaded` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** An independent tester's fleets of either older release took only their serving version, but for the case of [1136](1136-a-missing-bundle-hid-a-canary.md).

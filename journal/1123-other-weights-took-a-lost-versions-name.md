@@ -7,3 +7,5 @@
 **The fix.** A report's `memories` have the serving version's digest too, and `deploy` goes by that. It adds about 75 bytes to a report for each model.
 
 **The test.** `test_nor_do_other_weights_under_the_serving_versions_name` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** After a wipe, an independent tester could deploy the same ONNX file again, unless 0.2 had first deployed it ([1136](1136-a-missing-bundle-hid-a-canary.md)).

@@ -8,3 +8,5 @@ The error's hint said to deploy version 1 first. That exited 0, and version 1 an
 **The fix.** The nodes with the model's highest epoch decide. Epochs begin anew after an `undeploy`, so if more nodes serve something else, `deploy` does not guess. It takes no version until the stale ones have been restarted.
 
 **The test.** `test_nor_does_the_version_of_a_node_that_was_cut_off` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** It held on an independent tester's fleet of this release, and not on a mixed one ([1135](1135-a-stale-node-outvoted-older-ones.md)).

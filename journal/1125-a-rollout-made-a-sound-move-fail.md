@@ -7,3 +7,5 @@
 **The fix.** It reads the model afresh each time it reads the reports.
 
 **The test.** `test_a_move_ends_though_a_version_is_deployed_and_rolled_out_meanwhile` in `tests/test_new_homes.py` failed before.
+
+**The attack.** An independent tester's move ended well under load, while a version was rolled out and the old one undeployed.

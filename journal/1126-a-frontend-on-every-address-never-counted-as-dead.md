@@ -8,3 +8,5 @@
 A node that has an address of its own still counts while something listens there, since that could be a node of an older release, which leaves no trace.
 
 **The test.** `test_a_frontend_on_every_address_is_shown_to_be_dead_by_its_process_alone` in `tests/test_dead_nodes.py` failed before.
+
+**The attack.** An independent tester's frozen frontend held up a change of settings, and no longer did once it was killed.

@@ -11,3 +11,5 @@ To mend that takes several traces for a name, and rules for when each goes. We d
 
 **The test.** `test_a_namesake_that_never_joins_does_not_erase_a_trace` in `tests/test_recalls.py` failed before.
 `test_a_frontend_that_loads_under_the_name_of_one_that_crashed_is_missed_too` shows what is left, and is expected to fail.
+
+**The attack.** An independent tester's namesake that never joined did not hide a frozen frontend.

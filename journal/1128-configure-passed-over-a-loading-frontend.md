@@ -7,3 +7,5 @@
 **The fix.** It waits for those too, and fails if one does not confirm, as [1054](1054-configure-confirmed-for-a-cut-off-frontend.md) has it do for any other.
 
 **The test.** `test_no_setting_is_confirmed_while_a_loading_frontend_lacks_it` in `tests/test_recalls.py` failed before.
+
+**The attack.** An independent tester had settings confirmed beside frontends of all three releases that could not load, or had been killed while loading.

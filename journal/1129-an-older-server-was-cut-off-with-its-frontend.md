@@ -10,3 +10,5 @@ The trace does not name those servers, since every frontend would then rewrite a
 The cost is that a frontend which vanishes during an upgrade makes both commands fail until `--forget-absent`, even if all of its servers have heard.
 
 **The test.** `test_a_frontend_tells_of_an_older_server_that_may_be_cut_off_with_it` in `tests/test_recalls.py` failed before.
+
+**The attack.** An independent tester's rollback failed as it should when an older server was cut off with a frontend, and succeeded after the upgrade had ended.

@@ -7,3 +7,5 @@
 **The fix.** A report says whether the model has settings, and `deploy` refuses until `configure --before-deploy` has written some. A node of an older release counts if they were ever changed. The cost is one more command for an operator who wants none.
 
 **The test.** `test_a_lost_models_settings_are_not_dropped_unawares` in `tests/test_lost_stores.py` failed before.
+
+**The attack.** On an independent tester's fleets of both older releases, the command refused to drop lost settings until they had been given again.

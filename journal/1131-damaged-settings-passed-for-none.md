@@ -9,3 +9,5 @@
 **What is left.** Damage to a value or to another name leaves valid settings, and a model that an older release deployed has no key at all. It would take a checksum or a second copy, which older releases do not keep up as they write. We did not try that. `tailcut configure MODEL` shows what the store has.
 
 **The test.** `test_settings_with_a_flipped_bit_are_not_believed` in `tests/test_lost_stores.py` failed before. Its second case shows what is left, and is expected to fail.
+
+**The attack.** An independent tester read and changed settings that both older releases had written, and damaged none.

@@ -9,3 +9,5 @@
 **What is left.** Another machine with our host name looks just like ours after a reboot. Clones share their machine's id too, so we did not try that.
 
 **The test.** `test_a_free_loopback_port_says_nothing_of_another_host_with_our_name` in `tests/test_dead_nodes.py` failed before. Its second case shows what is left, and is expected to fail.
+
+**The attack.** An independent tester's fleet in a container that was killed and restarted took every command. Nodes that came back under new names and ports needed `--forget-absent`.

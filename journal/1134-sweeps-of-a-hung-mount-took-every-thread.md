@@ -7,3 +7,5 @@
 **The fix.** A node makes one sweep at a time, and the next goes by the latest records. Its cache is not cleared while a mount hangs.
 
 **The test.** `a_sweep_that_hangs_is_joined_by_no_other_and_the_latest_follows_it` in `crates/fleet/src/node/follower.rs` tests the new rule alone. The tester's case failed before, and passes now.
+
+**The attack.** After an independent tester's burst of 40 changes, an undeployed bundle had left the cache. No mount was hung.

@@ -554,6 +554,8 @@ The rows and scripts beside an entry have its number.
 - [1140](1140-one-paused-juror-quarantined-an-input.md) One paused juror put a good input in quarantine
 - [1141](1141-one-paused-juror-put-off-rehearings.md) One paused juror put off rehearings for five minutes
 - [1142](1142-a-struck-row-put-groups-out-of-step.md) Under `parm`, a struck row put groups out of step
+- [1135](1135-a-stale-node-outvoted-older-ones.md) A stale node outvoted those of another release
+- [1136](1136-a-missing-bundle-hid-a-canary.md) A missing bundle hid a canary
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator

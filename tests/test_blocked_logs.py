@@ -130,7 +130,8 @@ def test_a_full_disk_under_the_audit_log_costs_no_exact_answer(nodes, tmp_path, 
         wait_until(lambda: ask(1).get("parameters", {}).get("group"), "a reconstruction")
 
 
-def test_an_audit_log_follows_a_pipe_that_is_made_anew(nodes, tmp_path, images):
+@pytest.mark.parametrize("is_first_read", [False, True])
+def test_an_audit_log_follows_a_pipe_that_is_made_anew(nodes, tmp_path, images, is_first_read):
     os.mkfifo(path := tmp_path / "pipe")
     nodes.run("deploy", DEMO_BUNDLE)
     servers = [nodes.server(f"--rack={rack}") for rack in range(5)]
@@ -139,12 +140,12 @@ def test_an_audit_log_follows_a_pipe_that_is_made_anew(nodes, tmp_path, images):
     body = json_request(images[:4], {"timeout": 1_000_000})
 
     with frozen(servers[0].process.pid):
-        # The first pipe never has a reader.
-        for _ in range(2):
-            path.unlink()
-            # No file may take its place meanwhile.
-            time.sleep(1)
-            os.mkfifo(path)
+        for is_made_anew in [not is_first_read, True]:
+            if is_made_anew:
+                path.unlink()
+                # No file may take its place meanwhile.
+                time.sleep(1)
+                os.mkfifo(path)
             with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
                 group = wait_until(
                     lambda: request(fleet, INFER, body)[1].get("parameters", {}).get("group"),

@@ -10,7 +10,7 @@ import pytest
 
 from clients import request
 from etcd import Etcd
-from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
+from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, wait_until
 from test_commands import OLD_BUNDLE, PHOTO, models
 from test_cut_off import island, wait_for_leases_to_end
 from test_upgrade import previous  # noqa: F401
@@ -123,6 +123,40 @@ def test_nor_does_the_version_of_a_node_that_was_cut_off(nodes, is_deployed_anew
         os.kill(fleet.pids("frontends")[0], signal.SIGTERM)
         wait_for_leases_to_end(nodes, servers=2)
     nodes.run("deploy", SECOND)
+
+
+def test_nor_does_that_of_a_stale_node_among_older_ones(nodes, previous):  # noqa: F811
+    one, two, spare = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "123")
+    for bundle in [one, spare]:
+        nodes.run("deploy", bundle)
+    for _ in range(2):
+        nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+    distant_frontend(nodes)
+    wait_for_nodes_to_follow(nodes, 3)
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes, servers=2)
+        nodes.run("undeploy", "fashion", "--force", "--forget-absent")
+        nodes.run("deploy", two)
+        wait_for_nodes_to_follow(nodes, 2)
+        lose(nodes)
+    wait_until(lambda: "frontends 1" in nodes.run("status").stdout, "the frontend to be back")
+    nodes.run("configure", "fashion", "--before-deploy", "--default-deadline-ms=0")
+    assert "they disagree" in nodes.run("deploy", one, check=False).stderr
+
+
+def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(nodes, previous):  # noqa: F811
+    one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
+    other = copy_of(OLD_BUNDLE, nodes.folder / "other", model="other")
+    for bundle in [one, two, other]:
+        nodes.run("deploy", bundle)
+    nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+    shutil.rmtree(nodes.folder / "store/bundles" / digest_of(other))
+    own_cache = f"--cache={nodes.folder}/own"
+    nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=previous).ready()
+    nodes.run("rollout", "start", "2", "--model=fashion", "--manual")
+    wait_for_nodes_to_follow(nodes, 2)
+    lose(nodes)
+    assert "amid a rollout" in nodes.run("deploy", two, check=False).stderr
 
 
 def test_a_lost_model_that_was_undeployed_can_begin_with_any_version(nodes):

@@ -6,8 +6,9 @@ import pytest
 
 from backends.stand_in import StandIn
 from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE
 from test_wrong_backends import PAST_PROBATION
-from variants import constant, ending_in, node, run
+from variants import SLOW, constant, ending_in, node, run
 
 DATATYPES = {"float32": "FP32", "int64": "INT64", "bool": "BOOL"}
 
@@ -59,12 +60,13 @@ class EveryOutput(StandIn):
         return {"id": request.get("id"), "model_name": name, "outputs": outputs}
 
 
-def serve(nodes, deployed: list, in_the_backend: list, *flags):
-    scores, outputs = node("Identity", ["raw"], ["scores"]), ["scores", "other"]
-    model = ending_in(nodes.folder / "fashion.onnx", [scores, *deployed], outputs)
+def serve(nodes, deployed: list, in_the_backend: list, *flags, is_slow=False):
+    scores = SLOW if is_slow else [node("Identity", ["raw"], ["scores"])]
+    outputs = ["scores", "other"]
+    model = ending_in(nodes.folder / "fashion.onnx", [*scores, *deployed], outputs)
     nodes.run("deploy", model, "--output=scores")
     (folder := nodes.folder / "backend").mkdir()
-    ending_in(folder / "model.onnx", [scores, *in_the_backend], outputs)
+    ending_in(folder / "model.onnx", [*scores, *in_the_backend], outputs)
     (server := nodes.server(*nodes.enter_context(EveryOutput(folder)).flags, *flags)).ready()
     return model, server, nodes.frontend()
 
@@ -98,6 +100,18 @@ def test_with_a_tolerance_it_stays_on_probation_for_good(nodes, images, ending, 
     model, server, fleet = serve(nodes, ending(new), ending(old), "--tolerance=0.01")
     assert_none_wrong(fleet, model, images[:PAST_PROBATION])
     assert "off by a label or a shape, so each answer is compared" in server.log.read_text()
+
+
+def test_nor_does_a_run_of_right_answers_let_a_slow_model_off(nodes, images):
+    def table(ids) -> list:
+        top = node("ArgMax", ["raw"], ["top"], axis=1)
+        return [top, constant("table", ids), node("Gather", ["table", "top"], ["other"])]
+
+    endings = table(np.arange(10)), table(100 * np.arange(10))
+    model, _, fleet = serve(nodes, *endings, "--tolerance=0.01", is_slow=True)
+    is_unchanged = run(DEMO_BUNDLE / "model.onnx", images)["scores"].argmax(1) == 0
+    for some in [images[:40], np.resize(images[is_unchanged], images[:250].shape), images[40:80]]:
+        assert_none_wrong(fleet, model, some)
 
 
 def test_a_client_that_chooses_flipped_labels_takes_no_tolerated_engine_out(nodes, images):
@@ -143,7 +157,8 @@ def test_an_old_file_that_mislabels_few_images_is_noticed_despite_a_tolerance(no
 
 
 def test_one_loose_label_does_not_excuse_a_whole_output(nodes, images):
-    _, server, fleet = serve(nodes, long_list(5000), long_list(100), "--tolerance=0.01")
+    model, server, fleet = serve(nodes, long_list(5000), long_list(100), "--tolerance=0.01")
     for image in images[:30, None]:
         request(fleet, INFER, json_request(image))
     server.wait_for_log("off by a label or a shape, so each answer is compared")
+    assert_none_wrong(fleet, model, images[:PAST_PROBATION])

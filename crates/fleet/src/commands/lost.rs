@@ -15,6 +15,23 @@ pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
     let lost = format!("the store has lost `{model}`, which still runs on {names}");
     let stop = format!("or stop it with `tailcut undeploy {model} --force`");
 
+    // Whatever the epochs say, most nodes must not serve something else. An older release tells only
+    // what it has loaded.
+    let may_serve_it = |node: &&Report| match node.memories.get(model) {
+        Some(memory) => memory.digest == digest,
+        None => node.loaded.contains(digest),
+    };
+    let is_not_outvoted = || {
+        let holders = running().filter(|node| !node.elsewhere.contains(model));
+        let (with, against): (Vec<_>, Vec<_>) = holders.partition(may_serve_it);
+        ensure!(
+            against.len() <= with.len(),
+            "{lost}, and they disagree: most do not have this bundle\n\
+             hint: restart the nodes that were cut off and missed a rollout; {stop}"
+        );
+        Ok(())
+    };
+
     // A node that was cut off before the loss remembers an earlier state.
     let epoch = running().map(|node| node.epochs[model]).max();
     let latest = || running().filter(|node| Some(node.epochs[model]) == epoch);
@@ -31,27 +48,26 @@ pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
             warnings::names(with.into_iter()).unwrap_or_default()
         );
         if memory.digest == digest {
-            return Ok(());
+            return is_not_outvoted();
         }
         format!("bundle {:.12} as version `{}`", memory.digest, memory.serving)
     } else {
-        // An older release tells only what it has loaded.
         let mut holders = latest().filter(|node| node.loaded.contains(digest)).peekable();
         if holders.peek().is_some() {
             ensure!(
-                holders.any(|node| node.loaded.len() + node.elsewhere.len() <= node.epochs.len()),
+                holders.all(|node| node.loaded.len() + node.elsewhere.len() <= node.epochs.len()),
                 "{lost}. They are of an older release and amid a rollout, so version `{version}` \
                  may be only on trial\n\
                  hint: if it is the one that serves, deploy it with their release's command; {stop}"
             );
-            return Ok(());
+            return is_not_outvoted();
         }
         "the serving version".into()
     };
     bail!(
         "{lost}, so this bundle of version `{version}` would take all of its traffic with no rollout\n\
          hint: give it its settings again with `tailcut configure {model} --before-deploy`, and \
-         deploy {serving} first; {stop}"
+         deploy {serving} first, from its folder in the bundle store if need be; {stop}"
     )
 }
 

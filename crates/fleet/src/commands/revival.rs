@@ -60,7 +60,8 @@ pub async fn check(
             "the order was not stored: {names} may not have heard that version `{version}` has ended, and \
              could give it all their queries once servers load it again\n\
              hint: stop them, or let them reach the store. If they are down for good, run this again \
-             with `--forget-absent` once `tailcut status` no longer counts them"
+             with `--forget-absent` once `tailcut status` no longer counts them. A rollout that is \
+             under way goes on, unless `tailcut rollout rollback` stops it"
         );
     }
     Ok(())

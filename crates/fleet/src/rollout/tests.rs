@@ -430,3 +430,14 @@ fn one_server_that_keeps_restarting_stops_no_rollout() {
         assert!(stop_if_deadly(&model, &nodes, lives).is_none());
     }
 }
+
+#[test]
+#[should_panic(expected = "it was stopped")]
+fn known_issue_nor_does_one_of_only_two() {
+    let (model, lives) = (started(), &mut Lives::default());
+    let server = |life| Report { life: Some(life), ..Report::new(Member::server("s", "s", "r")) };
+    for restarted in 1..100 {
+        let nodes = [0, restarted].map(server);
+        assert!(stop_if_deadly(&model, &nodes, lives).is_none(), "it was stopped");
+    }
+}
