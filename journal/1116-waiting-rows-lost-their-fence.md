@@ -7,3 +7,5 @@
 **The fix.** It remembers the latest for each tenant. Several requests at once from one tenant are [still open](543-the-largest-tenants-first-batch.md).
 
 **The test.** `nor_can_its_later_rows_after_anothers_request` in `crates/core/tests/frontend/tenants.rs` failed without the fix.
+
+**The attack.** An independent tester's harmful request left at least one server running in five runs of five, on 8 and 16 servers.

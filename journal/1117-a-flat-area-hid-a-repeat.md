@@ -7,3 +7,5 @@
 **The fix.** An interval with a repeat goes before one that is only flat.
 
 **The test.** `test_a_flat_area_hides_no_repeat_after_a_later_restart` in `tests/test_hostile_photos.py` failed without the fix.
+
+**The attack.** All 200 of an independent tester's baseline JPEGs with 4 KiB twice were refused. Progressive ones with a white sky still pass, 16 times in 20.

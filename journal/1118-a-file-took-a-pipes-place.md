@@ -7,3 +7,5 @@
 **The fix.** Nothing is made where a pipe was.
 
 **The test.** `test_an_audit_log_follows_a_pipe_that_is_made_anew` in `tests/test_blocked_logs.py` now leaves the pipe away for a second, and failed without the fix.
+
+**The attack.** Every line reached an independent tester's reader, whether the pipe was away before its first reader or after one.

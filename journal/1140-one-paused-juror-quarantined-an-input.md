@@ -13,3 +13,5 @@ It may have been restarted in between and ended by each in turn, which is what 1
 
 **The test.** In `crates/core/tests/frontend/silent_jurors.rs`, `one_paused_juror_is_one_strike_however_many_frontends_asked_it` and `it_takes_three_silent_jurors_to_put_an_input_in_quarantine` failed before.
 `known_issue_so_is_one_that_is_killed_while_it_has_all_their_jobs` is expected to fail.
+
+**The attack.** An independent tester paused one or two jurors beside eight frontends, and no good input was quarantined.

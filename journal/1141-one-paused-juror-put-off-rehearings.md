@@ -14,3 +14,5 @@ The cost is that an input which freezes a server's whole process can do so to th
 
 **The test.** In `crates/core/tests/frontend/silent_jurors.rs`, `a_paused_juror_or_two_put_off_no_rehearing_for_long` failed before, and `an_input_that_freezes_servers_has_three_in_five_minutes_though_others_answer_it` guards the cost.
 `known_issue_nor_does_a_juror_that_is_killed_or_a_third_that_is_paused` is expected to fail.
+
+**The attack.** An independent tester paused and replaced two jurors, and none of 141 answers was wrong.

@@ -556,6 +556,7 @@ The rows and scripts beside an entry have its number.
 - [1142](1142-a-struck-row-put-groups-out-of-step.md) Under `parm`, a struck row put groups out of step
 - [1135](1135-a-stale-node-outvoted-older-ones.md) A stale node outvoted those of another release
 - [1136](1136-a-missing-bundle-hid-a-canary.md) A missing bundle hid a canary
+- [1119](1119-a-sound-jpeg-passed-for-a-repeat.md) A sound progressive JPEG passes for one with a repeat
 
 ## Bugs: the checks, and what the mends cost
 - [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator

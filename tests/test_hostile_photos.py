@@ -1,6 +1,7 @@
 """Photos that lie about their cost or are damaged are refused, and harm no other tenant."""
 
 import gzip
+import itertools
 import json
 import re
 import struct
@@ -9,6 +10,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from select import select
 
+import matplotlib.cbook
 import numpy as np
 import pytest
 from PIL import Image
@@ -316,6 +318,17 @@ def test_a_jpeg_may_repeat_itself_where_its_picture_does(fleet, options):
     whole = saved("JPEG", Image.fromarray(np.tile(tile, (20, 20, 1))), **options)
     for stray in [b"", b"x" * 200, bytes(5000)]:
         assert request(fleet, PATIENT, whole[:-2] + stray + whole[-2:])[0] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it decodes without that end")
+def test_so_may_a_progressive_one_with_restarts_amid_its_rows(fleet):
+    path = matplotlib.cbook.get_sample_data("grace_hopper.jpg", asfileobj=False)
+    photo = Image.open(path).resize((3000, 2000))
+    options = {"quality": 95, "subsampling": 1, "progressive": True, "restart_marker_blocks": 500}
+    for top, bottom in itertools.product(["white", "black", "gray", "red", "skyblue"], repeat=2):
+        photo.paste(top, (0, 0, 3000, 666))
+        photo.paste(bottom, (0, 1333, 3000, 2000))
+        assert request(fleet, PATIENT, saved("JPEG", photo, **options))[0] == 200
 
 
 def test_each_scan_of_a_progressive_jpeg_must_be_whole(fleet):
