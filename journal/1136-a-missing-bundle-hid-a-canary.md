@@ -8,3 +8,5 @@
 The same tester found that an ONNX file which 0.2 had deployed now makes another bundle, and so is refused after a wipe. The error now says to deploy the stored bundle's folder.
 
 **The test.** `test_nor_does_a_canary_of_which_one_older_server_lacks_another_model` in `tests/test_lost_stores.py` failed without the fix.
+
+**The attack.** An independent tester got past it where no node had the second model. Bundles that failed to load now count too, and the test has that case. Nobody has attacked that.

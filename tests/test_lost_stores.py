@@ -144,19 +144,42 @@ def test_nor_does_that_of_a_stale_node_among_older_ones(nodes, previous):  # noq
     assert "they disagree" in nodes.run("deploy", one, check=False).stderr
 
 
-def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(nodes, previous):  # noqa: F811
+@pytest.mark.parametrize("do_all_lack_it", [False, True])
+def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(
+    nodes,
+    previous,  # noqa: F811
+    do_all_lack_it,
+):
     one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
     other = copy_of(OLD_BUNDLE, nodes.folder / "other", model="other")
     for bundle in [one, two, other]:
         nodes.run("deploy", bundle)
-    nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+    if not do_all_lack_it:
+        nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
     shutil.rmtree(nodes.folder / "store/bundles" / digest_of(other))
     own_cache = f"--cache={nodes.folder}/own"
     nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=previous).ready()
     nodes.run("rollout", "start", "2", "--model=fashion", "--manual")
-    wait_for_nodes_to_follow(nodes, 2)
+    wait_for_nodes_to_follow(nodes, 1 if do_all_lack_it else 2)
     lose(nodes)
     assert "amid a rollout" in nodes.run("deploy", two, check=False).stderr
+
+
+def test_older_servers_that_could_not_fetch_the_only_version_are_not_against_it(nodes, previous):  # noqa: F811
+    nodes.run("deploy", one := copy_of(OLD_BUNDLE, nodes.folder / "1"))
+    nodes.server().ready()
+    shutil.rmtree(nodes.folder / "store/bundles" / digest_of(one))
+    for name in "ab":
+        own_cache = f"--cache={nodes.folder}/{name}"
+        nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=previous)
+
+    def have_failed():
+        status = json.loads(nodes.run("status", "--json", check=False).stdout)
+        return sum(bool(node["problems"]) for node in status["nodes"]) == 2
+
+    wait_until(have_failed, "their loads to fail")
+    lose(nodes)
+    nodes.run("deploy", one, "--refill")
 
 
 def test_a_lost_model_that_was_undeployed_can_begin_with_any_version(nodes):

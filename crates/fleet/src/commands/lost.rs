@@ -16,10 +16,10 @@ pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
     let stop = format!("or stop it with `tailcut undeploy {model} --force`");
 
     // Whatever the epochs say, most nodes must not serve something else. An older release tells only
-    // what it has loaded.
+    // what it has loaded, or failed to.
     let may_serve_it = |node: &&Report| match node.memories.get(model) {
         Some(memory) => memory.digest == digest,
-        None => node.loaded.contains(digest),
+        None => node.loaded.contains(digest) || node.problems.contains_key(digest),
     };
     let is_not_outvoted = || {
         let holders = running().filter(|node| !node.elsewhere.contains(model));
@@ -52,10 +52,11 @@ pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
         }
         format!("bundle {:.12} as version `{}`", memory.digest, memory.serving)
     } else {
+        let bundles = |node: &Report| node.loaded.len() + node.problems.len();
         let mut holders = latest().filter(|node| node.loaded.contains(digest)).peekable();
         if holders.peek().is_some() {
             ensure!(
-                holders.all(|node| node.loaded.len() + node.elsewhere.len() <= node.epochs.len()),
+                holders.all(|node| bundles(node) + node.elsewhere.len() <= node.epochs.len()),
                 "{lost}. They are of an older release and amid a rollout, so version `{version}` \
                  may be only on trial\n\
                  hint: if it is the one that serves, deploy it with their release's command; {stop}"
