@@ -11,7 +11,7 @@ import time
 from .fleet import Fleet
 from .models import DEFAULT_MIN_CONFIDENCE, DEMO
 from .processes import CONTEXT, wait_for
-from .record import Absence, Sighting
+from .record import Absence, Allowance, Sighting
 
 
 class Operator:
@@ -167,16 +167,22 @@ class Operator:
         demos = (DEMO / "bundles" / each for each in "12")
         other = next(each for each in demos if sha256(each / "model.onnx") != sha256(mine))
         _copy_as(other, self.bundles / folder, version)
+        undeployed_at = []
 
         def is_deployed():
             words = ("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
             succeeded, said = self.fleet.run(*words)
             # Some node has registered again after a wipe, so we do as the hint says.
             if was_wiped and "the store has lost" in said:
+                undeployed_at.append(time.monotonic())
                 self.fleet.run("undeploy", "fashion", "--force")
             return succeeded
 
         wait_for(is_deployed, f"tailcut deploy {folder}")
+        if undeployed_at:
+            span = undeployed_at[0], time.monotonic()
+            reasons = "unknown_model", "unavailable"
+            self.history.allowances.append(Allowance(reasons, *span, "fashion"))
 
     def learn_bare_manifest(self):
         """`deploy` writes a bare model's manifest, so it is asked for one in a store of its own."""

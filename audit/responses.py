@@ -143,6 +143,8 @@ class Checker:
                 "unavailable",
                 "deadline",
             )
+            # Nobody looks at a request for a model that we have just undeployed.
+            catching_up |= exchange.model == "fashion" and reason in self._its_own_reasons(exchange)
             was_frozen = any(span.state == "frozen" for span in spans)
             timed_out = reason == "deadline" and was_frozen and exchange.id == FOUND_BY_DECODING
             if reason != exchange.deserves and not (catching_up or timed_out):

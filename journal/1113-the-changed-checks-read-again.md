@@ -17,3 +17,5 @@ Another reader did the same from there to `796acc5`, and found five weaker.
 | The audit's reuse of a lost name | It would have worked round a refusal after a restore too. | It does so only after a wipe, where `deploy` is now meant to refuse. |
 | `test_an_audit_log_follows_a_pipe_that_is_made_anew` | Its first pipe was never read. | It has both cases. |
 | `test_streams_that_are_backed_up_hold_up_no_other_call_on_their_connection` | It is expected to fail. | Its mend was undone, so that stays. |
+
+The audit's `undeploy` after a wipe then made it fail once, on `796acc5`: 442 requests were truly told that the model was not there. The independent checker who ran it found that, and proposed the mend. Those two reasons are now allowed from that `undeploy` until the next `deploy` returns, as in the audit's other scene with one.
