@@ -577,5 +577,5 @@ The rows and scripts beside an entry have its number.
 - [981](981-the-cost-of-slice-once-more.md) What the mends cost on `slice`, once more
 - [1111](1111-an-open-bug-hid-by-chance.md) An open bug hid by chance
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
-- [1151](1151-what-the-last-mends-cost.md) What the last mends cost
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
+- [1151](1151-what-the-last-mends-cost.md) What the last mends cost
