@@ -1,7 +1,7 @@
 # 1140. One paused juror put a good input in quarantine
 
 **How it showed.** A fleet had eight frontends and a mended server [on parole](1030-an-acquittal-outlasted-its-majority.md). One sound server was paused for 5 s while another joined, and frontends then refused the mended server's input as `quarantined`.
-An independent tester of the latest fixes found it. It was new with 1030 and [1017](1017-an-appeal-earned-no-strike.md).
+An independent tester of the latest fixes found it. It was new with 1030 and [1017](1017-an-appeal-earns-no-strike.md).
 
 **The cause.** A change in the fleet has every frontend rehear at once, and they ask the same juror first. Each cut its link to the paused one and gave a strike, and they added those up as if each were for another server.
 
