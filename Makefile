@@ -4,8 +4,8 @@ PYTHON ?= python3
 IMAGE ?= tailcut
 BIN := .venv/bin
 PHOTO_DEMO := .venv/demo-photos
-# Release 0.2.0, from which upgrades are tested.
-PREVIOUS := b62e2ee
+# Release 0.3.0, from which upgrades are tested.
+PREVIOUS := 7f21f53
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
 SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
