@@ -22,12 +22,12 @@ pub const QUEUED_PER_LANE: usize = 256;
 pub struct Version(pub u8);
 
 impl Version {
-    /// That of release 0.2.
-    pub const V3: Self = Self(3);
+    /// That of the release before this one.
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
 
-    pub const OLDEST: Self = Self::V3;
-    pub const NEWEST: Self = Self::V4;
+    pub const OLDEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 }
 
 /// The SHA-256 that names a bundle by its content.
@@ -123,7 +123,7 @@ pub struct Tag(pub [u8; 16]);
 pub struct Keep {
     pub tag: Tag,
     pub until: Time,
-    /// Stands for its tenant, whose outputs make room only at their own cost. It is 0 from an older frontend.
+    /// Stands for its tenant, whose outputs make room only at their own cost.
     pub owner: u64,
 }
 
@@ -173,13 +173,19 @@ pub enum ToServer<I> {
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
-    /// An older frontend doubts one of this server's outputs, so it is to load its models again.
-    Reload,
     Disputed(Dispute),
-    /// On this input of this bundle, a frontend has seen it mended or borne out.
+    Recheck(Recheck),
+    /// A frontend has seen this server, or another on its machine, fail this recheck. It is to treat
+    /// the bundle as if it had [found that itself](Update::FailedRecheck).
+    Fence(Digest, RecheckId),
+    /// An operator has lifted the fence that this recheck led to.
+    Lift(RecheckId),
+    /// A version 4 server that was [outvoted](Update::WasOutvoted) on this input now gets it right.
     Acquitted(Digest, Fingerprint),
-    /// Asks for one of the inputs that it was outvoted on. If it has any, it [appeals](Update::Appeals).
+    /// Only version 4 frontends send this, and it is ignored.
     Summons(Digest),
+    /// The newest signed list of live bundles that the sender has. Only the fleet's code reads it.
+    Epochs(Arc<[u8]>),
     /// The store has ended this bundle's version, and the server seems not to have heard. It lets go
     /// of it until it has read the store itself.
     Recall(Recall),
@@ -201,13 +207,38 @@ impl Recall {
     }
 }
 
+/// Servers of one numeric class do the same arithmetic, so their outputs can be compared. A server
+/// derives it from its processor, runtime and settings, and never from its outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Class {
+    pub id: u64,
+    /// Whether every run of an input gives the same bits.
+    pub is_bit_exact: bool,
+}
+
+/// Names a recheck, and the fence that follows if it fails. Its frontend draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RecheckId(pub u64);
+
+/// Other servers of its class contradict this one. It is to stop offering the bundle, load it afresh,
+/// and run the input again.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Recheck {
+    pub id: RecheckId,
+    pub bundle: Digest,
+    /// As [`Code::to_bytes`](crate::Code::to_bytes) gives it.
+    pub input: Arc<[u8]>,
+    /// What the others gave.
+    pub agreed: Output,
+}
+
 /// Another server's output for some input differed from this one's.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Dispute {
     pub bundle: Digest,
     /// The [distance](crate::Code::distance) between the two.
     pub by: f32,
-    /// The input, if a third server has sided with the other.
+    /// The input, if a third server has sided with the other. Version 5 has [`Recheck`] for that.
     pub outvoted_on: Option<Evidence>,
 }
 
@@ -282,13 +313,23 @@ pub enum Update<O> {
     /// Its operator has said that a sound server's outputs may be at this [distance](crate::Code::distance)
     /// from its own. It follows the first [`Serving`](Self::Serving), if there is any such.
     Tolerates(f32),
-    /// It has been outvoted on this bundle, and not [acquitted](ToServer::Acquitted). This comes before
-    /// each [`Serving`](Self::Serving) that has the bundle, so that no frontend needs the store to know.
+    /// It comes once, before the first [`Serving`](Self::Serving).
+    Class(Class),
+    /// It has been sent a [`Recheck`] of this bundle, and does not offer it yet. While that is so, this
+    /// comes before each [`Serving`](Self::Serving).
+    Rechecking(Digest),
+    /// It still differed after a fresh load, and does not offer the bundle. Until that is
+    /// [lifted](ToServer::Lift), this comes before each [`Serving`](Self::Serving).
+    FailedRecheck(Digest, RecheckId),
+    /// A version 4 server offers this bundle, though it was outvoted and has not been
+    /// [acquitted](ToServer::Acquitted). This comes before each [`Serving`](Self::Serving).
     WasOutvoted(Digest),
-    /// An input that it was outvoted on, for the frontend that [asked](ToServer::Summons) to try again.
-    /// An empty one comes unasked after each [`Serving`](Self::Serving), and says that it is on parole:
-    /// it has been acquitted on every input, and keeps some.
+    /// Only version 4 servers send this, and it is ignored.
     Appeals(Digest, Arc<[u8]>),
+    /// The newest [list](ToServer::Epochs) that the server has.
+    Epochs(Arc<[u8]>),
+    /// Says which such list it is acting on. Only the fleet's code reads it.
+    EpochAck(Arc<[u8]>),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

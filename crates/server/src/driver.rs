@@ -139,11 +139,6 @@ impl Driver {
                     }
                     Event::Connected(PeerId(peer))
                 }
-                Heard::Message(_, ToServer::Reload) => {
-                    self.counts.disputes += 1;
-                    self.models.iter().for_each(|model| model.examiner.doubt());
-                    continue;
-                }
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
                     let model = self.models.iter().find(|it| it.bundle.digest() == dispute.bundle);
                     let is_heeded = model.is_some_and(|it| it.heeds(&dispute));
@@ -246,7 +241,10 @@ impl Driver {
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
-            ToServer::Reload => ToServer::Reload,
+            ToServer::Recheck(recheck) => ToServer::Recheck(recheck),
+            ToServer::Fence(bundle, id) => ToServer::Fence(bundle, id),
+            ToServer::Lift(id) => ToServer::Lift(id),
+            ToServer::Epochs(list) => ToServer::Epochs(list),
             ToServer::Recall(recall) => ToServer::Recall(recall),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
             ToServer::Acquitted(bundle, input) => ToServer::Acquitted(bundle, input),

@@ -26,6 +26,11 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             | Update::Tolerates(_)
             | Update::WasOutvoted(_)
             | Update::Appeals(..)
+            | Update::Class(_)
+            | Update::Rechecking(_)
+            | Update::FailedRecheck(..)
+            | Update::Epochs(_)
+            | Update::EpochAck(_)
             | Update::Heartbeat => {}
         },
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
-use tailcut_core::protocol::{DropReason, Job, JobId, ToFrontend, ToServer, Update};
+use tailcut_core::protocol::{Dispute, DropReason, Job, JobId, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Priority, Settings};
 use tailcut_wire::{Link, now};
@@ -235,7 +235,8 @@ fn a_server_that_is_told_to_reload_serves_on() {
     let (server, bundle) = (Server::start(&one_lane()), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
     for job in (0..2000).map(|id| job(id, &bundle, Role::Model)) {
-        frontend.send([ToServer::Reload, ToServer::Run(job.clone())]);
+        let dispute = Dispute { bundle: job.bundle, by: 1.0, outvoted_on: None };
+        frontend.send([ToServer::Disputed(dispute), ToServer::Run(job.clone())]);
         frontend.hear_done(&job, &mut direct);
     }
 }

@@ -4,7 +4,7 @@
 //! many bytes follow. So decoding allocates no more than it was sent.
 //!
 //! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
-//! written and read only `if version >= Version::V5`, say, and decodes to what the older release did
+//! written and read only `if version >= Version::V6`, say, and decodes to what the older release did
 //! without it. A new message takes a tag that no release has used, and names its first version in
 //! [`Encode::since`].
 
@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Recall, Tag, ToFrontend,
-    ToServer, Update, Version,
+    Class, Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Recall, Recheck,
+    RecheckId, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -44,8 +44,6 @@ const DROPPED: u8 = 5;
 const HEARTBEAT: u8 = 6;
 const COLLECT: u8 = 20;
 const COLLECTED: u8 = 21;
-/// Release 0.2 takes this for an order to serve nobody any more, so version 3 only reads it.
-const RELOAD: u8 = 14;
 const DONE_WITH_OTHERS: u8 = 15;
 const DISPUTED: u8 = 30;
 const TOLERATES: u8 = 31;
@@ -54,22 +52,26 @@ const ACQUITTED: u8 = 33;
 const SUMMONS: u8 = 34;
 const APPEALS: u8 = 35;
 const RECALL: u8 = 40;
-/// In place of a flag that only release 0.2 has a use for.
+const CLASS: u8 = 50;
+const RECHECK: u8 = 51;
+const RECHECKING: u8 = 52;
+const FAILED_RECHECK: u8 = 53;
+const FENCE: u8 = 54;
+const LIFT: u8 = 55;
+const EPOCHS: u8 = 60;
+const EPOCH_ACK: u8 = 61;
+/// A reserved byte.
 const UNUSED: u8 = 0;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
-            Self::Run(_) | Self::Cancel(_) | Self::Collect(_) => Version::V3,
-            Self::Reload
-            | Self::Disputed(_)
-            | Self::Acquitted(..)
-            | Self::Summons(_)
-            | Self::Recall(_) => Version::V4,
+            Self::Recheck(_) | Self::Fence(..) | Self::Lift(_) | Self::Epochs(_) => Version::V5,
+            _ => Version::V4,
         }
     }
 
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -92,9 +94,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 if let Some(Keep { tag, until, owner }) = job.keep {
                     out.put_slice(&tag.0);
                     out.put_u64_le(until.as_nanos());
-                    if version >= Version::V4 {
-                        out.put_u64_le(owner);
-                    }
+                    out.put_u64_le(owner);
                 }
                 out.put_slice(job.input.as_ref());
             }
@@ -106,7 +106,27 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(CANCEL);
                 out.put_u64_le(job.0);
             }
-            Self::Reload => out.put_u8(RELOAD),
+            Self::Recheck(Recheck { id, bundle, input, agreed }) => {
+                out.put_u8(RECHECK);
+                out.put_u64_le(id.0);
+                out.put_slice(&bundle.0);
+                put_counted(out, input);
+                out.put_u8(agreed.others.is_some().into());
+                put_output(out, agreed);
+            }
+            Self::Fence(bundle, id) => {
+                out.put_u8(FENCE);
+                out.put_slice(&bundle.0);
+                out.put_u64_le(id.0);
+            }
+            Self::Lift(id) => {
+                out.put_u8(LIFT);
+                out.put_u64_le(id.0);
+            }
+            Self::Epochs(list) => {
+                out.put_u8(EPOCHS);
+                out.put_slice(list);
+            }
             Self::Acquitted(bundle, input) => {
                 out.put_u8(ACQUITTED);
                 out.put_slice(&bundle.0);
@@ -155,11 +175,11 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
-                keep: if get_flag(rest).and_then(|_unused| get_flag(rest))? {
+                keep: if skip_unused(rest).and_then(|()| get_flag(rest))? {
                     Some(Keep {
                         tag: get_tag(rest)?,
                         until: Time::from_nanos(rest.try_get_u64_le()?),
-                        owner: if version >= Version::V4 { rest.try_get_u64_le()? } else { 0 },
+                        owner: rest.try_get_u64_le()?,
                     })
                 } else {
                     None
@@ -167,18 +187,24 @@ impl Decode for ToServer<Bytes> {
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             COLLECT => Self::Collect(get_tag(rest)?),
-            RELOAD => Self::Reload,
-            ACQUITTED if version >= Version::V4 => {
-                Self::Acquitted(get_digest(rest)?, get_fingerprint(rest)?)
-            }
-            SUMMONS if version >= Version::V4 => Self::Summons(get_digest(rest)?),
-            RECALL if version >= Version::V4 => {
+            RECHECK => Self::Recheck(Recheck {
+                id: RecheckId(rest.try_get_u64_le()?),
+                bundle: get_digest(rest)?,
+                input: get_counted(rest)?,
+                agreed: get_output(get_flag(rest)?, rest)?,
+            }),
+            FENCE => Self::Fence(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?)),
+            LIFT => Self::Lift(RecheckId(rest.try_get_u64_le()?)),
+            EPOCHS => Self::Epochs(std::mem::take(rest).into()),
+            ACQUITTED => Self::Acquitted(get_digest(rest)?, get_fingerprint(rest)?),
+            SUMMONS => Self::Summons(get_digest(rest)?),
+            RECALL => {
                 let mut recall = Recall::unsigned(get_digest(rest)?);
                 recall.order = rest.try_get_u64_le()?;
                 rest.try_copy_to_slice(&mut recall.signature)?;
                 Self::Recall(recall)
             }
-            DISPUTED if version >= Version::V4 => Self::Disputed(Dispute {
+            DISPUTED => Self::Disputed(Dispute {
                 bundle: get_digest(rest)?,
                 by: rest.try_get_f32_le()?,
                 outvoted_on: if get_flag(rest)? {
@@ -193,19 +219,23 @@ impl Decode for ToServer<Bytes> {
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };
-        if rest.is_empty() { Ok(message) } else { Err(LinkError::Malformed) }
+        check_end(message, version, rest)
     }
 }
 
 impl Encode for ToFrontend<Output> {
     fn since(&self) -> Version {
         match self.update {
-            Update::Tolerates(_) | Update::WasOutvoted(_) | Update::Appeals(..) => Version::V4,
-            _ => Version::V3,
+            Update::Class(_)
+            | Update::Rechecking(_)
+            | Update::FailedRecheck(..)
+            | Update::Epochs(_)
+            | Update::EpochAck(_) => Version::V5,
+            _ => Version::V4,
         }
     }
 
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
         put_load(out, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
@@ -240,9 +270,7 @@ impl Encode for ToFrontend<Output> {
                     DropReason::NotServing => 2,
                     DropReason::Lost => 4,
                     DropReason::Failed => 3,
-                    DropReason::Faulty if version >= Version::V4 => 6,
-                    // An older frontend would hold a failure against the input.
-                    DropReason::Faulty => 2,
+                    DropReason::Faulty => 6,
                 });
             }
             Update::Tolerates(distance) => {
@@ -257,6 +285,28 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(APPEALS);
                 out.put_slice(&bundle.0);
                 out.put_slice(input);
+            }
+            Update::Class(Class { id, is_bit_exact }) => {
+                out.put_u8(CLASS);
+                out.put_u64_le(*id);
+                out.put_u8((*is_bit_exact).into());
+            }
+            Update::Rechecking(bundle) => {
+                out.put_u8(RECHECKING);
+                out.put_slice(&bundle.0);
+            }
+            Update::FailedRecheck(bundle, id) => {
+                out.put_u8(FAILED_RECHECK);
+                out.put_slice(&bundle.0);
+                out.put_u64_le(id.0);
+            }
+            Update::Epochs(list) => {
+                out.put_u8(EPOCHS);
+                out.put_slice(list);
+            }
+            Update::EpochAck(acknowledgement) => {
+                out.put_u8(EPOCH_ACK);
+                out.put_slice(acknowledgement);
             }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
@@ -296,28 +346,39 @@ impl Decode for ToFrontend<Output> {
                     0 => DropReason::Busy,
                     1 => DropReason::Cancelled,
                     2 => DropReason::NotServing,
-                    3 | 5 => DropReason::Failed,
+                    3 => DropReason::Failed,
                     4 => DropReason::Lost,
-                    6 if version >= Version::V4 => DropReason::Faulty,
+                    6 => DropReason::Faulty,
                     _ => return Err(LinkError::Malformed),
                 },
             },
-            TOLERATES if version >= Version::V4 => Update::Tolerates(rest.try_get_f32_le()?),
-            WAS_OUTVOTED if version >= Version::V4 => Update::WasOutvoted(get_digest(rest)?),
-            APPEALS if version >= Version::V4 => {
-                Update::Appeals(get_digest(rest)?, std::mem::take(rest).into())
+            TOLERATES => Update::Tolerates(rest.try_get_f32_le()?),
+            WAS_OUTVOTED => Update::WasOutvoted(get_digest(rest)?),
+            APPEALS => Update::Appeals(get_digest(rest)?, std::mem::take(rest).into()),
+            CLASS => {
+                Update::Class(Class { id: rest.try_get_u64_le()?, is_bit_exact: get_flag(rest)? })
             }
+            RECHECKING => Update::Rechecking(get_digest(rest)?),
+            FAILED_RECHECK => {
+                Update::FailedRecheck(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?))
+            }
+            EPOCHS => Update::Epochs(std::mem::take(rest).into()),
+            EPOCH_ACK => Update::EpochAck(std::mem::take(rest).into()),
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };
-        if rest.is_empty() { Ok(Self { load, update }) } else { Err(LinkError::Malformed) }
+        check_end(Self { load, update }, version, rest)
     }
+}
+
+/// A message must fill its frame, and belong to the link's version.
+fn check_end<M: Encode>(message: M, version: Version, rest: &[u8]) -> Result<M, LinkError> {
+    (rest.is_empty() && version >= message.since()).then_some(message).ok_or(LinkError::Malformed)
 }
 
 fn put_output(out: &mut Vec<u8>, output: &Output) {
     if let Some(others) = &output.others {
-        out.put_u32_le(others.len() as u32);
-        out.put_slice(others);
+        put_counted(out, others);
     }
     out.extend(output.iter().flat_map(|score| score.to_le_bytes()));
 }
@@ -352,7 +413,8 @@ fn put_load(out: &mut Vec<u8>, load: &Load) {
 fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
-    let (_unused, crowding_percent) = (get_flag(rest)?, rest.try_get_i8()?);
+    skip_unused(rest)?;
+    let crowding_percent = rest.try_get_i8()?;
     let mut opening = None;
     if get_flag(rest)? {
         let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
@@ -369,6 +431,10 @@ fn get_duration(rest: &mut &[u8]) -> Result<Duration, LinkError> {
     Ok(Duration::from_nanos(rest.try_get_u64_le()?))
 }
 
+fn skip_unused(rest: &mut &[u8]) -> Result<(), LinkError> {
+    (rest.try_get_u8()? == UNUSED).then_some(()).ok_or(LinkError::Malformed)
+}
+
 fn get_flag(rest: &mut &[u8]) -> Result<bool, LinkError> {
     match rest.try_get_u8()? {
         0 => Ok(false),
@@ -381,6 +447,11 @@ fn get_digest(rest: &mut &[u8]) -> Result<Digest, LinkError> {
     let mut digest = [0; 32];
     rest.try_copy_to_slice(&mut digest)?;
     Ok(Digest(digest))
+}
+
+fn put_counted(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.put_u32_le(bytes.len() as u32);
+    out.put_slice(bytes);
 }
 
 /// Takes a length, and then that many bytes if they are there.

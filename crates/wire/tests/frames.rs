@@ -178,10 +178,7 @@ proptest! {
             if let Ok(message) = M::decode(version, frame) {
                 let mut again = Vec::new();
                 message.encode(version, &mut again);
-                // But for what only release 0.2 sends: one flag, and one reason for a failure.
-                let changed = Vec::from_iter(frame.iter().zip(&again).filter(|(was, is)| was != is));
-                assert_eq!(again.len(), frame.len());
-                assert!(matches!(changed[..], [] | [(1, 0)] | [(5, 3)] | [(1, 0), (5, 3)]), "{changed:?}");
+                assert_eq!(again, frame);
             }
         }
         for length in 0..=frame.len() {

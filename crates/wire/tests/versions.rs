@@ -1,13 +1,14 @@
-//! Release 0.2's bytes, written out by hand. If a change breaks these tests, it breaks upgrades:
+//! Each version's bytes, written out by hand. If a change breaks these tests, it breaks upgrades:
 //! mend the codec, and leave the bytes alone.
 
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use tailcut_core::protocol::{
-    Dispute, DropReason, Evidence, JobId, Recall, ToFrontend, ToServer, Update, Version,
+    Class, Dispute, DropReason, Evidence, JobId, Recall, Recheck, RecheckId, Tag, ToFrontend,
+    ToServer, Update, Version,
 };
-use tailcut_core::{Digest, Output, Role, SizeId};
+use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
 
 type Request = ToServer<Bytes>;
@@ -15,27 +16,31 @@ type Reply = ToFrontend<Output>;
 
 const DIGEST: &str = "abababababababababababababababababababababababababababababababab";
 const SERVING: &str = "LOAD  03 0400 DIGEST";
+const OUTPUT: &str = "01000000 07 0000803f";
 const CANCEL: &str = "02 0700000000000000";
 const HEARTBEAT: &str = "LOAD  06";
 const LOAD: &str = "0100 02 03 00 fc 01 0500000000000000 0600 01";
-const OFFER: &str = "0300 00 00  06";
+const OFFER_4: &str = "0400 00 00  06";
+const OFFER_5: &str = "0500 00 00  06";
+const BUNDLE: Digest = Digest([0xab; 32]);
 
 fn hex(text: &str) -> Vec<u8> {
+    let text = text.replace("SEVEN", &format!("07{:030}", 0)).replace("OUTPUT", OUTPUT);
     let digits = text.replace("DIGEST", DIGEST).replace("LOAD", LOAD).replace(' ', "");
     let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
     (0..digits.len()).step_by(2).map(byte).collect()
 }
 
-/// Decodes version 3's bytes, and checks that they encode as they were.
+/// Decodes version 4's bytes, and checks that they encode as they were.
 fn old<M: Decode + Encode>(text: &str) -> M {
-    let (message, mut again) = (M::decode(Version::V3, &hex(text)).unwrap(), Vec::new());
-    message.encode(Version::V3, &mut again);
+    let (message, mut again) = (M::decode(Version::V4, &hex(text)).unwrap(), Vec::new());
+    message.encode(Version::V4, &mut again);
     assert_eq!(again, hex(text));
     message
 }
 
 #[test]
-fn requests_keep_their_version_3_bytes() {
+fn requests_keep_their_version_4_bytes() {
     let times = "0100000000000000 0200000000000000 0300000000000000";
     let run = |role, tail| match old(&format!("01 0700000000000000 DIGEST {role} {times} {tail}")) {
         Request::Run(job) => job,
@@ -51,23 +56,21 @@ fn requests_keep_their_version_3_bytes() {
 
     let job = run(
         "04",
-        &format!("01 01 0400000000000000 00 01 {} 0500000000000000 0809", "cd".repeat(16)),
+        &format!(
+            "01 01 0400000000000000 00 01 {} 0500000000000000 0600000000000000 0809",
+            "cd".repeat(16)
+        ),
     );
     assert!(
         job.role == Role::Parity(SizeId(3)) && job.extra && job.keep.unwrap().until.as_nanos() == 5
     );
     assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
-
-    // Release 0.2 could ask for a job to run alone.
-    let alone = hex(&format!("01 0700000000000000 DIGEST 00 {times} 00 00 01 00 0809"));
-    assert!(
-        matches!(Request::decode(Version::V3, &alone), Ok(Request::Run(job)) if job.input[..] == [8, 9])
-    );
+    assert_eq!(job.keep.unwrap().owner, 6);
 }
 
 #[test]
-fn replies_keep_their_version_3_bytes() {
+fn replies_keep_their_version_4_bytes() {
     let Reply { load, update, .. } = old(SERVING);
     assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));
     assert!(matches!(update, Update::Serving { lanes: 4, bundles, .. }
@@ -79,18 +82,100 @@ fn replies_keep_their_version_3_bytes() {
         if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
     );
 
-    use DropReason::{Busy, Cancelled, Failed, Lost, NotServing};
-    for (byte, reason) in [Busy, Cancelled, NotServing, Failed, Lost].into_iter().enumerate() {
+    use DropReason::{Busy, Cancelled, Failed, Faulty, Lost, NotServing};
+    for (byte, reason) in
+        [(0, Busy), (1, Cancelled), (2, NotServing), (3, Failed), (4, Lost), (6, Faulty)]
+    {
         let dropped: Reply = old(&format!("LOAD  05 0700000000000000 0{byte}"));
         assert!(
             matches!(dropped.update, Update::Dropped { job: JobId(7), why, .. } if why == reason)
         );
     }
     old::<Reply>(HEARTBEAT);
+}
 
-    // Release 0.2 could say that it held our jobs, and that a failure was not confirmed.
-    let unsure = Reply::decode(Version::V3, &hex("0100 02 03 01 00 00  05 0700000000000000 05"));
-    assert_eq!(unsure.unwrap().update, Update::Dropped { job: JobId(7), why: Failed });
+/// Checks that each message has these bytes, from version `since` on, and is in no version before.
+fn pin<M: Decode + Encode + PartialEq + std::fmt::Debug>(since: Version, messages: &[(&str, M)]) {
+    for (text, message) in messages {
+        assert_eq!(message.since(), since, "{message:?}");
+        for version in (Version::OLDEST.0..=Version::NEWEST.0).map(Version) {
+            let decoded = M::decode(version, &hex(text)).ok();
+            assert_eq!(decoded.as_ref(), (version >= since).then_some(message));
+            let mut bytes = Vec::new();
+            message.encode(version.max(since), &mut bytes);
+            assert_eq!(bytes, hex(text));
+        }
+    }
+}
+
+fn output() -> Output {
+    Output { scores: [1.0].into(), others: Some([7].into()) }
+}
+
+#[test]
+fn the_other_messages_keep_their_version_4_bytes() {
+    let (name, tag) = (Fingerprint::from_bits(7), Tag(7u128.to_le_bytes()));
+    let dispute = |outvoted_on| Request::Disputed(Dispute { bundle: BUNDLE, by: 1.0, outvoted_on });
+    let recall = Recall { bundle: BUNDLE, order: 2, signature: [0xab; 64] };
+    let evidence = Evidence { name, input: [8, 9].into() };
+    pin(
+        Version::V4,
+        &[
+            ("14 SEVEN", Request::Collect(tag)),
+            ("1e DIGEST 0000803f 00", dispute(None)),
+            ("1e DIGEST 0000803f 01 SEVEN 0809", dispute(Some(evidence))),
+            ("21 DIGEST SEVEN", Request::Acquitted(BUNDLE, name)),
+            ("22 DIGEST", Request::Summons(BUNDLE)),
+            ("28 DIGEST 0200000000000000 DIGEST DIGEST", Request::Recall(recall)),
+        ],
+    );
+    let (queued, ran) = Default::default();
+    let done = Update::Done { job: JobId(7), bundle: BUNDLE, output: output(), queued, ran };
+    let collected = |found| reply(Update::Collected { tag, found });
+    pin(
+        Version::V4,
+        &[
+            (
+                "LOAD  0f 0700000000000000 DIGEST 0000000000000000 0000000000000000 OUTPUT",
+                reply(done),
+            ),
+            ("LOAD  15 SEVEN 00", collected(None)),
+            ("LOAD  15 SEVEN 01 DIGEST 01 OUTPUT", collected(Some((BUNDLE, output())))),
+            ("LOAD  1f 0000803f", reply(Update::Tolerates(1.0))),
+            ("LOAD  20 DIGEST", reply(Update::WasOutvoted(BUNDLE))),
+            ("LOAD  23 DIGEST 0809", reply(Update::Appeals(BUNDLE, [8, 9].into()))),
+        ],
+    );
+}
+
+#[test]
+fn the_new_messages_keep_their_version_5_bytes() {
+    let id = RecheckId(3);
+    let recheck = Recheck { id, bundle: BUNDLE, input: [8, 9].into(), agreed: output() };
+    pin(
+        Version::V5,
+        &[
+            ("33 0300000000000000 DIGEST 02000000 0809 01 OUTPUT", Request::Recheck(recheck)),
+            ("36 DIGEST 0300000000000000", Request::Fence(BUNDLE, id)),
+            ("37 0300000000000000", Request::Lift(id)),
+            ("3c 0809", Request::Epochs([8, 9].into())),
+        ],
+    );
+    let class = Class { id: 4, is_bit_exact: true };
+    pin(
+        Version::V5,
+        &[
+            ("LOAD  32 0400000000000000 01", reply(Update::Class(class))),
+            ("LOAD  34 DIGEST", reply(Update::Rechecking(BUNDLE))),
+            ("LOAD  35 DIGEST 0300000000000000", reply(Update::FailedRecheck(BUNDLE, id))),
+            ("LOAD  3c 0809", reply(Update::Epochs([8, 9].into()))),
+            ("LOAD  3d 0809", reply(Update::EpochAck([8, 9].into()))),
+        ],
+    );
+}
+
+fn reply(update: Update<Output>) -> Reply {
+    Reply { update, ..old(HEARTBEAT) }
 }
 
 /// A peer that says its script a byte at a time, and then waits.
@@ -143,64 +228,21 @@ fn converse<M: Decode>(
 }
 
 #[test]
-fn a_frontend_speaks_version_3_to_a_server_of_release_0_2() {
+fn a_frontend_speaks_version_4_to_a_server_of_the_previous_release() {
+    let script = || said(3, &[OFFER_4, SERVING]);
     let (heard, wrote) =
-        converse::<Reply>(Link::dialled, said(2, &[OFFER, SERVING]), old::<Request>(CANCEL))
-            .unwrap();
-    assert_eq!((heard, wrote), (vec![old(SERVING)], said(3, &[CANCEL])));
-}
-
-#[test]
-fn a_server_of_release_0_2_hears_of_no_dispute_as_it_would_leave_for_good() {
-    let (bundle, name) = (Digest([0xab; 32]), tailcut_core::Fingerprint::new(7u8));
-    let outvoted_on = Some(Evidence { name, input: [1, 2, 3].into() });
-    for message in [
-        Request::Reload,
-        Request::Disputed(Dispute { bundle, by: 1.0, outvoted_on }),
-        Request::Disputed(Dispute { bundle, by: 1.0, outvoted_on: None }),
-        Request::Recall(Recall::unsigned(bundle)),
-        Request::Acquitted(bundle, name),
-        Request::Summons(bundle),
-    ] {
-        let mut bytes = Vec::new();
-        message.encode(Version::V4, &mut bytes);
-        assert_eq!(Request::decode(Version::V4, &bytes).unwrap(), message);
-        let (_, wrote) = converse::<Reply>(Link::dialled, said(2, &[OFFER]), message).unwrap();
-        assert_eq!(wrote, said(3, &[]));
-    }
-}
-
-#[test]
-fn a_frontend_of_release_0_2_blames_no_input_for_a_backends_fault() {
-    let reply = |why| Reply { update: Update::Dropped { job: JobId(7), why }, ..old(HEARTBEAT) };
-    for (version, heard) in
-        [(Version::V3, DropReason::NotServing), (Version::V4, DropReason::Faulty)]
-    {
-        let mut bytes = Vec::new();
-        reply(DropReason::Faulty).encode(version, &mut bytes);
-        assert_eq!(Reply::decode(version, &bytes).unwrap(), reply(heard));
-    }
-}
-
-#[test]
-fn a_frontend_of_release_0_2_hears_of_no_tolerance_and_no_verdict() {
-    let bundle = Digest([0xab; 32]);
-    let appeal = Update::Appeals(bundle, vec![1; Evidence::MOST_BYTES].into());
-    for update in [Update::Tolerates(0.5), Update::WasOutvoted(bundle), appeal] {
-        let (reply, mut bytes) = (Reply { update, ..old(HEARTBEAT) }, Vec::new());
-        reply.encode(Version::V4, &mut bytes);
-        assert!(bytes.len() <= Reply::MAX_BYTES);
-        assert_eq!(Reply::decode(Version::V4, &bytes).unwrap(), reply);
-        let (_, wrote) = converse::<Request>(Link::accepted, said(3, &[]), reply).unwrap();
-        assert_eq!(wrote, said(3, &["0400 00 00  06"]));
-    }
-}
-
-#[test]
-fn a_server_speaks_version_3_to_a_frontend_of_release_0_2() {
+        converse::<Reply>(Link::dialled, script(), old::<Request>(CANCEL)).unwrap();
+    assert_eq!((heard, wrote), (vec![old(SERVING)], said(4, &[CANCEL])));
     let (_, wrote) =
-        converse::<Request>(Link::accepted, said(3, &[]), old::<Reply>(SERVING)).unwrap();
-    assert_eq!(wrote, said(3, &["0400 00 00  06", SERVING]));
+        converse::<Reply>(Link::dialled, script(), Request::Lift(RecheckId(3))).unwrap();
+    assert_eq!(wrote, said(4, &[]));
+}
+
+#[test]
+fn a_server_speaks_version_4_to_a_frontend_of_the_previous_release() {
+    let wrote = |reply| converse::<Request>(Link::accepted, said(4, &[]), reply).unwrap().1;
+    assert_eq!(wrote(old(SERVING)), said(4, &[OFFER_5, SERVING]));
+    assert_eq!(wrote(reply(Update::Rechecking(BUNDLE))), said(4, &[OFFER_5]));
 }
 
 #[test]
@@ -215,8 +257,9 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
     let ends = [
         converse::<Reply>(Link::dialled, said(98, &["6300 00 00  06"]), old::<Request>(CANCEL))
             .err(),
-        converse::<Reply>(Link::dialled, said(2, &[SERVING]), old::<Request>(CANCEL)).err(),
-        converse::<Request>(Link::accepted, said(2, &[]), old::<Reply>(HEARTBEAT)).err(),
+        converse::<Reply>(Link::dialled, said(2, &["0300 00 00  06"]), old::<Request>(CANCEL))
+            .err(),
+        converse::<Request>(Link::accepted, said(3, &[]), old::<Reply>(HEARTBEAT)).err(),
     ];
     for end in ends {
         assert!(end.unwrap().to_string().contains("one release at a time"));

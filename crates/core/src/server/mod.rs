@@ -148,7 +148,13 @@ impl<I, O: Clone> Server<I, O> {
             Event::Finished { lane, result } => self.finish(lane, result, now),
             // The models are the driver's.
             Event::Message {
-                message: ToServer::Reload | ToServer::Disputed(_) | ToServer::Recall(_),
+                message:
+                    ToServer::Disputed(_)
+                    | ToServer::Recheck(_)
+                    | ToServer::Fence(..)
+                    | ToServer::Lift(_)
+                    | ToServer::Epochs(_)
+                    | ToServer::Recall(_),
                 ..
             } => {}
             Event::Serving(bundles) => {

@@ -57,6 +57,7 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             Update::Appeals(_, input) if input.is_empty() => "on parole".into(),
             Update::Appeals(_, input) => format!("appeals {}", input[0]),
             Update::Tolerates(distance) => format!("tolerates {distance}"),
+            other => format!("{other:?}"),
         },
     };
     std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()

@@ -338,7 +338,14 @@ impl Harness {
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }
-                Action::Send { message: ToServer::Reload, .. } => panic!("0.2 would misread that"),
+                Action::Send {
+                    message:
+                        ToServer::Recheck(_)
+                        | ToServer::Fence(..)
+                        | ToServer::Lift(_)
+                        | ToServer::Epochs(_),
+                    ..
+                } => {}
                 Action::Send { message: ToServer::Recall(_), .. } => {
                     panic!("it is not sent from here")
                 }

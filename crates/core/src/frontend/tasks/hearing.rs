@@ -55,7 +55,13 @@ impl<C: Code, T> Tasks<C, T> {
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
             Update::Tolerates(distance) => self.servers.tolerates(link, distance),
-            Update::Heartbeat | Update::Collected { .. } => {}
+            Update::Heartbeat
+            | Update::Class(_)
+            | Update::Rechecking(_)
+            | Update::FailedRecheck(..)
+            | Update::Epochs(_)
+            | Update::EpochAck(_)
+            | Update::Collected { .. } => {}
         }
     }
 
