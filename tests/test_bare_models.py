@@ -73,6 +73,18 @@ def test_a_form_that_the_model_disproves_is_refused(nodes, tmp_path, ending, fla
         Model(model, form=flag)
 
 
+def test_an_embedding_that_is_named_is_the_only_output_served(nodes, tmp_path, images):
+    model = ending_in(tmp_path / "fashion.onnx", widened("raw", "y", 128), ["raw", "y"])
+    deploy = "deploy", model, "--form=embedding"
+    assert "no output `z`" in nodes.run(*deploy, "--output=z", check=False).stderr
+    assert "class scores" in nodes.run(*deploy, "--threshold=0.3", check=False).stderr
+    nodes.run(*deploy, "--output=y")
+    nodes.server().ready()
+    _, answer = request(nodes.frontend(), "/v2/models/fashion/infer", json_request(images[:1]))
+    [output] = answer["outputs"]
+    np.testing.assert_allclose(output["data"], variants.run(model, images[:1])["y"][0], atol=1e-4)
+
+
 def test_a_bare_model_serves_and_gains_parity_by_a_rollout(nodes, tmp_path, images, oracle):
     # As PyTorch saves it.
     model = tmp_path / "theirs.onnx"
@@ -124,7 +136,9 @@ def test_what_cannot_be_served_is_refused_before_it_is_stored(nodes, tmp_path):
     refused("not normalised", model, "--mean=3")
     refused("leave out `--size`", model, "--size=30x30")
     refused("for 10 classes", model, "--labels", ROOT / "LICENSE")
-    refused("a bundle never changes", DEMO_BUNDLE, "--version=2")
+    refused("a bundle never changes", DEMO_BUNDLE, "--resize=crop")
+    refused("is version `1` of `fashion`, not version `2` of", DEMO_BUNDLE, "--version=2")
+    refused("not version `1` of `shoes`", DEMO_BUNDLE, "--name=shoes")
 
     thief = onnx.load(model)
     weight = thief.graph.initializer[0]
@@ -133,6 +147,7 @@ def test_what_cannot_be_served_is_refused_before_it_is_stored(nodes, tmp_path):
     (tmp_path / "thief.onnx").write_bytes(thief.SerializeToString())
     refused("outside its folder", tmp_path / "thief.onnx")
     assert not list(tmp_path.glob("store/bundles/*"))
+    nodes.run("deploy", DEMO_BUNDLE, "--name=fashion", "--version=1")
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ from PIL.PngImagePlugin import PngInfo
 
 from clients import Triton, request
 from fleets import running_fleet
-from tailcut.train.images import Images, reduce_to
+from tailcut.train.images import Images
 from test_photos import MEAN, SHAPE, STD, mirror
 
 SHORT, LONG, RATIONAL = 3, 4, 5
@@ -109,39 +109,44 @@ def photos() -> dict[str, bytes]:
     return files
 
 
-@pytest.fixture(scope="module", params=["squeeze", "crop"])
+SQUEEZE = {"resize": "squeeze", "reduce_to": 256}
+RECIPE = {"resize_to": [50, 67], "interpolation": "bicubic", "rounding": "down"}
+PAD = {"resize": "pad", "recipe": RECIPE | {"pad_colour": [1, 2, 3]}}
+
+
+@pytest.fixture(scope="module", params=[SQUEEZE, SQUEEZE | {"resize": "crop"}, PAD])
 def served(request, tmp_path_factory):
     folder = tmp_path_factory.mktemp("pixels")
     path = mirror(folder / "bundle") / "manifest.json"
-    manifest = json.loads(path.read_text()) | {"format": 3}
-    manifest["input"] |= {"resize": request.param, "reduce_to": reduce_to(SHAPE)}
+    manifest = json.loads(path.read_text()) | {"format": 4}
+    manifest["input"] |= request.param
     path.write_text(json.dumps(manifest))
     with running_fleet(folder, policy="plain", bundle=path.parent) as fleet:
         yield fleet, request.param
 
 
-def trained_on(file: bytes, resize: str, folder) -> np.ndarray:
+def trained_on(file: bytes, spec: dict, folder) -> np.ndarray:
     (folder / "photo.webp").write_bytes(file)
-    return Images(folder, SHAPE, resize).read(np.array([0]))[0]
+    return Images(folder, SHAPE, spec).read(np.array([0]))[0]
 
 
 def test_a_frontend_gives_the_model_the_pixels_that_training_did(served, tmp_path):
-    fleet, resize = served
+    fleet, spec = served
     differences = {}
     with Triton(fleet, "http") as triton:
         for name, file in photos().items():
             scores = triton.infer(np.array([file], object), model="mirror").scores.reshape(SHAPE)
             pixels = np.round(255 * (scores * STD[:, None, None] + MEAN[:, None, None]))
-            differences[name] = np.abs(pixels - trained_on(file, resize, tmp_path)[0]).max()
-    assert {name: levels for name, levels in differences.items() if levels > 2} == {}
+            differences[name] = np.abs(pixels - trained_on(file, spec, tmp_path)[0]).max()
+    assert {name: levels for name, levels in differences.items() if levels} == {}
 
 
-def test_training_stays_close_to_pillow_decoding_in_full(tmp_path):
+def test_every_kind_of_file_stays_close_to_pillow_decoding_in_full(tmp_path):
     for name, file in photos().items():
         upright = ImageOps.exif_transpose(Image.open(io.BytesIO(file))).convert("RGB")
         expected = np.array(upright.resize(SHAPE[:0:-1], Image.Resampling.BILINEAR), int)
-        found = trained_on(file, "squeeze", tmp_path)[0].transpose(1, 2, 0)
-        assert np.abs(found - expected).max() <= (0 if "(" not in name else 4), name
+        found = trained_on(file, SQUEEZE, tmp_path)[0].transpose(1, 2, 0)
+        assert np.abs(found - expected).max() <= (1 if "(" not in name else 4), name
 
 
 def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
@@ -155,8 +160,4 @@ def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
     ]:
         status, body = request(served[0], "/classify", file)
         assert status == 400 and fix in body["error"], body
-    assert len(trained_on(grey, "squeeze", tmp_path)) == 0
-
-
-def test_training_passes_over_a_photo_whose_exif_pillow_cannot_read(tmp_path):
-    assert not len(trained_on(saved("PNG", exif=b"Exif\0\0II+\0" + bytes(4)), "crop", tmp_path))
+    assert len(trained_on(grey, SQUEEZE, tmp_path)) == 0

@@ -1,25 +1,120 @@
-"""Training crops a photo as torchvision does. The frontend's twin is tested beside its code."""
+"""A recipe gives Pillow's pixels, and a bundle without one keeps those that it always had."""
+
+import hashlib
+import json
 
 import numpy as np
 import pytest
-from PIL import Image
+from PIL import Image, ImageOps
 
-from tailcut.train.images import Images
+from clients import Triton, request
+from fleets import Fleet, rewrite_manifest
+from nodes import ANY_PORT
+from tailcut.train.executable import read_photos
+from test_photos import SHAPE, mirror
+from test_pixels import PAD, exif, saved
+from test_upgrade import previous  # noqa: F401
+
+COLOUR = (124, 116, 10)
 
 
-# What `Resize(256)` and `CenterCrop(224)` do to each size, through Pillow.
+def noise(size: tuple[int, int]) -> Image.Image:
+    return Image.fromarray(np.random.default_rng(0).integers(0, 256, (*size[::-1], 3), np.uint8))
+
+
+# Pairs are a width and a height. `resized` and `corner` are those of torchvision, timm or
+# transformers, and a corner outside the photo means padding.
 @pytest.mark.parametrize(
-    ("size", "resized", "corner"),
+    ("resize", "resize_to", "rounding", "target", "size", "resized", "corner"),
     [
-        ((500, 375), (341, 256), (58, 16)),
-        ((334, 500), (256, 383), (16, 80)),
-        ((90, 90), (256, 256), (16, 16)),
+        ("squeeze", (224, 224), "even", (224, 224), (500, 375), (224, 224), (0, 0)),
+        ("squeeze", (224, 224), "even", (224, 224), (224, 375), (224, 224), (0, 0)),
+        ("squeeze", (235, 235), "even", (224, 224), (500, 375), (235, 235), (6, 6)),
+        ("crop", (256, 256), "even", (224, 224), (500, 375), (341, 256), (58, 16)),
+        ("crop", (256, 256), "even", (224, 224), (334, 500), (256, 383), (16, 80)),
+        ("crop", (256, 256), "down", (224, 224), (334, 500), (256, 383), (16, 79)),
+        ("crop", (235, 235), "even", (224, 224), (500, 333), (352, 235), (64, 6)),
+        ("crop", (224, 224), "even", (224, 224), (90, 91), (224, 226), (0, 1)),
+        ("crop", (146, 109), "even", (128, 96), (500, 333), (164, 109), (18, 6)),
+        ("pad", (224, 224), "even", (224, 224), (500, 333), (224, 149), (0, -37)),
+        ("pad", (235, 235), "even", (224, 224), (333, 500), (157, 235), (-33, 6)),
+        ("pad", (128, 96), "even", (128, 96), (900, 2), (128, 1), (0, -47)),
     ],
 )
-def test_a_crop_is_the_middle_of_the_resized_photo(size, resized, corner, tmp_path):
-    photo = Image.fromarray(np.random.default_rng(0).integers(0, 256, (*size[::-1], 3), np.uint8))
-    photo.save(tmp_path / "photo.png")
-    (found,), _ = Images(tmp_path, (3, 224, 224), "crop").read(np.array([0]))
-    whole, (left, top) = np.array(photo.resize(resized, Image.Resampling.BILINEAR), int), corner
-    expected = whole[top : top + 224, left : left + 224].transpose(2, 0, 1)
-    assert np.abs(found - expected).max() <= 1
+def test_a_recipe_gives_pillows_pixels_however_the_photo_is_stored(
+    tmp_path, resize, resize_to, rounding, target, size, resized, corner
+):
+    files = [tmp_path / f"{turn}.jpg" for turn in range(1, 9)]
+    for turn, file in enumerate(files, 1):
+        noise(size if turn <= 4 else size[::-1]).save(file, exif=exif(turn), quality=95)
+    for interpolation, mode in [("bilinear", "RGB"), ("bicubic", "RGB"), ("lanczos", "L")]:
+        recipe = {"resize_to": resize_to[::-1], "interpolation": interpolation}
+        spec = {"resize": resize, "recipe": recipe | {"rounding": rounding, "pad_colour": COLOUR}}
+        rows = read_photos(files, (len(mode), *target[::-1]), spec)
+        for file, found in zip(files, rows, strict=True):
+            photo = ImageOps.exif_transpose(Image.open(file)).convert(mode)
+            photo = photo.resize(resized, Image.Resampling[interpolation.upper()])
+            expected = Image.new("RGB", target, COLOUR).convert(mode)
+            expected.paste(photo, (-corner[0], -corner[1]))
+            levels = np.abs(found - np.atleast_3d(expected).transpose(2, 0, 1).astype(int))
+            # The other order of the two passes changes a fifth of the values.
+            assert levels.max() <= 2 and (levels > 0).mean() < 0.02, (file.name, interpolation)
+
+
+@pytest.mark.parametrize("resize", ["squeeze", "crop", "pad"])
+def test_a_photo_of_any_shape_is_brought_to_size(tmp_path, resize):
+    sizes = [(1, 1), (60_000, 1), (1, 60_000), *np.random.default_rng(0).integers(1, 200, (200, 2))]
+    files = [tmp_path / f"{number}.png" for number in range(len(sizes))]
+    for number, (file, size) in enumerate(zip(files, sizes, strict=True)):
+        Image.new("RGB", tuple(size), COLOUR).save(file, exif=exif(1 + number % 8))
+    for resize_to in [(30, 47), (47, 47), (33, 52)]:
+        recipe = {"resize_to": resize_to, "interpolation": "bicubic"}
+        spec = {"resize": resize, "recipe": recipe | {"rounding": "even", "pad_colour": COLOUR}}
+        rows = np.stack(list(read_photos(files, (3, 30, 47), spec)))
+        assert (rows.transpose(0, 2, 3, 1) == COLOUR).all()
+
+
+@pytest.mark.parametrize(
+    ("size", "is_progressive", "reduction"),
+    [((4624, 3472), False, 1), ((5712, 4284), False, 4), ((4032, 3024), True, 4)],
+)
+def test_a_recipe_reduces_only_a_jpeg_that_would_not_fit_in_memory(
+    tmp_path, size, is_progressive, reduction
+):
+    photo = noise((size[0] // 7, size[1] // 7)).resize(size, Image.Resampling.NEAREST)
+    photo.save(file := tmp_path / "photo.jpg", progressive=is_progressive)
+
+    def read(**fields) -> bytes:
+        return next(read_photos([file], SHAPE, PAD | fields)).tobytes()
+
+    reductions = {read(reduce_to=size[1] // times): times for times in (1, 4, 8)}
+    assert reductions[read()] == reduction
+
+
+def test_stored_bundles_keep_their_answers_and_digests(nodes, previous, tmp_path):  # noqa: F811
+    inputs = {
+        "one": (1, {}),
+        "two": (2, {"resize": "crop"}),
+        "three": (3, {"resize": "crop", "reduce_to": 256}),
+        "squeezed": (3, {"resize": "squeeze", "reduce_to": 256}),
+    }
+    digests = {}
+    for name, (number, fields) in inputs.items():
+        path = mirror(tmp_path / name) / "manifest.json"
+        spec = json.loads(path.read_text())["input"] | fields
+        rewrite_manifest(path.parent, format=number, model=name, input=spec)
+        digests[name] = hashlib.sha256(path.read_bytes()).hexdigest()
+        nodes.run("deploy", path.parent, program=previous)
+    photos = [saved("JPEG", noise((333, 250)), exif=exif(turn)) for turn in range(1, 9)]
+    photos += [saved("JPEG", noise((1101, 1303)), exif=exif(6)), saved("PNG", noise((20, 31)))]
+
+    nodes.start("server", f"--listen={ANY_PORT}", program=previous).ready()
+    flags = f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--policy=plain", "--deadline-ms=20000"
+    older = nodes.start("frontend", *flags, program=previous).ready()
+    old, new = Fleet(tmp_path, {"frontends": [older]}), nodes.frontend()
+    with Triton(old, "http") as before, Triton(new, "http") as after:
+        for name, digest in digests.items():
+            assert request(new, f"/v2/models/{name}/classify", photos[0])[1]["digest"] == digest
+            for batch in (np.array([photo], object) for photo in photos):
+                was, now = (x.infer(batch, model=name).scores for x in (before, after))
+                assert now.tobytes() == was.tobytes(), name

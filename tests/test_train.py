@@ -113,7 +113,7 @@ def test_a_large_model_with_its_weights_in_a_second_file(photos, tmp_path):
     proto = onnx.load(model)
     proto.graph.input[0].type.tensor_type.shape.dim[0].dim_value = 1
     onnx.save(proto, model, save_as_external_data=True)
-    train(model, photos, tmp_path / "bundle", std=1, **QUICK)
+    train(model, photos, tmp_path / "bundle", std=1, resize="squeeze", **QUICK)
     assert evaluate(tmp_path / "bundle", photos / "red")["images"] == 100
 
 

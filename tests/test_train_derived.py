@@ -17,6 +17,7 @@ from onnxruntime.quantization import QuantType, quantize_dynamic, quantize_stati
 from PIL import Image
 from torch import nn
 
+import variants
 from backends import Triton
 from backends.stand_in import StandIn
 from clients import json_request, request
@@ -25,6 +26,8 @@ from tailcut.train import Unusable, train
 from tailcut.train.cost import Stopwatch
 from tailcut.train.derived import network as networks
 from tailcut.train.derived import quantising
+from tailcut.train.derived import served as serving
+from tailcut.train.derived.fidelity import Agreement, interval
 from tailcut.train.derived.interpreter import Interpreter
 from tailcut.train.derived.learning import learn
 from tailcut.train.derived.lessons import imitate
@@ -34,9 +37,10 @@ from tailcut.train.held_out import Sample
 from tailcut.train.images import Images
 from tailcut.train.model import Model, open_session
 from tailcut.train.scratch.networks import to_onnx
+from variants import ending_in, node
 
 SIDE = 80
-SCALING = {"mean": 127.5, "std": 127.5}
+SCALING = {"mean": 127.5, "std": 127.5, "resize": "squeeze"}
 
 
 class Mobile(nn.Module):
@@ -187,7 +191,7 @@ def test_a_freed_graph_takes_other_sizes_and_pytorch_runs_it_alike(tmp_path, kin
 def test_our_int8_is_closer_than_the_runtimes_own(tmp_path, photos, monkeypatch, kind, gain):
     torch.manual_seed(0)
     scaling = {"mean": [123.7, 116.3, 103.5], "std": [58.4, 57.1, 57.4]}
-    model = Model(export(tmp_path, kind()), form="logits", **scaling)
+    model = Model(export(tmp_path, kind()), form="logits", resize="squeeze", **scaling)
     pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
 
     def error() -> float:
@@ -252,6 +256,57 @@ def test_a_model_served_in_int8_takes_the_place_of_the_original(photos, tmp_path
     assert "takes 0.50 of the original's time" in str(report) and "badly" not in str(report)
     with pytest.raises(Unusable, match="quantised already"):
         build(report.bundle / "model.onnx", photos, serve="int8")
+
+
+def test_int8_is_measured_on_photos_that_had_no_part_in_it(photos, tmp_path, monkeypatch):
+    used, measured = [], []
+    candidates, measure = serving._candidates, Agreement.__init__
+    monkeypatch.setattr(serving, "_candidates", lambda *x: used.append(x[1]) or candidates(*x))
+    monkeypatch.setattr(Agreement, "__init__", lambda *x: measured.append(x[1]) or measure(*x))
+    original = Model(export(tmp_path, Rigid(lambda x: (30 * x).sin())), form="logits", **SCALING)
+    report = build(original.path, photos, serve="int8", form="logits", k=2)
+
+    *chosen_on, last = (sample.pixels for sample in measured)
+    seen = {x.tobytes() for x in np.concatenate(used + chosen_on)}
+    assert seen.isdisjoint(x.tobytes() for x in last)
+    served = Model(report.bundle / "model.onnx", form="logits", **SCALING)
+    share = (served.run(last).argmax(1) == original.run(last).argmax(1)).mean()
+    stated = json.loads((report.bundle / "manifest.json").read_text())["measured"]["original"]
+    assert (stated["agreement"], stated["images"]) == (round(share, 4), len(last))
+    low, high = interval(share, len(last))
+    assert f"{share:.1%} of {len(last)} images" in str(report)
+    assert f"({low:.1%} to {high:.1%}, with 95% confidence)" in str(report)
+
+
+def test_the_interval_of_a_lucky_sample_holds_the_true_agreement():
+    assert interval(149 / 150, 150) == pytest.approx((0.9632, 0.9988), abs=1e-4)
+    assert interval(1, 20) == pytest.approx((0.8389, 1), abs=1e-4)
+
+
+def test_an_embedding_is_served_in_int8(photos, tmp_path):
+    ending = [node("Neg", ["raw"], ["vector"]), node("Abs", ["raw"], ["other"])]
+    path = ending_in(tmp_path / "two.onnx", ending, ["other", "vector"], export(tmp_path, Mobile()))
+    with pytest.raises(Unusable, match="`--output NAME --form embedding`"):
+        build(path, photos, serve="int8", form="embedding")
+    report = build(path, photos, serve="int8", form="embedding", output="vector")
+
+    served = report.bundle / "model.onnx"
+    assert b"QuantizeLinear" in served.read_bytes()
+    batch = np.float32(Images(photos, (3, SIDE, SIDE)).read(np.arange(1))[0]) / 127.5 - 1
+    found, expected = (variants.run(x, batch)["vector"] for x in (served, path))
+    assert np.allclose(found, expected, 0, 0.03 * np.abs(expected).max())
+    manifest = json.loads((report.bundle / "manifest.json").read_text())
+    assert [output["name"] for output in manifest["other_outputs"]] == ["vector"]
+    assert f"is {manifest['measured']['original']['cosine']:.4f} on average" in str(report)
+
+
+def test_flags_that_an_embedding_has_no_use_for_are_pointed_out(photos, tmp_path, capfd):
+    path = export(tmp_path, Mobile())
+    for flags in [{"labels": ["a", "b", "c"]}, {"threshold": 0.3}]:
+        with pytest.raises(Unusable, match="are for class scores"):
+            build(path, photos, form="embedding", **flags)
+    build(path, photos, form="embedding", k=2)
+    assert "`--k` does nothing" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("serve", ["original", "int8"])
@@ -494,7 +549,7 @@ def test_without_pytorch_everything_but_training_is_done(photos, tmp_path):
     model, out = export(tmp_path, Mobile()), tmp_path / "bundle"
     script = "import sys; sys.modules['torch'] = None; import tailcut.train.__main__"
     flags = ["--model", model, "--data", photos, "--out", out, "--mean", "127", "--std", "128"]
-    flags += ["--threads", "2", "--no-quantise"]
+    flags += ["--resize", "squeeze", "--threads", "2", "--no-quantise"]
     result = subprocess.run([sys.executable, "-c", script, *flags], capture_output=True, text=True)
     assert "since PyTorch is not installed" in result.stdout, result.stderr
     onnx.checker.check_model(out / "parity.onnx")

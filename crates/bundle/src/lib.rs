@@ -20,6 +20,7 @@ pub mod manifest;
 mod onnx;
 pub mod others;
 mod photo;
+mod recipe;
 mod runtime;
 mod scores;
 mod tensor;

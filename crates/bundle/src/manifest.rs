@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::others::{ANY_SIZE, Element, TensorSpec};
+pub use crate::recipe::{Interpolation, Recipe, Resize, Rounding};
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
@@ -13,7 +14,7 @@ pub const PARITY_FILE: &str = "parity.onnx";
 
 /// The newest manifest format that this build reads. Each may hold what a reader of the one before
 /// would overlook, and so serve wrongly.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 const MAX_SIDE: usize = 4096;
 const MAX_CLASSES: usize = 1 << 20;
@@ -57,6 +58,9 @@ pub struct InputSpec {
     pub std: Vec<f32>,
     #[serde(default)]
     pub resize: Resize,
+    /// Without it, resizing is bilinear, keeps 7/8 for a crop, and is only near Pillow's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recipe: Option<Recipe>,
     /// A large JPEG is decoded at a quarter or an eighth of its size: the smaller that still
     /// leaves each side this many pixels. Without it, every photo is decoded in full.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -74,17 +78,6 @@ pub enum Channels {
     Rgb,
     /// As OpenCV and Caffe have them.
     Bgr,
-}
-
-/// How a photo of any shape is brought to the model's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum Resize {
-    /// All of it, stretched to fit.
-    #[default]
-    Squeeze,
-    /// Its middle, in proportion: torchvision's `Resize(256)` and `CenterCrop(224)`, at any size.
-    Crop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -299,6 +292,11 @@ impl Manifest {
         check_name("`model`", &self.model)?;
         check_name("`version`", &self.version)?;
         self.input.validate()?;
+        require!(
+            self.input.recipe.is_none() || self.format >= self.input.format(),
+            "it has an `input.recipe`, which format {} does not",
+            self.format
+        );
         self.check_outputs()?;
 
         let k = self.code.k;
@@ -423,7 +421,7 @@ impl InputSpec {
         }
         require!(self.std.iter().all(|&std| std > 0.0), "`input.std` must be above 0");
         require!(self.reduce_to != Some(0), "`input.reduce_to` must be above 0");
-        Ok(())
+        self.check_recipe()
     }
 }
 

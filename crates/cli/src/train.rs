@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, bail};
+use tailcut_bundle::bare::training::Step;
 use tailcut_bundle::python_prefixes;
 
 /// Prints the first module that training needs and cannot find, without the cost of importing any.
@@ -13,15 +14,21 @@ const FIND_MISSING: &str = "from importlib.util import find_spec
 print(next((m for m in ('tailcut', 'onnx', 'PIL', 'matplotlib') if not find_spec(m)), ''))";
 
 #[derive(clap::Args)]
-#[command(disable_help_flag = true)]
+#[command(disable_help_flag = true, disable_help_subcommand = true)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    step: Option<Step>,
     /// Passed to the trainer. See `tailcut train --help`.
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
     arguments: Vec<OsString>,
 }
 
-/// Returns only on failure: the trainer takes this process's place, signals and exit status.
+/// The trainer takes this process's place, signals and exit status.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(step) = args.step {
+        return step.run();
+    }
     let python = python_prefixes()
         .into_iter()
         .map(|prefix| prefix.join("bin/python3"))
@@ -29,8 +36,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .unwrap_or_else(|| PathBuf::from("python3"));
     check_packages(&python)?;
     // `-P` keeps a folder named `tailcut` in the working directory from hiding the package.
-    let error =
-        Command::new(&python).args(["-P", "-m", "tailcut.train"]).args(args.arguments).exec();
+    let error = Command::new(&python)
+        .env("TAILCUT", std::env::current_exe()?)
+        .args(["-P", "-m", "tailcut.train"])
+        .args(args.arguments)
+        .exec();
     Err(error).with_context(|| format!("cannot run `{}`", python.display()))
 }
 

@@ -7,8 +7,6 @@ from pathlib import Path
 from . import Unusable, train
 from .codes import CODES, GRIDS
 from .forms import FORMS
-from .images import RESIZES
-from .model import CHANNELS
 from .outputs import EMBEDDING
 from .run import MINUTES, PARITY_COST, SERVE, STEPS, WEIGHTS
 
@@ -20,13 +18,6 @@ def numbers(text: str) -> list[float]:
 def height_x_width(text: str) -> tuple[int, int]:
     height, _, width = text.partition("x")
     return int(height), int(width or height)
-
-
-def lines(path: str) -> list[str]:
-    try:
-        return Path(path).read_text().strip().splitlines()
-    except OSError as error:
-        raise argparse.ArgumentTypeError(error) from None
 
 
 parser = argparse.ArgumentParser(
@@ -52,16 +43,25 @@ add("--no-quantise", dest="quantise", action="store_false", help="keep the model
 # then the int8 model's, and groups of four agree less. Try it first if CPU is short (journal 172).
 add("--serve", choices=SERVE, help="int8 saves a third to a half of the CPU (default: original)")
 
-add = parser.add_argument_group("what the ONNX file does not say").add_argument
+add = parser.add_argument_group(
+    "what the ONNX file does not say",
+    "A config.json or preprocessor_config.json beside it gives the labels and the recipe for "
+    "photos, and a flag overrides it: see docs/photos.md.",
+).add_argument
+add("--no-model-config", action="store_true", help="ignore those files")
 add("--mean", type=numbers, nargs="+", help="a float input is (pixel - mean) / std, for pixels")
 add("--std", type=numbers, nargs="+", help="of 0-255: one number each, or one for each channel")
-add("--channels", choices=CHANNELS, help="the order of its colours, and of those (default: rgb)")
+add("--channels", metavar="rgb|bgr", help="the order of its colours, and of those (default: rgb)")
 add("--size", type=height_x_width, metavar="HxW", help="if the model takes any size")
-add("--resize", choices=RESIZES, help="stretch a photo, or take its middle (default: squeeze)")
+add("--resize", metavar="squeeze|crop|pad", help="how a photo is brought to that size")
+add("--crop-share", metavar="SHARE", help="as timm's crop_pct (default: 0.875 for a crop, or 1)")
+add("--interpolation", metavar="bilinear|bicubic|lanczos", help="(default: bilinear)")
+add("--pad-colour", metavar="0-255", help="a grey, or red, green and blue (default: 0)")
+add("--reduce-to", metavar="PIXELS", help="decode large JPEGs at no less: quicker, but less exact")
 add("--output", metavar="NAME", help="the class scores, if the model has several outputs")
 add("--form", choices=[*FORMS, EMBEDDING], help="what that output means: see docs/outputs.md")
 add("--threshold", type=float, help="the probability at which a photo has a tag (default: 0.5)")
-add("--labels", type=lines, metavar="FILE", help="class names, one a line (default: the folders')")
+add("--labels", type=Path, metavar="FILE", help="class names: one a line, numbered or not, or JSON")
 add("--name", help="the name that clients ask for (default: the file's)")
 add("--version", help="(default: 1)")
 

@@ -9,7 +9,6 @@ import onnx
 
 from .errors import Unusable
 from .folder import publish
-from .images import reduce_to
 from .model import Model
 
 
@@ -46,10 +45,11 @@ def write_exact_only(
     name: str,
     version: str,
     labels: list[str] | None = None,
-    why: str | None = None,
+    **measured: object,
 ) -> None:
-    measured = {"measured": {"agreement": 0, "why_exact_only": why}} if why else {}
-    _write(out, model, name, version, labels, {"model.onnx": model.bytes}, measured, {})
+    measured = {field: value for field, value in measured.items() if value}
+    coding = {"measured": {"agreement": 0} | measured} if measured else {}
+    _write(out, model, name, version, labels, {"model.onnx": model.bytes}, coding, {})
 
 
 def _write(
@@ -64,20 +64,10 @@ def _write(
 ) -> None:
     """`extras` are files that lie beside the models, and that the manifest does not list."""
     manifest = {
-        "format": 3,
+        "format": model.format,
         "model": name,
         "version": version,
-        "input": {
-            "name": model.input_name,
-            "datatype": model.datatype,
-            "shape": model.sample_feed()[model.input_name].shape[1:],
-            "layout": model.layout,
-            "channels": "bgr" if model.is_bgr else "rgb",
-            "mean": model.mean,
-            "std": model.std,
-            "resize": model.resize,
-            "reduce_to": reduce_to(model.image_shape),
-        },
+        "input": model.input,
         **model.outputs.spec(labels),
         "files": {file: sha256(content) for file, content in files.items()},
         **coding,

@@ -5,19 +5,18 @@ import hashlib
 import math
 import mmap
 import os
-import struct
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
-from PIL import ExifTags, Image, ImageOps
+from PIL import Image
 
 from .errors import Unusable
+from .executable import read_photos
 
 SUFFIXES = (".jpg", ".jpeg", ".png", ".webp")
-RESIZES = ("squeeze", "crop")
-# For each EXIF orientation, whether the upright photo runs backwards across and down.
-BACKWARDS = {2: (1, 0), 3: (1, 1), 4: (0, 1), 6: (1, 0), 7: (1, 1), 8: (0, 1)}
+FILES_AT_ONCE = 64
 CACHE_BYTES = 1 << 30
 """Decoded images are kept up to this size. The rest are read from disk each time."""
 
@@ -32,14 +31,11 @@ def shared(shape: tuple[int, ...], dtype: type) -> np.ndarray:
 class Images:
     """Images of one shape, as UINT8 [C, H, W], with their classes if the data set gives them."""
 
-    def __init__(
-        self, folder: Path, shape: tuple[int, int, int], resize: str = "squeeze", bgr: bool = False
-    ):
-        if resize not in RESIZES:
-            raise Unusable(f"`--resize` is `{resize}`", f"pass {' or '.join(RESIZES)}")
+    def __init__(self, folder: Path, shape: tuple[int, int, int], spec: dict | None = None):
+        """`spec` is a manifest's `input`. Without it, photos are squeezed."""
         if not folder.is_dir():
             raise Unusable(f"`{folder}` is not a folder", "pass a folder of images or IDX files")
-        self.folder, self.shape, self.resize, self.bgr = folder, shape, resize, bgr
+        self.folder, self.shape, self._spec = folder, shape, spec or {}
         self.labels: np.ndarray | None = None
         self.class_names: list[str] | None = None
         """The folders' names, for as long as their alphabetical order is taken for the classes'."""
@@ -104,74 +100,32 @@ class Images:
         pixels = np.empty((len(indices), *self.shape), np.uint8)
         found = self._is_cached[indices]
         pixels[found] = self._cache[indices[found]]
-        for row in np.flatnonzero(~found):
-            index = indices[row]
-            try:
-                pixels[row] = self._decode(self._sources[index])
-            except (OSError, SyntaxError, ValueError, struct.error, Image.DecompressionBombError):
-                self.unreadable.add(self._sources[index])
-                continue
-            found[row] = True
-            if index < len(self._cache):
-                self._cache[index] = pixels[row]
-                self._is_cached[index] = True
+        missing = np.flatnonzero(~found)
+        for start in range(0, len(missing), FILES_AT_ONCE):
+            rows = missing[start : start + FILES_AT_ONCE]
+            for row, image in zip(rows, self._decode(indices[rows]), strict=True):
+                index = indices[row]
+                if image is None:
+                    self.unreadable.add(self._sources[index])
+                    continue
+                pixels[row], found[row] = image, True
+                if index < len(self._cache):
+                    self._cache[index] = image
+                    self._is_cached[index] = True
         return pixels[found], indices[found]
 
-    def _decode(self, source: Path | np.ndarray) -> np.ndarray:
-        """Does what the frontend does to a photo: turn it upright and bring it to size."""
-        channels, height, width = self.shape
-        if isinstance(source, np.ndarray):
-            if (1, *source.shape) == self.shape and self.resize == "squeeze":
-                return source[None]
-            image = Image.fromarray(source)
-            size, reduction, corner = image.size, 1, (0.0, 0.0)
-        else:
-            image, size, reduction, corner = read_upright(source, reduce_to(self.shape))
-        image = image.convert("L" if channels == 1 else "RGB")
-        kept = middle(size, (width, height)) if self.resize == "crop" else (0, 0, *size)
-        box = [start + edge / reduction for start, edge in zip(2 * corner, kept, strict=True)]
-        image = image.resize((width, height), Image.Resampling.BILINEAR, box)
-        return np.atleast_3d(image).transpose(2, 0, 1)[:: -1 if self.bgr else 1]
-
-
-def reduce_to(shape: tuple[int, int, int]) -> int:
-    """The fewest pixels that decoding a large JPEG may leave on a side: never below what a crop is
-    cut from, and with room to spare for a small model."""
-    return max(max(shape[1:]) * 8 // 7, 256)
-
-
-def read_upright(
-    path: Path, least: int
-) -> tuple[Image.Image, tuple[int, int], float, tuple[float, float]]:
-    """A photo, its upright size in the file, how many times smaller it was decoded, and where in
-    the result it begins: a reduced side is rounded up, and turning can bring that end first."""
-    with Image.open(path) as file:
-        if file.mode.startswith("I"):
-            raise ValueError("frontends refuse 16-bit greys, which Pillow would clip")
-        size = file.size
-        # A frontend never decodes at a half, which would be no quicker.
-        drafted = file.draft(None, (least, least)) if min(size) >= 4 * least else None
-        reduction = size[0] / drafted[1][2] if drafted else 1
-        file.load()
-        orientation = file.getexif().get(ExifTags.Base.Orientation)
-        image = ImageOps.exif_transpose(file)
-    size = size[::-1] if orientation in (5, 6, 7, 8) else size
-    spare = np.subtract(image.size, np.divide(size, reduction))
-    return image, size, reduction, tuple(spare * BACKWARDS.get(orientation, (0, 0)))
-
-
-def middle(size: tuple[int, int], target: tuple[int, int]) -> tuple[float, float, float, float]:
-    """The box that is left after resizing an image to cover 8/7 of `target` and cutting out the
-    middle. All of the rounding is torchvision's."""
-    cover = [side * 8 // 7 for side in target]
-    tightest = int(cover[0] * size[1] < cover[1] * size[0])
-    edges = []
-    for whole, kept in zip(size, target, strict=True):
-        resized = cover[tightest] * whole // size[tightest]
-        margin = round((resized - kept) / 2)
-        edges.append((margin * whole / resized, (margin + kept) * whole / resized))
-    (left, right), (top, bottom) = edges
-    return left, top, right, bottom
+    def _decode(self, indices: np.ndarray) -> list[np.ndarray | None]:
+        sources = [self._sources[index] for index in indices]
+        if not isinstance(self._sources, np.ndarray):
+            return list(read_photos(sources, self.shape, self._spec))
+        is_squeezed = self._spec.get("resize") != "crop" and "recipe" not in self._spec
+        if is_squeezed and (1, *sources[0].shape) == self.shape:
+            return sources
+        with tempfile.TemporaryDirectory() as folder:
+            files = [Path(folder, f"{number}.png") for number in range(len(sources))]
+            for file, source in zip(files, sources, strict=True):
+                Image.fromarray(source).save(file)
+            return list(read_photos(files, self.shape, self._spec))
 
 
 def read_idx(path: Path) -> np.ndarray:

@@ -8,15 +8,15 @@ import numpy as np
 import onnx
 import onnxruntime as ort
 
-from . import outputs
+from . import executable, outputs
 from .errors import Unusable
+from .forms import Form
 from .weights import as_one_file
 
 Feed = dict[str, np.ndarray]
 """A model's inputs, by name."""
 
 DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
-CHANNELS = ("rgb", "bgr")
 
 
 def open_session(model: bytes, gpu: bool = False, optimise: bool = True) -> ort.InferenceSession:
@@ -38,18 +38,14 @@ class Model:
     def __init__(
         self,
         path: Path,
-        mean: Sequence[float] | None = None,
-        std: Sequence[float] | None = None,
-        size: tuple[int, int] | None = None,
+        *,
         output: str | None = None,
-        resize: str = "squeeze",
         form: str | None = None,
         threshold: float | None = None,
-        channels: str = "rgb",
+        **input_flags: object,
     ):
-        if channels not in CHANNELS:
-            raise Unusable(f"`--channels` is `{channels}`", f"pass {' or '.join(CHANNELS)}")
-        self.path, self.resize, self.is_bgr = path, resize, channels == "bgr"
+        """The keywords are the flags of `tailcut train` for what the file does not say."""
+        self.path, self._input_flags = path, input_flags
         try:
             self.bytes = as_one_file(path)
             self.session = open_session(self.bytes, gpu=True)
@@ -58,13 +54,13 @@ class Model:
                 f"cannot load `{path}`: {error}",
                 "pass an ONNX model of under 2 GB that onnxruntime can run",
             ) from None
-        self._read_input(size)
-        self._read_normalisation(mean, std)
+        self._read_input()
         graph, samples = onnx.load_from_string(self.bytes).graph, self._sample_scores()
         self.outputs = found = outputs.read(
             graph, self.session, samples, output=output, form=form, threshold=threshold
         )
         self.output_name, self.classes, self.form = found.name, found.classes, found.form
+        self.notes += found.notes
 
     def __str__(self) -> str:
         colour = "colour" if self.channels == 3 else "grey"
@@ -80,7 +76,32 @@ class Model:
         other.bytes, other.session = content, open_session(content)
         return other
 
-    def _read_input(self, size: tuple[int, int] | None) -> None:
+    def with_embedding_as_scores(self) -> "Model":
+        """A model that gives only an embedding, as if that were logits: a row of plain numbers."""
+        others = self.outputs.others
+        if len(others) > 1 or others[0]["name"] not in (samples := self._sample_scores()):
+            names = ", ".join(f"`{x['name']}` {x['datatype']} {x['shape']}" for x in others)
+            raise Unusable(
+                f"`--serve int8` keeps one output of FP32 [N, width], and the model gives {names}",
+                "name that one with `--output NAME --form embedding`, or leave out `--serve`",
+            )
+        other = copy.copy(self)
+        other.output_name, other.form = others[0]["name"], Form("logits")
+        other.classes = samples[other.output_name].shape[1]
+        return other
+
+    def read_labels(self, given: Sequence[str] | str | Path | None) -> list[str] | None:
+        """The names given, those in the file given, or else those in the model's configuration."""
+        if given is None or isinstance(given, str | Path):
+            return executable.read_labels(self.path, self.classes, given, self._input_flags)
+        if len(given) != self.classes:
+            raise Unusable(
+                f"`labels` has {len(given)} names, and the model has {self.classes} classes",
+                "give one name for each, in the order of the model's scores",
+            )
+        return list(given)
+
+    def _read_input(self) -> None:
         inputs = self.session.get_inputs()
         if len(inputs) != 1:
             raise Unusable(
@@ -91,60 +112,26 @@ class Model:
         if kind not in DATATYPES:
             raise Unusable(f"`{self.path}` takes {kind}", "export it with float32 or uint8 input")
         self.datatype = DATATYPES[kind]
-        if len(shape) != 4 or (shape[1] not in (1, 3) and shape[3] not in (1, 3)):
+        sides = [side if isinstance(side, int) else -1 for side in shape]
+        port = {"name": self.input_name, "datatype": self.datatype, "shape": sides}
+        self.input, self.format, self.notes = executable.read_input(
+            self.path, port, self._input_flags
+        )
+        if self.input["tensors_only"]:
             raise Unusable(
-                f"`{self.path}` takes shape {shape}, which is not a batch of images",
-                "export it with input [N, C, H, W] or [N, H, W, C], where C is 1 or 3",
+                f"`{self.path}` takes floats, and nothing says how pixels are scaled",
+                "put its config.json (timm) or preprocessor_config.json (Hugging Face) beside it, "
+                "or pass `--mean` and `--std` on the 0-255 scale (`--mean 0 --std 255` for 0 to 1, "
+                "`--mean 123.675,116.28,103.53 --std 58.395,57.12,57.375` for ImageNet's) and its "
+                "`--resize`",
             )
-        if isinstance(shape[0], int) and shape[0] != 1:
-            raise Unusable(
-                f"`{self.path}` only takes batches of {shape[0]}",
-                "export it with a dynamic batch size, or a batch size of 1",
-            )
-        self.layout = "CHW" if shape[1] in (1, 3) else "HWC"
-        self.channels, *sides = shape[1:] if self.layout == "CHW" else (shape[3], *shape[1:3])
-        if not all(isinstance(side, int) for side in sides):
-            if size is None:
-                raise Unusable(
-                    f"`{self.path}` takes images of any size",
-                    "say which size it will be served at, such as `--size 224x224`",
-                )
-            sides = size
-        elif size is not None and tuple(size) != tuple(sides):
-            raise Unusable(
-                f"`{self.path}` takes {sides[0]}x{sides[1]} images, not {size[0]}x{size[1]}",
-                "leave out `--size`",
-            )
-        self.height, self.width = sides
-
-    def _read_normalisation(self, mean: Sequence[float] | None, std: Sequence[float] | None):
-        if self.datatype == "UINT8" and (mean is not None or std is not None):
-            raise Unusable(
-                f"`{self.path}` takes uint8 pixels, which are not normalised",
-                "leave out `--mean` and `--std`",
-            )
-        if self.datatype == "FP32" and mean is None and std is None:
-            raise Unusable(
-                f"`{self.path}` takes floats, and its file does not say how pixels are scaled",
-                "pass `--mean` and `--std` on the 0-255 scale: `--mean 0 --std 255` for 0 to 1, "
-                "`--mean 123.7,116.3,103.5 --std 58.4,57.1,57.4` for ImageNet's",
-            )
-        self.mean = self._per_channel("--mean", 0 if mean is None else mean)
-        self.std = self._per_channel("--std", 1 if std is None else std)
-        if min(self.std) < 1:
-            raise Unusable(
-                f"`--std` is {self.std}, too small for pixels of 0-255",
-                "if `--mean` and `--std` are for pixels of 0-1, multiply both by 255",
-            )
-
-    def _per_channel(self, flag: str, values: float | Sequence[float]) -> list[float]:
-        values = np.atleast_1d(np.array(values, float))
-        if len(values) not in (1, self.channels) or not np.isfinite(values).all():
-            raise Unusable(
-                f"`{flag}` is {values.tolist()}, and the model takes {self.channels} channel(s)",
-                "pass one number, or one for each channel",
-            )
-        return np.broadcast_to(values, self.channels).tolist()
+        self.layout = self.input["layout"]
+        self.channels, self.height, self.width = (
+            self.input["shape"][self.layout.index(axis)] for axis in "CHW"
+        )
+        self.mean, self.std = (
+            np.broadcast_to(self.input[field], self.channels).tolist() for field in ("mean", "std")
+        )
 
     def _sample_scores(self) -> dict[str, np.ndarray]:
         """A few rows of each output that has the type and shape of class scores."""

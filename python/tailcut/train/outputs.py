@@ -63,6 +63,8 @@ def read(
     found = {name: _guess(graph, name, rows) for name, rows in candidates.items()}
     name = None if form == EMBEDDING else _choose(found, form)
 
+    if form == EMBEDDING and output is not None:
+        ports = {output: ports[output]}
     notes, others = [], []
     for port in (port for port in ports.values() if port.name != name):
         if datatype := _DATATYPES.get(port.type.removeprefix("tensor(")[:-1]):

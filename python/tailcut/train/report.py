@@ -175,7 +175,7 @@ def _side_by_side(tiles: np.ndarray, k: int) -> np.ndarray:
 
 
 def _show(axis: Axes, pixels: np.ndarray, job: Job) -> None:
-    pixels = pixels[::-1] if job.model.is_bgr else pixels
+    pixels = pixels[::-1] if job.model.input["channels"] == "bgr" else pixels
     axis.imshow(np.moveaxis(pixels, 0, 2), cmap="gray", vmin=0, vmax=255)
 
 

@@ -15,9 +15,9 @@ from . import bundle, folder, normalisation, report
 from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
-from .derived import Cannot, Derived, Served, in_int8
+from .derived import FAITHFUL, Cannot, Derived, Served, in_int8
 from .errors import Unusable
-from .held_out import hold_out
+from .held_out import Sample, hold_out, split
 from .images import Images
 from .job import Candidate, Job
 from .labels import first_misnamed
@@ -31,9 +31,6 @@ MINUTES = 15.0
 
 MORE_HELD_OUT = 2.5
 """The most images that are held out later, over those held out at first."""
-
-FAITHFUL = 0.97
-"""A model in int8 that agrees with its original less often than this is worth a warning."""
 
 MOST_ADDED = 1e30
 """Under a code that adds scores up, frontends take a larger one for a failure."""
@@ -52,14 +49,19 @@ def train(
     mean: float | Sequence[float] | None = None,
     std: float | Sequence[float] | None = None,
     size: tuple[int, int] | None = None,
-    resize: str = "squeeze",
-    channels: str = "rgb",
+    resize: str | None = None,
+    crop_share: float | None = None,
+    interpolation: str | None = None,
+    pad_colour: int | Sequence[int] | None = None,
+    reduce_to: int | None = None,
+    channels: str | None = None,
+    no_model_config: bool = False,
     output: str | None = None,
     form: str | None = None,
     threshold: float | None = None,
     name: str | None = None,
     version: str = "1",
-    labels: Sequence[str] | None = None,
+    labels: Sequence[str] | str | Path | None = None,
     weights: str = "best",
     quantise: bool = True,
     serve: str = "original",
@@ -85,15 +87,51 @@ def train(
         raise Unusable("the protocol keeps /v2/models/stats for statistics", "pass `--name`")
     folder.check_free(out)
 
-    model = Model(Path(model), mean, std, size, output, resize, form, threshold, channels)
-    for note in model.outputs.notes:
+    model = Model(
+        Path(model),
+        output=output,
+        form=form,
+        threshold=threshold,
+        mean=mean,
+        std=std,
+        size=size,
+        resize=resize,
+        crop_share=crop_share,
+        interpolation=interpolation,
+        pad_colour=pad_colour,
+        reduce_to=reduce_to,
+        channels=channels,
+        no_model_config=no_model_config,
+    )
+    for note in model.notes:
         say(f"note: {note}")
     if model.form is None:
-        with folder.claimed(out):
-            bundle.write_exact_only(out, model, name, version)
-        return ExactOnly(out)
-    _check_fit(model, k, labels)
-    images = Images(Path(data), model.image_shape, resize, model.is_bgr)
+        if labels is not None or threshold is not None:
+            raise Unusable(
+                "`--labels` and `--threshold` are for class scores, and the model gives none",
+                "leave them out, or name its scores with `--output` and `--form`",
+            )
+        for_parity = {
+            "--code": code != "parity",
+            "--k": k != 4,
+            "--weights": weights != "best",
+            "--no-quantise": not quantise,
+            "--parity-cost": parity_cost != PARITY_COST,
+            "--steps": steps not in (0, STEPS),
+        }
+        for flag in filter(for_parity.get, for_parity):
+            say(f"warning: `{flag}` does nothing, since there will be no parity model")
+        served = None
+        if serve == "int8":
+            model = model.with_embedding_as_scores()
+            images = Images(Path(data), model.image_shape, model.input)
+            kept, rest = split(images)
+            held_out = Sample(model, images, kept, threads, seconds=3 * minutes)
+            served = in_int8(model, images, held_out, rest, threads, seed, minutes)
+        return _without_scores(out, model, name, version, served)
+    _check_fit(model, k)
+    labels = model.read_labels(labels)
+    images = Images(Path(data), model.image_shape, model.input)
     images.match_folders(labels or [])
     say(f"{model}; {len(images)} images")
 
@@ -116,8 +154,7 @@ def train(
 
     settings = {
         "model": bundle.sha256(model.bytes),
-        "preprocessing": [model.mean, model.std, model.image_shape, resize, model.output_name],
-        "channels": channels,
+        "preprocessing": [model.input, model.output_name],
         "form": model.form.spec(),
         "data": images.fingerprint(),
         "code": code,
@@ -145,9 +182,8 @@ def train(
     doubts += [doubt] if (doubt := normalisation.check(job)) else []
     served = None
     if serve == "int8":
-        say("quantising the model that will be served")
-        served = in_int8(job)
-        doubts += _doubts_of(served)
+        served = in_int8(model, images, held_out, training, threads, seed, minutes)
+        doubts += served.doubts()
         held_out = held_out.labelled_by(served.model, job.map)
         job = replace(job, model=served.model, held_out=held_out)
     for doubt in doubts:
@@ -159,7 +195,16 @@ def train(
             contest.try_own_weights(model, quantise)
         if weights != "own":
             contest.try_new_weights()
-        return _conclude(contest, name, version, labels and list(labels), doubts, served)
+        return _conclude(contest, name, version, labels, doubts, served)
+
+
+def _without_scores(
+    out: Path, model: Model, name: str, version: str, served: Served | None
+) -> ExactOnly:
+    with folder.claimed(out):
+        model = served.model if served else model
+        bundle.write_exact_only(out, model, name, version, original=served and served.spec())
+    return ExactOnly(out, [str(served), *served.doubts()] if served else [])
 
 
 def _conclude(
@@ -194,7 +239,8 @@ def _conclude(
 
     if winner.erasing:
         why = _erasure(winner.erasing, labels)
-        bundle.write_exact_only(job.out, model, name, version, labels, why)
+        measured = {"why_exact_only": why, "original": served and served.spec()}
+        bundle.write_exact_only(job.out, model, name, version, labels, **measured)
         hint = "add photos of the rare classes to `--data`, or try `--no-quantise`"
         doubts.append(f"warning: {why}\nhint: {hint}")
         return ExactOnly(job.out, [str(served), *doubts] if served else doubts)
@@ -284,21 +330,6 @@ def _unnamed(misnamed: str) -> str:
     )
 
 
-def _doubts_of(served: Served) -> list[str]:
-    doubts = []
-    if served.agreement < FAITHFUL or served.uncommon_kept < UNCOMMON_FLOOR:
-        doubts.append(
-            f"warning: the model quantises badly: in int8 it changes {1 - served.agreement:.1%} of "
-            f"its answers, and can be relied on to keep {served.uncommon_kept:.0%} of the less "
-            "common ones\nhint: compare its accuracy on labelled photos before you serve it"
-        )
-    if not served.is_quicker:
-        doubts.append(
-            "warning: int8 saves little time on this processor\nhint: leave out `--serve`"
-        )
-    return doubts
-
-
 def _erasure(rebuilt: Rebuilt, labels: list[str] | None) -> str:
     counts = rebuilt.classes.counts
     usual = counts.argmax()
@@ -330,17 +361,12 @@ def _check_positive(**values: float) -> None:
             raise Unusable(f"`--{flag.replace('_', '-')}` is {value}", "pass a number above 0")
 
 
-def _check_fit(model: Model, k: int, labels: Sequence[str] | None) -> None:
+def _check_fit(model: Model, k: int) -> None:
     rows, columns = GRIDS[k]
     if min(model.height // rows, model.width // columns) < 2:
         raise Unusable(
             f"images of {model.height}x{model.width} are too small to fit {k} in one",
             "pass a smaller `--k`",
-        )
-    if labels is not None and len(labels) != model.classes:
-        raise Unusable(
-            f"`--labels` has {len(labels)} names, and the model has {model.classes} classes",
-            "give one name a line, in the order of the model's scores",
         )
 
 

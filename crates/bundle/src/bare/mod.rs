@@ -1,8 +1,12 @@
 //! A bundle of a model alone, made from its ONNX file with no training and no Python. It has no
 //! parity model, so it gives exact answers only.
 
+mod config;
 mod input;
+mod labels;
 mod outputs;
+mod recipe;
+pub mod training;
 mod triton;
 
 use std::fs;
@@ -12,8 +16,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use prost::Message;
 
+use self::input::Port;
 use crate::bundle::sha256;
-use crate::manifest::{Channels, FORMAT, Resize};
 use crate::{Bundle, Device, Form, MANIFEST_FILE, MODEL_FILE, Manifest, Runtime};
 use crate::{MAX_INPUT_BYTES, library, onnx, weights};
 
@@ -28,23 +32,10 @@ pub struct Args {
     /// The version's name [default: 1, or its Triton version folder's]
     #[arg(long)]
     version: Option<String>,
-    /// A float input is (pixel - mean) / std, for pixels of 0-255: one number, or one for each
-    /// channel. Only photos need these
-    #[arg(long, value_delimiter = ',', num_args = 1..=3)]
-    mean: Vec<f32>,
-    /// See `--mean`
-    #[arg(long, value_delimiter = ',', num_args = 1..=3)]
-    std: Vec<f32>,
-    /// The order in which it takes a photo's colours, and that of `--mean` and `--std` [default: rgb]
-    #[arg(long)]
-    channels: Option<Channels>,
-    /// How a photo is brought to the model's size [default: squeeze]
-    #[arg(long)]
-    resize: Option<Resize>,
-    /// The size of its images, if it takes any
-    #[arg(long, value_name = "HxW", value_parser = input::height_x_width)]
-    size: Option<[usize; 2]>,
-    /// The output that holds the class scores, if several could
+    #[command(flatten)]
+    input: input::Flags,
+    /// The output that holds the class scores, if several could. With `--form embedding`, the only
+    /// one to serve
     #[arg(long, value_name = "NAME")]
     output: Option<String>,
     /// What that output means: logits, probabilities, tag-logits, tag-probabilities or embedding
@@ -53,7 +44,7 @@ pub struct Args {
     /// The probability at which a photo has a tag [default: 0.5]
     #[arg(long)]
     threshold: Option<f32>,
-    /// Class names, one a line
+    /// Class names: one a line, numbered or not, or as JSON [default: the configuration's]
     #[arg(long, value_name = "FILE")]
     labels: Option<PathBuf>,
 }
@@ -106,12 +97,25 @@ fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec
     if let Some(file) = triton::model_file(path)? {
         return write(&file, args, scratch);
     }
+    let Args { name, version, .. } = args;
     ensure!(
-        *args == Args::default(),
-        "`--name`, `--version` and the like are for an ONNX file, and a bundle never changes\n\
+        *args == Args { name: name.clone(), version: version.clone(), ..Args::default() },
+        "`--mean`, `--resize` and the like are for an ONNX file, and a bundle never changes\n\
          hint: leave them out, or pass them to `tailcut train`"
     );
-    Ok((Bundle::open(path)?, Vec::new()))
+    let bundle = Bundle::open(path)?;
+    let own = bundle.manifest();
+    let name = name.as_ref().unwrap_or(&own.model);
+    let version = version.as_ref().unwrap_or(&own.version);
+    ensure!(
+        (name, version) == (&own.model, &own.version),
+        "`{}` is version `{}` of `{}`, not version `{version}` of `{name}`, and a bundle never \
+         changes\nhint: pass the bundle that you meant, or this one's own name and version",
+        path.display(),
+        own.version,
+        own.model
+    );
+    Ok((bundle, Vec::new()))
 }
 
 /// Writes the bundle into the folder `out`, and proves that it runs.
@@ -138,25 +142,33 @@ fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<Str
     let mut session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;
     let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
     let mut notes = Vec::new();
-    let input = input::describe(&session, args)?;
-    input.validate().map_err(|problem| anyhow!(problem))?;
+    let config = args.input.config(path)?;
+    let input = input::describe(&Port::of(&session)?, &args.input, &config, &mut notes)?;
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let output = outputs::scores(&mut session, &graph, &input, args, &mut notes)?;
+    let mut output = outputs::scores(&mut session, &graph, &input, args, &mut notes)?;
+    if !output.is_absent() {
+        output.labels = labels::choose(args.labels.as_deref(), &config, output.classes)?;
+    }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let (name, version) = triton::names(path).unwrap_or_else(|| (stem.into(), "1".into()));
     let is_odd = |c: char| !c.is_ascii_alphanumeric() && !"._".contains(c);
     let manifest = Manifest {
-        format: FORMAT,
+        format: input.format(),
         model: args.name.clone().unwrap_or_else(|| name.replace(is_odd, "-")),
         version: args.version.clone().unwrap_or(version),
         input,
-        other_outputs: outputs::others(&session, &output, &mut notes),
+        other_outputs: outputs::others(&session, &output, args, &mut notes)?,
         output,
         code: Default::default(),
         files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
         measured: Default::default(),
     };
     Ok((manifest, notes))
+}
+
+/// Without the byte-order mark that Windows editors put first.
+fn read_text(path: &Path) -> Result<String> {
+    Ok(fs::read_to_string(path)?.trim_start_matches('\u{feff}').into())
 }

@@ -1,7 +1,6 @@
 //! What a model gives.
 
 use std::collections::BTreeMap;
-use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use ort::session::Session;
@@ -32,7 +31,8 @@ pub fn scores(
     let mut samples = sample(session, input).context("it fails on an image")?;
     samples.retain(|name, _| args.output.as_ref().is_none_or(|wanted| wanted == name));
     let wants_scores = matches!(args.form, Some(FormFlag::Scores(_)))
-        || args.output.is_some()
+        || args.output.is_some() && args.form.is_none()
+        || args.threshold.is_some()
         || args.labels.is_some();
     let Some((name, form)) = choose(graph, &samples, args.form) else {
         let advice = "name an FP32 output of shape [N, classes] with `--output`, and its `--form`";
@@ -60,17 +60,24 @@ pub fn scores(
              several tags, pass `--form tag-logits`"
         ));
     }
-    let labels = args.labels.as_ref().map(|path| {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-        anyhow::Ok(text.trim().lines().map(String::from).collect())
-    });
     let (classes, threshold) = (rows[0].len(), args.threshold);
-    Ok(OutputSpec { name: name.clone(), classes, form, threshold, labels: labels.transpose()? })
+    Ok(OutputSpec { name: name.clone(), classes, form, threshold, labels: None })
 }
 
-pub fn others(session: &Session, scores: &OutputSpec, notes: &mut Vec<String>) -> Vec<TensorSpec> {
+pub fn others(
+    session: &Session,
+    scores: &OutputSpec,
+    args: &Args,
+    notes: &mut Vec<String>,
+) -> Result<Vec<TensorSpec>> {
+    let only = args.output.as_deref().filter(|_| scores.is_absent());
+    if let Some(only) = only {
+        let names = Vec::from_iter(session.outputs().iter().map(|outlet| outlet.name()));
+        ensure!(names.contains(&only), "it has no output `{only}`\nhint: pass one of {names:?}");
+    }
+    let is_served = |name: &str| name != scores.name && only.is_none_or(|only| only == name);
     let mut others = Vec::new();
-    for outlet in session.outputs().iter().filter(|outlet| outlet.name() != scores.name) {
+    for outlet in session.outputs().iter().filter(|outlet| is_served(outlet.name())) {
         let (name, kind) = (outlet.name().to_owned(), outlet.dtype());
         match element(outlet).zip(kind.tensor_shape()) {
             Some((datatype, shape)) => {
@@ -79,7 +86,7 @@ pub fn others(session: &Session, scores: &OutputSpec, notes: &mut Vec<String>) -
             None => notes.push(format!("`{name}` is left out: the protocol cannot carry a {kind}")),
         }
     }
-    others
+    Ok(others)
 }
 
 fn choose<'a>(

@@ -1,4 +1,4 @@
-//! From decoded pixels to a model's input: alpha is dropped, and the photo is squeezed or cropped.
+//! From decoded pixels to a model's input: alpha is dropped, and the photo is brought to size.
 
 use bytes::Bytes;
 use fast_image_resize::images::{Image, ImageRef};
@@ -6,7 +6,21 @@ use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer
 use image::metadata::Orientation;
 use image::{DynamicImage, GrayImage, RgbImage};
 
-use crate::manifest::{InputSpec, Resize};
+use crate::manifest::{InputSpec, Interpolation, Recipe, Resize, Rounding};
+
+/// Along one axis: `length` pixels from `start` become `count`.
+#[derive(Clone, Copy)]
+struct Span {
+    start: f64,
+    length: f64,
+    count: u32,
+}
+
+impl Span {
+    fn unchanged(start: u32, end: u32) -> Self {
+        Self { start: start.into(), length: (end - start).into(), count: end - start }
+    }
+}
 
 /// Converts, resizes, turns upright and normalises an image that is not empty. It is a photo of
 /// the `original` width and height, each divided by `reduction` and rounded up.
@@ -17,58 +31,131 @@ pub fn fit(
     orientation: Orientation,
     spec: &InputSpec,
 ) -> Bytes {
-    use Orientation::{Rotate90, Rotate90FlipH, Rotate270, Rotate270FlipH};
-
-    // Turning comes last, when there are the fewest pixels to move.
-    let size = spec.size();
-    let (width, height) = match orientation {
-        Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH => (size.height, size.width),
-        _ => (size.width, size.height),
-    };
-    let (from, to) = ((image.width(), image.height()), (width as u32, height as u32));
-    let kept = match spec.resize {
-        Resize::Squeeze => [(0.0, original.0.into()), (0.0, original.1.into())],
-        Resize::Crop => middle(original, to, orientation),
-    };
-    let [(left, width), (top, height)] =
-        kept.map(|(start, length)| (start / f64::from(reduction), length / f64::from(reduction)));
-    let options = ResizeOptions::new()
-        .resize_alg(ResizeAlg::Convolution(FilterType::Bilinear))
-        .crop(left, top, width, height);
-    let (pixels, kind) = match size.channels {
-        1 => (grey(image), PixelType::U8),
-        _ => (rgb(image), PixelType::U8x3),
-    };
-    let source = ImageRef::new(from.0, from.1, &pixels, kind).expect("the pixels fill the image");
-    let mut target = Image::new(to.0, to.1, kind);
-    Resizer::new().resize(&source, &mut target, &options).expect("the crop lies within the image");
-    let mut fitted = image_of(to.0, to.1, size.channels, target.into_vec()).expect("they fill it");
-    fitted.apply_orientation(orientation);
-    spec.row_from_interleaved(fitted.as_bytes())
-}
-
-/// The start and length, across and then down, of what is left after resizing an image to cover 8/7
-/// of `to` and cutting out the middle. Resizing just that part gives the same pixels for less work.
-/// All of the rounding is torchvision's.
-fn middle(from: (u32, u32), to: (u32, u32), orientation: Orientation) -> [(f64, f64); 2] {
     use Orientation::*;
 
-    let [from, to] = [from, to].map(|(width, height)| [width, height].map(u64::from));
-    let cover = to.map(|side| side * 8 / 7);
-    let tightest = usize::from(cover[0] * from[1] < cover[1] * from[0]);
-    // A margin may be a pixel wider than the one opposite, and turning upright can swap the two.
-    let reversed = [
+    let size = spec.size();
+    let recipe = spec.recipe.unwrap_or(Recipe::implied(spec.resize, [size.height, size.width]));
+    // Turning comes last, when there are the fewest pixels to move. Until then a pair is across and
+    // down in the file, and an axis may run backwards.
+    let is_sideways = matches!(orientation, Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH);
+    let is_reversed = [
         matches!(orientation, FlipHorizontal | Rotate180 | Rotate270 | Rotate270FlipH),
         matches!(orientation, FlipVertical | Rotate180 | Rotate90 | Rotate270FlipH),
     ];
-    [0, 1].map(|axis| {
-        let resized = (cover[tightest] * from[axis] / from[tightest]) as f64;
-        let (whole, kept) = (from[axis] as f64, to[axis] as f64);
-        let margin = ((resized - kept) / 2.0).round_ties_even();
-        let margin = if reversed[axis] { resized - kept - margin } else { margin };
+    let as_stored = |[height, width]: [usize; 2]| {
+        if is_sideways { [height, width] } else { [width, height] }.map(|side| side as f64)
+    };
+    let (from, to) =
+        ([original.0, original.1].map(f64::from), as_stored([size.height, size.width]));
+    let resized = resized_sides(from, as_stored(recipe.resize_to), spec);
+    // Resizing just the part that is kept gives the same pixels for less work.
+    let spans = [0, 1].map(|axis| {
+        let (whole, resized) = (from[axis], resized[axis]);
+        let kept = resized.min(to[axis]);
+        let margin = match recipe.rounding {
+            Rounding::Even => ((resized - kept) / 2.0).round_ties_even(),
+            Rounding::Down => ((resized - kept) / 2.0).floor(),
+        };
+        let margin = if is_reversed[axis] { resized - kept - margin } else { margin };
         let start = margin * whole / resized;
-        (start, (kept * whole / resized).min(whole - start))
-    })
+        let length = (kept * whole / resized).min(whole - start);
+        let [start, length] = [start, length].map(|it| it / f64::from(reduction));
+        Span { start, length, count: kept as u32 }
+    });
+
+    let image = converted(image, size.channels);
+    let mut fitted = match spec.recipe {
+        Some(_) => resample_in_turn(&image, spans, recipe.interpolation, is_sideways.into()),
+        None => resample(&image, spans, recipe.interpolation),
+    };
+    fitted.apply_orientation(orientation);
+    match spec.resize {
+        Resize::Pad => spec.row_from_interleaved(&padded(&fitted, spec, recipe.pad_colour)),
+        _ => spec.row_from_interleaved(fitted.as_bytes()),
+    }
+}
+
+/// The size of the whole photo once it is resized, rounded as the libraries round it.
+fn resized_sides(from: [f64; 2], to: [f64; 2], spec: &InputSpec) -> [f64; 2] {
+    let tightest = usize::from(to[0] * from[1] < to[1] * from[0]);
+    let nearest =
+        |axis: usize| from.map(|side| (side / (from[axis] / to[axis])).round_ties_even().max(1.0));
+    match spec.resize {
+        Resize::Squeeze => to,
+        Resize::Pad => nearest(1 - tightest),
+        // Only timm covers an oblong.
+        Resize::Crop if spec.recipe.is_some() && to[0] != to[1] => nearest(tightest),
+        Resize::Crop => from.map(|side| (to[tightest] * side / from[tightest]).floor()),
+    }
+}
+
+/// Resamples the axis `first` and then the other. Pixels are rounded to 8 bits in between, so the
+/// order shows, and Pillow begins across the upright photo. [`resample`] always begins downwards.
+fn resample_in_turn(
+    image: &DynamicImage,
+    spans: [Span; 2],
+    interpolation: Interpolation,
+    first: usize,
+) -> DynamicImage {
+    let second = 1 - first;
+    let Span { start, length, count } = spans[second];
+    // The first pass skips the lines that the second will not read.
+    let reach = filter(interpolation).1 * (length / f64::from(count)).max(1.0);
+    let low = (start - reach).floor().max(0.0) as u32;
+    let high =
+        ((start + length + reach).ceil() as u32).min([image.width(), image.height()][second]);
+
+    let (mut before, mut after) = (spans, spans);
+    before[second] = Span::unchanged(low, high);
+    after[first] = Span::unchanged(0, spans[first].count);
+    let start = start - f64::from(low);
+    after[second] = Span { start, length: length.min(f64::from(high - low) - start), count };
+    resample(&resample(image, before, interpolation), after, interpolation)
+}
+
+fn resample(
+    image: &DynamicImage,
+    [across, down]: [Span; 2],
+    interpolation: Interpolation,
+) -> DynamicImage {
+    let channels = image.color().channel_count().into();
+    let kind = if channels == 1 { PixelType::U8 } else { PixelType::U8x3 };
+    let source = ImageRef::new(image.width(), image.height(), image.as_bytes(), kind)
+        .expect("the pixels fill the image");
+    let options = ResizeOptions::new()
+        .resize_alg(ResizeAlg::Convolution(filter(interpolation).0))
+        .crop(across.start, down.start, across.length, down.length);
+    let mut target = Image::new(across.count, down.count, kind);
+    Resizer::new().resize(&source, &mut target, &options).expect("the crop lies within the image");
+    image_of(across.count, down.count, channels, target.into_vec()).expect("they fill it")
+}
+
+/// With how many pixels it reaches to each side.
+fn filter(interpolation: Interpolation) -> (FilterType, f64) {
+    match interpolation {
+        Interpolation::Bilinear => (FilterType::Bilinear, 1.0),
+        Interpolation::Bicubic => (FilterType::CatmullRom, 2.0),
+        Interpolation::Lanczos => (FilterType::Lanczos3, 3.0),
+    }
+}
+
+/// In the middle of an image of the model's size. An odd pixel of margin goes right or below.
+fn padded(image: &DynamicImage, spec: &InputSpec, colour: [u8; 3]) -> Vec<u8> {
+    let (size, width, height) = (spec.size(), image.width() as usize, image.height() as usize);
+    let colour = converted(RgbImage::from_pixel(1, 1, colour.into()).into(), size.channels);
+    let mut pixels = colour.as_bytes().repeat(size.plane());
+    let (left, top) = ((size.width - width) / 2, (size.height - height) / 2);
+    let rows = pixels.chunks_exact_mut(size.width * size.channels).skip(top);
+    for (row, given) in rows.zip(image.as_bytes().chunks_exact(width * size.channels)) {
+        row[left * size.channels..][..given.len()].copy_from_slice(given);
+    }
+    pixels
+}
+
+fn converted(image: DynamicImage, channels: usize) -> DynamicImage {
+    let (width, height) = (image.width(), image.height());
+    let pixels = if channels == 1 { grey(image) } else { rgb(image) };
+    image_of(width, height, channels, pixels).expect("the pixels fill the image")
 }
 
 /// Uses BT.601's weights, as Pillow does. The `image` crate's own are BT.709's, which give other greys.

@@ -1,8 +1,7 @@
 //! From a JPEG, PNG or WebP file to a model's input.
 //!
 //! Models are mostly trained on Pillow's output, so these steps follow its `draft`,
-//! `exif_transpose`, `convert` and bilinear `resize`. Their twin is in
-//! `python/tailcut/train/images.py`, and `tests/test_pixels.py` holds the two together.
+//! `exif_transpose`, `convert` and `resize`. Serving, training and `eval` all read photos here.
 
 mod file;
 mod fit;
@@ -34,6 +33,9 @@ const MAX_PIXELS: u64 = 64_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
+/// Room for 16 megapixels, within what a frontend allows by default. It decides a bundle's pixels, so
+/// it does not follow the frontend's own limit.
+const MAX_UNREDUCED_BYTES: f32 = (48 << 20) as f32;
 /// For a decoder's tables, and whatever else it needs for even the smallest photo.
 const SPARE_BYTES: usize = 2 << 20;
 
@@ -143,11 +145,22 @@ impl<'a> Photo<'a> {
 
     /// How many times shorter each side comes out of the decoder.
     fn reduction(&self) -> u32 {
-        let Header { encoding, width, height, .. } = self.header;
-        match (encoding, self.spec.reduce_to) {
-            (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least)) => {
-                // A half is no quicker than the whole, whose transform the decoder vectorises.
-                [8, 4].into_iter().find(|times| width.min(height) / times >= least).unwrap_or(1)
+        let Header { encoding, width, height, depth, scratch, .. } = self.header;
+        // A half is no quicker than the whole, whose transform the decoder vectorises.
+        let leaving = |least| {
+            [8, 4].into_iter().find(|times| width.min(height) / times >= least).unwrap_or(1)
+        };
+        match (encoding, self.spec.reduce_to, self.spec.recipe) {
+            (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least), _) => leaving(least),
+            // Reducing changes labels, so under a recipe it is only for what would be refused.
+            (Encoding::Jpeg | Encoding::ProgressiveJpeg, None, Some(recipe)) => {
+                let fits = |times: &u32| {
+                    let planes = if *times > 1 { 4.0 } else { 0.0 };
+                    let each = (f32::from(depth) + planes) / times.pow(2) as f32 + scratch;
+                    self.header.pixels() as f32 * each <= MAX_UNREDUCED_BYTES
+                };
+                let most = leaving(recipe.resize_to[0].max(recipe.resize_to[1]) as u32);
+                [1, 4].into_iter().find(fits).unwrap_or(8).min(most)
             }
             _ => 1,
         }

@@ -44,6 +44,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    ensure!(
+        !args.models.is_empty() || args.bare == bare::Args::default(),
+        "`--name`, `--resize` and the like are for an ONNX file\nhint: pass one as `--bundle`"
+    );
     interrupt::catch()?;
     let mut workload =
         args.workload.as_ref().map_or_else(|| SMALL_FLEET.parse(), Workload::load)?;

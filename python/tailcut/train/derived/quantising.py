@@ -12,7 +12,9 @@ import onnx
 from onnx import helper
 from onnxruntime.quantization import CalibrationDataReader, QuantType, quantize_static
 
+from ..forms import Form
 from ..graphs import OPSET, Graph, attributes, walk
+from ..held_out import Sample
 from ..job import Job
 from ..model import open_session
 from .equalising import equalised
@@ -67,9 +69,14 @@ def recipes(network: onnx.ModelProto) -> list[set[str]]:
 
 
 def photos(job: Job) -> np.ndarray:
-    """To quantise on. Ranges that had not seen a rare class would clip what marks it."""
+    """To quantise on."""
     usual, _ = job.images.read(np.random.default_rng(job.seed).permutation(job.training)[:PHOTOS])
-    return np.concatenate([job.held_out.rarest(job.model.form, PHOTOS // 8), usual])
+    return with_rare_classes(usual, job.held_out, job.model.form)
+
+
+def with_rare_classes(usual: np.ndarray, held_out: Sample, form: Form) -> np.ndarray:
+    """Ranges that had not seen a rare class would clip what marks it."""
+    return np.concatenate([held_out.rarest(form, PHOTOS // 8), usual])
 
 
 def quantised(

@@ -1,89 +1,116 @@
 """`--serve int8`: the quantised model takes the place of the user's."""
 
+import math
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
 import onnx
 
-from ..balance import Classes
 from ..bundle import sha256
+from ..console import say
 from ..cost import Stopwatch
 from ..errors import Unusable
 from ..graphs import Graph
-from ..job import Job
+from ..held_out import MOST_BYTES, Sample
+from ..images import Images
 from ..model import Model
 from . import network as networks
 from . import quantising
+from .fidelity import Agreement, Similarity
 from .network import Cannot
 from .resizing import with_global_pools
 
 WORTHWHILE = 0.8
 """Of the original's time."""
 
+MOST_COMPARED = 2000
+
 
 @dataclass(frozen=True)
 class Served:
-    """The model in int8, and how it compares with the original on the held-out images."""
+    """The model in int8, and how it compares with the original."""
 
     model: Model
-    agreement: float
-    uncommon_kept: float
+    fidelity: Agreement | Similarity
     time: float
-    top1_lost: float | None
     original: str
     """Its SHA-256."""
 
-    @property
-    def is_quicker(self) -> bool:
-        return self.time < WORTHWHILE
-
     def spec(self) -> dict:
         """The manifest's `measured.original`."""
-        figures = {"agreement": round(self.agreement, 4), "time": round(self.time, 3)}
-        return {"sha256": self.original} | figures
+        return {"sha256": self.original, **self.fidelity.spec(), "time": round(self.time, 3)}
+
+    def doubts(self) -> list[str]:
+        slow = "warning: int8 saves little time on this processor\nhint: leave out `--serve`"
+        return self.fidelity.doubts() + [slow] * (self.time >= WORTHWHILE)
 
     def __str__(self) -> str:
-        lost = "" if self.top1_lost is None else f", and loses {100 * self.top1_lost:.1f} points"
         return (
             f"The model is served in int8, and `exact` means that model. It takes {self.time:.2f} "
-            f"of the original's time.\nIt has the original's answer for {self.agreement:.1%} of "
-            f"the held-out images{lost}.\nA rollout with `--mirror` compares them on your traffic."
+            f"of the original's time.\n{self.fidelity}"
         )
 
 
-def in_int8(job: Job) -> Served:
-    model, held_out, stopwatch = job.model, job.held_out, Stopwatch(job.model)
-    if model.outputs.others:
+def in_int8(
+    model: Model,
+    images: Images,
+    held_out: Sample,
+    others: np.ndarray,
+    threads: int,
+    seed: int,
+    minutes: float,
+) -> Served:
+    """Some of the `others` images set its ranges, `held_out` chooses what to quantise, and it is
+    measured on the remaining ones, which cannot flatter it."""
+    is_embedding = model.outputs.form is None
+    if model.outputs.others and not is_embedding:
         raise Unusable(
             f"`--serve int8` keeps only class scores, and `{model.path}` has other outputs too",
             "export it with that one output, or quantise it yourself and pass that file",
         )
+
+    def each(function: Callable, items: Iterable) -> list:
+        with ThreadPoolExecutor(threads) as pool:
+            return list(pool.map(function, items))
+
+    def compare(other: Model, sample: Sample) -> Agreement | Similarity:
+        found = np.concatenate(each(other.run, sample.pixels[:, None]))
+        return Similarity(sample, found) if is_embedding else Agreement(sample, found, model.form)
+
+    say("quantising the model that will be served")
+    others = np.random.default_rng(seed).permutation(others)
+    for_ranges, unseen = np.split(others, [min(quantising.PHOTOS, len(others) // 2)])
+    photos, _ = images.read(for_ranges)
+    if not is_embedding:
+        photos = quantising.with_rare_classes(photos, held_out, model.form)
+    stopwatch = Stopwatch(model)
+    times = {
+        other: stopwatch.ratios([(other.session, other.sample_feed())], seconds=2)[0]
+        for other in _candidates(model, photos, each)
+    }
+    best = max(times, key=lambda x: (times[x] < WORTHWHILE, compare(x, held_out).mean))
+
+    unseen = unseen[: min(MOST_COMPARED, MOST_BYTES // math.prod(model.image_shape))]
+    sample = Sample(model, images, unseen, threads, seconds=6 * minutes)
+    if held_out.truth is None:
+        sample.truth = None
+    return Served(best, compare(best, sample), times[best], sha256(model.bytes))
+
+
+def _candidates(model: Model, photos: np.ndarray, each: Callable) -> list[Model]:
     try:
-        network = with_global_pools(networks.from_model(model), held_out.pixels[0])
+        network = with_global_pools(networks.from_model(model), photos[0])
         if quantising.is_quantised(network):
             raise Cannot("it is quantised already")
-        photos = quantising.photos(job)
-        models = [
-            model.replaced_by(
-                _in_place_of(model, quantising.quantised(network, x, photos, job.map))
-            )
+        return [
+            model.replaced_by(_in_place_of(model, quantising.quantised(network, x, photos, each)))
             for x in quantising.recipes(network)
         ]
     except Exception as error:  # ONNX's tools raise every type.
         problem = f"`{model.path}` cannot be served in int8: {Cannot(error)}"
         raise Unusable(problem, "leave out `--serve`") from None
-
-    original = sha256(model.bytes)
-
-    def compare(other: Model) -> Served:
-        [time] = stopwatch.ratios([(other.session, other.sample_feed())], seconds=2)
-        scores = np.concatenate(job.map(other.run, held_out.pixels[:, None]))
-        agreement = float(model.form.same_answer(scores, held_out.exact)[held_out.is_random].mean())
-        kept = Classes(model.form, held_out.exact).uncommon_kept(scores)
-        before, after = (held_out.top1(x.argmax(1)) for x in (held_out.exact, scores))
-        return Served(other, agreement, kept, time, before and before - after, original)
-
-    return max(map(compare, models), key=lambda x: (x.is_quicker, x.agreement))
 
 
 def _in_place_of(model: Model, network: onnx.ModelProto) -> bytes:

@@ -1,0 +1,185 @@
+//! The names of a model's classes, from a file as people save one or from its configuration.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde_json::Value;
+
+use super::config::Config;
+
+/// A name, and the number that it was given.
+type Numbered = (usize, String);
+
+/// Those in `file`, or else the configuration's.
+pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Option<Vec<String>>> {
+    let counted = |names: Vec<String>| {
+        ensure!(names.len() == classes, "it has {} names for {classes} classes", names.len());
+        Ok(names)
+    };
+    if let Some(file) = file {
+        let names = super::read_text(file).and_then(|text| from_text(text.trim(), classes));
+        return names.and_then(counted).map(Some).map_err(|problem| {
+            anyhow!(
+                "cannot use the labels in `{}`: {problem:#}\n\
+                 hint: save one name a line as UTF-8, in the order of the model's scores or as \
+                 `0: name`. Names in a JSON list are taken just as they are",
+                file.display()
+            )
+        });
+    }
+    let Some((field, value)) = &config.labels else { return Ok(None) };
+    let names = from_json(value);
+    // Hugging Face makes these up for classes that nobody named.
+    let is_made_up = |(class, name): (usize, &String)| *name == format!("LABEL_{class}");
+    if names.as_ref().is_ok_and(|names| names.iter().enumerate().all(is_made_up)) {
+        return Ok(None);
+    }
+    names.and_then(counted).map(Some).map_err(|problem| {
+        anyhow!(
+            "cannot use {field}: {problem:#}\n\
+             hint: pass `--labels` in its place, or `--no-model-config` to ignore it"
+        )
+    })
+}
+
+fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
+    ensure!(!text.contains('\0'), "it is not UTF-8 text");
+    // A plain name may be in brackets too, as `[background]` is.
+    if text.strip_prefix(['{', '[']).is_some_and(|rest| !rest.starts_with(char::is_alphabetic)) {
+        let value = serde_json::from_str(text).or_else(|_| serde_json::from_str(&as_json(text)));
+        return from_json(&value.context("it is neither JSON nor a Python list or dict")?);
+    }
+    let mut lines = Vec::from_iter(text.lines().flat_map(|it| it.split('\r')).map(str::trim));
+    // A blank line holds a class's place only if the count needs it to.
+    if lines.len() != classes {
+        lines.retain(|line| !line.is_empty());
+    }
+    let names = match numbered(&lines, classes)? {
+        Some(entries) => in_order(entries)?,
+        None => lines.into_iter().map(unquoted).collect(),
+    };
+    let without_ids = names.iter().map(|name| after_wordnet_id(name).map(unquoted));
+    Ok(without_ids.collect::<Option<_>>().unwrap_or(names))
+}
+
+/// The lines' numbers and names, if they have both. A name may itself begin with a number.
+fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
+    const SEPARATORS: [&str; 9] = [":", ",", ";", "\t", "=", "|", ". ", ") ", " - "];
+    fn entry(number: &str, name: &str) -> Option<Numbered> {
+        Some((unquoted(number).parse().ok()?, unquoted(name)))
+    }
+    fn number_first(line: &str) -> Option<Numbered> {
+        SEPARATORS.iter().filter_map(|it| line.split_once(it)).find_map(|it| entry(it.0, it.1))
+    }
+    fn number_last(line: &str) -> Option<Numbered> {
+        SEPARATORS.iter().filter_map(|it| line.rsplit_once(it)).find_map(|it| entry(it.1, it.0))
+    }
+    fn spaced(line: &str) -> Option<Numbered> {
+        line.split_once(char::is_whitespace).and_then(|it| entry(it.0, it.1))
+    }
+
+    let read = |split: fn(&str) -> Option<Numbered>| {
+        let entries = Vec::from_iter(lines.iter().filter_map(|line| split(line)));
+        // Numbering starts at 0 or 1, which `30 km/h` and `50 km/h` do not.
+        if 2 * entries.len() <= lines.len() || entries.iter().all(|entry| entry.0 > 1) {
+            return Ok(None);
+        }
+        // One line too many is the heading of a table.
+        match lines
+            .iter()
+            .skip((lines.len() == classes + 1).into())
+            .find(|line| split(line).is_none())
+        {
+            Some(line) => bail!("most lines have a number, and the line {line:?} has none"),
+            None => Ok(Some(entries)),
+        }
+    };
+    for split in [number_first, number_last] {
+        if let Some(entries) = read(split)? {
+            return Ok(Some(entries));
+        }
+    }
+    let entries = read(spaced)?;
+    ensure!(
+        entries.as_ref().is_none_or(|entries| entries.iter().any(|entry| entry.0 == 0)),
+        "the number in a line such as {:?} could be the class's, or a part of its name",
+        lines[0]
+    );
+    Ok(entries)
+}
+
+/// By their numbers, which count from 0 or from 1.
+fn in_order(mut entries: Vec<Numbered>) -> Result<Vec<String>> {
+    entries.sort();
+    let first = entries.first().map_or(0, |entry| entry.0.min(1));
+    for (expected, (number, name)) in (first..).zip(&entries) {
+        ensure!(*number >= expected, "{name:?} shares the number {number} with another line");
+        ensure!(*number == expected, "no line has the number {expected}");
+    }
+    Ok(entries.into_iter().map(|entry| entry.1).collect())
+}
+
+/// Without the quotes that a spreadsheet or a piece of source code puts around it.
+fn unquoted(name: &str) -> String {
+    let name = name.trim();
+    let inside = |quote| name.trim_end_matches(',').strip_prefix(quote)?.strip_suffix(quote);
+    match inside('"') {
+        Some(name) => name.replace("\"\"", "\""),
+        None => inside('\'').unwrap_or(name).into(),
+    }
+}
+
+/// The rest of a line such as `n01440764 tench`.
+fn after_wordnet_id(line: &str) -> Option<&str> {
+    let (id, name) = line.strip_prefix('n')?.split_once([' ', '\t', ':', ','])?;
+    (id.len() == 8 && id.bytes().all(|it| it.is_ascii_digit())).then_some(name)
+}
+
+fn from_json(value: &Value) -> Result<Vec<String>> {
+    const WRAPPERS: [&str; 6] =
+        ["id2label", "label_names", "label2id", "labels", "names", "classes"];
+    let name = |value: &Value| match (value.as_str(), value.as_array().map(Vec::as_slice)) {
+        (Some(name), _) => Ok(name.to_owned()),
+        // Keras gives each class its WordNet id and then its name.
+        (_, Some([Value::String(_), Value::String(name)])) => Ok(name.clone()),
+        _ => Err(anyhow!("its JSON has {:.60} where a name should be", value.to_string())),
+    };
+    let entry = |(key, value): (&String, &Value)| match (value.as_u64(), key.parse()) {
+        (Some(number), _) => Ok((number as usize, key.clone())),
+        (_, Ok(number)) => Ok((number, name(value)?)),
+        _ => bail!("its JSON has the key {key:?} where a class's number should be"),
+    };
+    let wrapped = WRAPPERS.iter().map(|key| &value[key]).find(|it| it.is_object() || it.is_array());
+    match wrapped.unwrap_or(value) {
+        Value::Array(names) => names.iter().map(name).collect(),
+        Value::Object(entries) => in_order(entries.iter().map(entry).collect::<Result<_>>()?),
+        _ => bail!("it is not a JSON list or object"),
+    }
+}
+
+/// Python prints a list or dict with single quotes and bare numbers as keys, and allows a last comma.
+fn as_json(python: &str) -> String {
+    let (mut json, mut rest) = (String::new(), python.chars());
+    while let Some(next) = rest.next() {
+        match next {
+            '"' | '\'' => {
+                json.push('"');
+                while let Some(inside) = rest.next().filter(|&inside| inside != next) {
+                    match (inside, (inside == '\\').then(|| rest.next()).flatten()) {
+                        (_, Some('\'')) => json.push('\''),
+                        (_, Some(escaped)) | (escaped @ '"', _) => json.extend(['\\', escaped]),
+                        _ => json.push(inside),
+                    }
+                }
+                json.push('"');
+            }
+            ':' if json.ends_with(|it: char| it.is_ascii_digit()) => {
+                json.insert(json.trim_end_matches(|it: char| it.is_ascii_digit()).len(), '"');
+                json.push_str("\":");
+            }
+            ',' if rest.as_str().trim_start().starts_with(['}', ']']) => {}
+            _ => json.push(next),
+        }
+    }
+    json
+}

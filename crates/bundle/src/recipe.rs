@@ -1,0 +1,86 @@
+//! How a bundle brings a photo of any shape to its model's size.
+
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::{InputSpec, require};
+
+/// A photo is never resized to more than this on the side that has to fit.
+const MAX_RESIZED_SIDE: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Resize {
+    /// Stretch it to fit
+    #[default]
+    Squeeze,
+    /// Keep its proportions, and take its middle
+    Crop,
+    /// Keep its proportions, and fill the margins
+    Pad,
+}
+
+/// Pillow's filters of these names, which widen as a photo shrinks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Interpolation {
+    #[default]
+    Bilinear,
+    Bicubic,
+    Lanczos,
+}
+
+/// Where a crop starts when an odd number of pixels is cut away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rounding {
+    /// At the even one of the two places, as in torchvision and timm.
+    #[default]
+    Even,
+    /// At the first, as in Hugging Face's processors.
+    Down,
+}
+
+/// All that goes with a [`Resize`] to give the pixels of a model's own pipeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recipe {
+    /// The height and width that a photo is squeezed to, covers for a crop, or fits in to be padded.
+    /// The model gets the middle of the result.
+    pub resize_to: [usize; 2],
+    pub interpolation: Interpolation,
+    pub rounding: Rounding,
+    /// Red, green and blue.
+    pub pad_colour: [u8; 3],
+}
+
+impl Recipe {
+    /// What `resize` means by itself, for a model of this height and width.
+    pub(crate) fn implied(resize: Resize, sides: [usize; 2]) -> Self {
+        Self {
+            resize_to: sides.map(|side| if resize == Resize::Crop { side * 8 / 7 } else { side }),
+            interpolation: Interpolation::default(),
+            rounding: Rounding::default(),
+            pad_colour: [0; 3],
+        }
+    }
+}
+
+impl InputSpec {
+    /// The format to write it in. A reader of format 3 would overlook a recipe.
+    pub fn format(&self) -> u32 {
+        if self.recipe.is_some() { 4 } else { 3 }
+    }
+
+    pub(crate) fn check_recipe(&self) -> Result<(), String> {
+        let Some(Recipe { resize_to: [height, width], .. }) = self.recipe else {
+            require!(self.resize != Resize::Pad, "padding needs an `input.recipe`");
+            return Ok(());
+        };
+        require!(
+            (self.size().height..=MAX_RESIZED_SIDE).contains(&height)
+                && (self.size().width..=MAX_RESIZED_SIDE).contains(&width),
+            "`input.recipe.resize_to` must be from the model's size to {MAX_RESIZED_SIDE} a side"
+        );
+        Ok(())
+    }
+}

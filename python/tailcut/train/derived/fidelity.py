@@ -1,0 +1,99 @@
+"""How near a quantised model's outputs are to its original's, and how sure a sample makes that."""
+
+import math
+
+import numpy as np
+
+from ..balance import Classes
+from ..forms import Form
+from ..held_out import Sample
+from ..measure import UNCOMMON_FLOOR
+
+FAITHFUL = 0.97
+"""A model in int8 that agrees with its original less often than this is worth a warning."""
+
+FAITHFUL_COSINE = 0.99
+"""The same for the mean similarity of its embeddings."""
+
+DEVIATIONS = 1.96
+"""To each side, for 95% confidence."""
+
+
+def interval(share: float, count: int) -> tuple[float, float]:
+    """Wilson's, which unlike the usual one is still wide when a small sample has no miss."""
+    extra = DEVIATIONS**2 / count
+    margin = math.sqrt(extra * share * (1 - share) + extra**2 / 4)
+    return (share + extra / 2 - margin) / (1 + extra), (share + extra / 2 + margin) / (1 + extra)
+
+
+class Agreement:
+    """For class scores: how often those `found` give the sample's own answer."""
+
+    def __init__(self, sample: Sample, found: np.ndarray, form: Form):
+        is_same = form.same_answer(found, sample.exact)[sample.is_random]
+        self.mean, self.count = float(is_same.mean()), len(is_same)
+        self.interval = interval(self.mean, self.count)
+        self.uncommon_kept = Classes(form, sample.exact).uncommon_kept(found)
+        self.top1 = [sample.top1(scores.argmax(1)) for scores in (found, sample.exact)]
+
+    def spec(self) -> dict:
+        return {
+            "agreement": round(self.mean, 4),
+            "interval": [round(end, 4) for end in self.interval],
+            "images": self.count,
+        }
+
+    def doubts(self) -> list[str]:
+        if self.mean >= FAITHFUL and self.uncommon_kept >= UNCOMMON_FLOOR:
+            return []
+        return [
+            f"warning: the model quantises badly: in int8 it changes {1 - self.mean:.1%} of its "
+            f"answers, and can be relied on to keep {self.uncommon_kept:.0%} of the less common "
+            "ones\nhint: compare its accuracy on labelled photos before you serve it"
+        ]
+
+    def __str__(self) -> str:
+        (low, high), (after, before) = self.interval, self.top1
+        lines = [
+            f"It has the original's answer for {self.mean:.1%} of {self.count} images that had no "
+            f"part in making it ({low:.1%} to {high:.1%}, with 95% confidence).",
+            before and f"It is right on {after:.1%} of them, and the original on {before:.1%}.",
+            "A rollout with `--mirror` compares them on your traffic.",
+        ]
+        return "\n".join(filter(None, lines))
+
+
+class Similarity:
+    """For embeddings: the cosine between each one `found` and the sample's own."""
+
+    def __init__(self, sample: Sample, found: np.ndarray):
+        ours, theirs = (
+            rows / np.linalg.norm(rows, axis=1, keepdims=True).clip(1e-30)
+            for rows in (found, sample.exact)
+        )
+        cosines = (ours * theirs).sum(1)
+        self.mean, self.count = float(cosines.mean()), len(cosines)
+        self.worst = float(cosines.min())
+        self.margin = DEVIATIONS * float(cosines.std(ddof=1)) / math.sqrt(self.count)
+
+    def spec(self) -> dict:
+        return {
+            "cosine": round(self.mean, 4),
+            "interval": [round(self.mean + side * self.margin, 4) for side in (-1, 1)],
+            "images": self.count,
+        }
+
+    def doubts(self) -> list[str]:
+        if self.mean >= FAITHFUL_COSINE:
+            return []
+        return [
+            f"warning: the model quantises badly: in int8 its embeddings have a similarity of only "
+            f"{self.mean:.3f}\nhint: compare what your searches find before you serve it"
+        ]
+
+    def __str__(self) -> str:
+        return (
+            f"On {self.count} images that had no part in making it, the cosine similarity of its "
+            f"embeddings to the original's is {self.mean:.4f} on average (within "
+            f"{self.margin:.4f}, with 95% confidence), and {self.worst:.4f} at worst."
+        )

@@ -1,0 +1,63 @@
+"""Flags, configurations, labels and photos are read by the `tailcut` executable, with the code that
+`deploy` and a frontend use. Its side is `crates/bundle/src/bare/training.rs`."""
+
+import json
+import math
+import os
+import subprocess
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from ..client.proxy import program
+from .errors import Unusable
+
+
+def read_input(model: Path, port: dict, flags: dict) -> tuple[dict, int, list[str]]:
+    """The manifest's `input` and `format`, and notes for the user."""
+    arguments = f"--port={json.dumps(port)}", *_words(flags), model.absolute()
+    return tuple(json.loads(_run("read-input", *arguments)))
+
+
+def read_labels(model: Path, classes: int, file: Path | None, flags: dict) -> list[str] | None:
+    """The names in `file`, or else those in the model's configuration."""
+    words = _words(flags | {"classes": classes, "labels": file})
+    return json.loads(_run("read-labels", *words, model.absolute()))
+
+
+def read_photos(
+    files: Sequence[Path], shape: tuple[int, int, int], spec: dict
+) -> Iterator[np.ndarray | None]:
+    """Each one's UINT8 pixels, [C, H, W], under the manifest's `input` in `spec`. It is None for a
+    file that a frontend would refuse."""
+    pixels = {"name": "", "datatype": "UINT8", "shape": shape, "layout": "CHW"}
+    spec = spec | pixels | {"mean": [0], "std": [1]}
+    output = _run("read-photos", f"--input={json.dumps(spec)}", *(x.absolute() for x in files))
+    rest = np.frombuffer(output, np.uint8)
+    for _ in files:
+        end = 1 + math.prod(shape) * bool(rest[0])
+        yield rest[1:end].reshape(shape) if rest[0] else None
+        rest = rest[end:]
+
+
+def _words(flags: dict) -> Iterator[str]:
+    for name, value in flags.items():
+        flag, separator = f"--{name.replace('_', '-')}", "x" if name == "size" else ","
+        if value is True:
+            yield flag
+        elif value is not None and value is not False:
+            yield f"{flag}={separator.join(map(str, np.ravel(value)))}"
+
+
+def _run(step: str, *arguments: str | Path) -> bytes:
+    command = [os.environ.get("TAILCUT") or program(), "train", step, *arguments]
+    environment = os.environ | {"TAILCUT_LOG_FORMAT": "text"}
+    # In a session of its own, it is spared the Ctrl-C after which training saves its work.
+    done = subprocess.run(command, capture_output=True, env=environment, start_new_session=True)
+    if done.returncode:
+        said = done.stderr.decode(errors="replace").strip().removeprefix("error: ")
+        problem, _, hint = said.split("\n\n")[0].partition("\nhint: ")
+        problem = problem or f"`{command[0]}` ended with status {done.returncode}"
+        raise Unusable(problem, hint or "see `tailcut train --help`")
+    return done.stdout

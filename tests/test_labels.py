@@ -1,0 +1,97 @@
+"""Labels files as people save them name the right classes, in `deploy` and `train` alike."""
+
+import json
+
+import pytest
+
+from tailcut.train import Unusable
+from tailcut.train.model import Model
+from test_recipes import deployed, saved_model
+
+NAMES = ["red, scarlet", "lime's green", "bleu pâle"]
+SHAPE = (3, 8, 8)
+
+
+def lines(form: str, order=(2, 0, 1), first=0) -> str:
+    return "".join(form.format(number=x + first, name=NAMES[x]) + "\n" for x in order)
+
+
+READABLE = {
+    "plain": "\n".join(NAMES),
+    "from Windows": "\ufeff" + "\r\n".join(NAMES) + "\r\n\r\n",
+    "carriage returns": "\r".join(NAMES),
+    "spaces": lines("  {name} \t", range(3)),
+    "blank lines": "\n\n".join(NAMES),
+    "quoted": lines('"{name}",', range(3)),
+    "numbered": lines("{number}: {name}"),
+    "numbered with a space": lines("{number} {name}"),
+    "numbered with a tab": lines("{number}\t{name}"),
+    "numbered from 1": lines("{number}. {name}", first=1),
+    "CSV": lines('{number},"{name}"'),
+    "CSV with a heading": "id,name\n" + lines('{number},"{name}"'),
+    "numbers last": lines("{name}: {number}"),
+    "synsets": lines("n0144076{number} {name}", range(3)),
+    "Python dict": repr({x: NAMES[x] for x in (2, 0, 1)}).replace(", 0", ",\n 0"),
+    "Python list": repr(NAMES)[:-1] + ",\n]",
+    "JSON list": json.dumps(NAMES, indent=1),
+    "id2label": json.dumps({"model_type": "vit", "id2label": {x: NAMES[x] for x in (2, 0, 1)}}),
+    "class_to_idx": json.dumps({name: NAMES.index(name) for name in sorted(NAMES)}),
+    "Keras": json.dumps({x: [f"n0144076{x}", name] for x, name in enumerate(NAMES)}),
+}
+WITH_NUMBERS = [["2", "0", "1"], ["0-2", "3-9", "10-19"], ["50 km/h", "30 km/h", "stop"]]
+
+
+@pytest.mark.parametrize(
+    ("text", "names"),
+    [pytest.param(text, NAMES, id=form) for form, text in READABLE.items()]
+    + [("\n".join(names), names) for names in WITH_NUMBERS],
+)
+def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
+    model = saved_model(tmp_path / "model", {"config.json": {"id2label": {0: "other"}}}, SHAPE)
+    (file := tmp_path / "labels").write_bytes(text.encode())
+    assert deployed(nodes, model, labels=file)["output"]["labels"] == names
+    assert Model(model, std=255).read_labels(file) == names
+
+
+@pytest.mark.parametrize(
+    ("content", "phrase"),
+    [
+        (b"a\nb", "2 names for 3 classes"),
+        (b"", "0 names for 3 classes"),
+        (b"0: a\n1: b\n1: c", "shares the number 1"),
+        (b"0: a\n1: b\n3: c", "no line has the number 2"),
+        (b"0: a\nb\n2: c", 'the line "b" has none'),
+        (b"1 star\n2 stars\n3 stars", "or a part of its name"),
+        (b'{"a": "b", "c": "d", "e": "f"}', "where a class's number should be"),
+        (b'["a" "b" "c"]', "neither JSON nor"),
+        (b'["a",\n"b",\n"c"', "neither JSON nor"),
+        ("a\nb\nc".encode("utf-16"), "valid UTF-8"),
+    ],
+)
+def test_a_file_that_leaves_a_doubt_is_refused(nodes, tmp_path, content, phrase):
+    model = saved_model(tmp_path / "model", {}, SHAPE)
+    (file := tmp_path / "labels").write_bytes(content)
+    said = nodes.run("deploy", model, "--labels", file, check=False).stderr
+    assert phrase in said and str(file) in said
+    with pytest.raises(Unusable, match=phrase):
+        Model(model, std=255).read_labels(file)
+
+
+@pytest.mark.parametrize(
+    ("config", "names"),
+    [
+        ({"id2label": {x: NAMES[x] for x in (2, 0, 1)}}, NAMES),
+        ({"label_names": NAMES}, NAMES),
+        ({"id2label": {x: f"LABEL_{x}" for x in range(2)}}, None),
+    ],
+)
+def test_a_configuration_names_the_classes(nodes, tmp_path, config, names):
+    model = saved_model(tmp_path / "model", {"config.json": config}, SHAPE)
+    assert deployed(nodes, model)["output"]["labels"] == names
+    assert Model(model, std=255).read_labels(None) == names
+
+
+def test_a_configuration_with_another_models_classes_is_refused(nodes, tmp_path):
+    model = saved_model(tmp_path / "model", {"config.json": {"id2label": {0: "a", 1: "b"}}}, SHAPE)
+    said = nodes.run("deploy", model, check=False).stderr
+    assert "`id2label` in" in said and "2 names for 3 classes" in said
