@@ -12,6 +12,7 @@ use prost::Message;
 use sha2::{Digest as _, Sha256};
 use tailcut_core::{Digest, ParitySize, Role};
 
+use crate::answers::KnownAnswers;
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
@@ -35,6 +36,7 @@ pub struct Bundle {
     misread_as_logits: Option<&'static str>,
     /// By name. An open file outlives its deletion.
     held: BTreeMap<&'static str, Arc<File>>,
+    answers: Option<Arc<KnownAnswers>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +86,7 @@ impl Bundle {
             sizes: specs.iter().map(size).collect(),
             misread_as_logits: None,
             held: BTreeMap::new(),
+            answers: None,
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
@@ -126,6 +129,15 @@ impl Bundle {
     /// What is known of the model in one of the bundle's [`roles`](Self::roles).
     pub fn graph(&self, role: Role) -> &Graph {
         &self.graphs[if role.is_parity() { PARITY_FILE } else { MODEL_FILE }]
+    }
+
+    /// Those that it was deployed with, or is about to be.
+    pub fn answers(&self) -> Option<&KnownAnswers> {
+        self.answers.as_deref()
+    }
+
+    pub fn with_answers(self, answers: KnownAnswers) -> Self {
+        Self { answers: Some(answers.into()), ..self }
     }
 
     pub fn dir(&self) -> &Path {

@@ -4,6 +4,7 @@
 //! A frontend opens a [`Bundle`] to encode groups and rebuild lost outputs, and runs no model. A
 //! model server loads the bundle into a [`Runtime`].
 
+pub mod answers;
 pub mod bare;
 mod bundle;
 mod code;
@@ -38,7 +39,9 @@ pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
 pub use photo::{Metered, Photo, PhotoError};
-pub use runtime::{CodeSeal, Damaged, Device, Endless, Interrupter, Provider, Runtime};
+pub use runtime::{
+    CodeSeal, Damaged, Device, Endless, Interrupter, NumericClass, Provider, Runtime,
+};
 pub use scores::top_class;
 pub use tailcut_core::Output;
 pub use tensor::{InputError, Size, floats};

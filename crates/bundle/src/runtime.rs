@@ -1,5 +1,6 @@
 //! Running a bundle's two models on the calling thread.
 
+mod class;
 mod device;
 mod generators;
 mod outputs;
@@ -17,6 +18,7 @@ use ort::session::{RunOptions, Session, SessionInputValue};
 use ort::value::{Tensor, TensorRef};
 use tailcut_core::Role;
 
+pub use self::class::NumericClass;
 pub use self::device::{Device, Provider};
 pub(crate) use self::outputs::element;
 use self::seal::Seal;
@@ -192,6 +194,13 @@ impl Runtime {
         self.run_watched(limit, role, input, None)
     }
 
+    /// The same, and then [`verify`](Self::verify).
+    pub fn run_verified(&mut self, limit: Duration, role: Role, input: &[u8]) -> Result<Output> {
+        let output = self.run_within(limit, role, input);
+        self.verify(role, input, None)?;
+        output
+    }
+
     /// It is stuck if it runs for as long again once it has been interrupted.
     fn run_watched(
         &mut self,
@@ -219,6 +228,10 @@ impl Runtime {
         let was_stopped = timer.join().is_ok_and(|stopped| stopped.is_some());
         self.interrupter.reset();
         result.map_err(|error| if was_stopped { Endless(limit).into() } else { error })
+    }
+
+    pub fn device(&self) -> Device {
+        self.device
     }
 
     pub fn interrupter(&self) -> Interrupter {

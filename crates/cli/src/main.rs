@@ -41,6 +41,9 @@ enum Command {
     Eval(tailcut_bundle::eval::Args),
     /// Prints a shell's completion script, as in `source <(tailcut completions bash)`.
     Completions { shell: clap_complete::Shell },
+    /// Runs a model for `deploy`, in a process of its own.
+    #[command(hide = true)]
+    RecordAnswers(tailcut_bundle::answers::RecorderArgs),
     #[command(flatten)]
     Lab(lab::Command),
 }
@@ -54,6 +57,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
+        Command::RecordAnswers(args) => tailcut_bundle::answers::run_recorder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),
         Command::Configure(args) => commands::configure::run(args),
         Command::Rollout(args) => commands::rollout::run(args),

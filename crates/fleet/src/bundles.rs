@@ -1,4 +1,5 @@
 //! Where deployed bundles are kept: a folder or an S3 bucket, with a subfolder for each digest.
+//! A version's known answers lie in that subfolder too.
 //!
 //! Whoever can write there may have put anything in a bundle's place. So files pass through in
 //! pieces, and none is kept or held in memory before its SHA-256 is known to be right.
@@ -15,6 +16,7 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use sha2::{Digest as _, Sha256};
+use tailcut_bundle::answers::KnownAnswers;
 use tailcut_bundle::{Bundle, BundleError, MANIFEST_FILE, Manifest};
 use tailcut_core::Digest;
 use tokio::task::spawn_blocking;
@@ -103,12 +105,7 @@ impl BundleStore {
         for (file, sha256) in files.chain([(MANIFEST_FILE, &digest)]) {
             // This may replace the only sound copy, so it is checked as it will be written.
             let content = read_unchanged(&bundle.dir().join(file), sha256)?;
-            let patience_s = content.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S;
-            let path = format!("{digest}/{file}").into();
-            let stored = self.objects.put(&path, content.into());
-            let stored = timeout(LONGEST_SILENCE + Duration::from_secs(patience_s), stored).await;
-            let stored = stored.map_err(anyhow::Error::from).and_then(|stored| Ok(stored?));
-            stored.map_err(|error| anyhow!("cannot write to `{}`: {error}", self.location))?;
+            self.write(&digest, file, content).await?;
         }
         if !self.location.contains("://") {
             let dir = Path::new(&self.location).join(&digest);
@@ -117,6 +114,30 @@ impl BundleStore {
             })?;
         }
         self.fetch(&digest, tempfile::tempdir()?.path()).await.map(drop)
+    }
+
+    /// Does the same for its known answers, if it has any, and returns their SHA-256.
+    pub async fn put_answers(&self, bundle: &Bundle) -> Result<Option<String>> {
+        let Some(content) = bundle.answers().map(KnownAnswers::to_bytes) else { return Ok(None) };
+        let sha256 = Digest(Sha256::digest(&content).into()).to_string();
+        self.write(bundle.digest_hex(), &answers_file(&sha256), content).await?;
+        self.fetch_answers(bundle.digest_hex(), &sha256, tempfile::tempdir()?.path()).await?;
+        Ok(Some(sha256))
+    }
+
+    /// Copies them into `dir`, for [`with_cached_answers`].
+    pub async fn fetch_answers(&self, digest: &str, sha256: &str, dir: &Path) -> Result<()> {
+        crate::check_name(sha256)?;
+        self.copy(digest, &answers_file(sha256), sha256, dir).await
+    }
+
+    async fn write(&self, digest: &str, file: &str, content: Vec<u8>) -> Result<()> {
+        let patience_s = content.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S;
+        let path = format!("{digest}/{file}").into();
+        let stored = self.objects.put(&path, content.into());
+        let stored = timeout(LONGEST_SILENCE + Duration::from_secs(patience_s), stored).await;
+        let stored = stored.map_err(anyhow::Error::from).and_then(|stored| Ok(stored?));
+        stored.map(drop).map_err(|error| anyhow!("cannot write to `{}`: {error}", self.location))
     }
 
     /// A stored bundle's manifest, without its other files.
@@ -220,6 +241,22 @@ pub async fn open_cached(digest: &str, dir: &Path) -> Option<Bundle> {
     };
     // Hashing a large model takes long enough to make a lease's renewal late.
     spawn_blocking(open).await.ok()?
+}
+
+/// The bundle with the known answers that `sha256` names, if its folder has them whole.
+pub async fn with_cached_answers(bundle: Bundle, sha256: &str) -> Result<Bundle> {
+    let (path, sha256) = (bundle.dir().join(answers_file(sha256)), sha256.to_owned());
+    spawn_blocking(move || {
+        check_file(&path, &sha256).with_context(|| format!("`{}` has gone", path.display()))?;
+        let answers = KnownAnswers::from_bytes(&bundle, &read_unchanged(&path, &sha256)?);
+        Ok(bundle.with_answers(answers.map_err(|error| BadBundle(format!("{error:#}")))?))
+    })
+    .await?
+}
+
+/// By their content, so that a second `deploy` never replaces those that the store still names.
+fn answers_file(sha256: &str) -> String {
+    format!("answers-{sha256:.16}")
 }
 
 fn check_file(path: &Path, sha256: &str) -> Option<()> {

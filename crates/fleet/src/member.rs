@@ -27,6 +27,12 @@ pub struct Member {
     /// What a model can be placed by, beside the name and the rack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub labels: BTreeSet<String>,
+    /// The machine that a server runs on, by which it is fenced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<String>,
+    /// A server's [numeric class](tailcut_bundle::NumericClass), in words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub class: Option<String>,
     /// Where its metrics are served.
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.
@@ -47,6 +53,8 @@ impl Member {
             address: address.to_owned(),
             rack: rack.to_owned(),
             labels: BTreeSet::new(),
+            machine: None,
+            class: None,
             metrics: None,
             leaving: false,
             leaves_trace: true,

@@ -34,6 +34,11 @@ pub struct Args {
     /// go to different ones [default: the advertised host].
     #[arg(long, env = "TAILCUT_RACK")]
     rack: Option<String>,
+    /// The machine that it runs on. If it keeps giving wrong answers, every server of that machine is
+    /// fenced, so in a container pass the name of the container's host [default: the host name].
+    #[arg(long, env = "TAILCUT_MACHINE", value_name = "NAME")]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    machine: Option<String>,
     /// Words by which `tailcut configure --place-on` can choose this server, such as `gpu`.
     #[arg(long, value_name = "LABEL,...", value_delimiter = ',')]
     label: Vec<String>,
@@ -121,6 +126,12 @@ impl Args {
             .with_context(|| format!("`--advertise` is `{address}`; write it as HOST:PORT"))?;
         let (name, rack) = (self.name.as_deref(), self.rack.as_deref());
         let member = Member::server(name.unwrap_or(&address), &address, rack.unwrap_or(host));
-        Ok(Member { labels: self.label.iter().cloned().collect(), ..member })
+        let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Ok(Member {
+            labels: self.label.iter().cloned().collect(),
+            machine: Some(self.machine.clone().unwrap_or_else(host_name)),
+            class: Some(self.settings.class()?.to_string()),
+            ..member
+        })
     }
 }

@@ -27,8 +27,8 @@ const SLOW_IN_READINGS: u32 = 10;
 
 impl Settings {
     /// How far an output may be from an earlier one.
-    fn drift(&self) -> Tolerance {
-        if self.device == Device::ONE_CORE { Tolerance::None } else { self.tolerance() }
+    pub(crate) fn drift_on(&self, device: Device) -> Tolerance {
+        if device == Device::ONE_CORE { Tolerance::None } else { self.tolerance() }
     }
 
     /// Other devices keep threads of their own, which would inherit a low priority.
@@ -77,7 +77,7 @@ impl Embedded {
                     "the execution provider does not answer as the CPU does (see `--tolerance`)",
                 )?;
         }
-        let probes = probes::record(bundle, &mut first, settings.drift(), limit, priority);
+        let probes = probes::record(bundle, &mut first, &settings, priority)?;
         let costs = bundle.roles().map(|role| cost(&mut first, bundle, role, priority));
         let cost = costs.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
@@ -96,7 +96,7 @@ impl Embedded {
             Watchdog::start(threads, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?;
         // Other devices have a reference for their queries.
         let takes_samples = is_cpu && probes::is_repeatable(bundle, &probes);
-        Ok(Self {
+        let embedded = Self {
             bundle: Arc::clone(bundle),
             settings,
             runtimes,
@@ -109,7 +109,15 @@ impl Embedded {
             cost,
             is_inline,
             verifies_code: cost >= SLOW_IN_READINGS * reading,
-        })
+        };
+        // A seal cannot show that a copy was damaged while it loaded.
+        let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
+            embedded.probes.iter().find(|probe| probe.role.is_parity() == *is_parity)
+        }));
+        for copy in embedded.runtimes[1..].iter().chain([&embedded.spare]) {
+            embedded.check_copy(&mut copy.lock().unwrap(), &one_of_each, priority)?;
+        }
+        Ok(embedded)
     }
 
     /// It ran them all when it was loaded, so to fail on one is to be wrong too.
@@ -119,7 +127,7 @@ impl Embedded {
         probes: &[&Probe],
         priority: Priority,
     ) -> Result<()> {
-        let (tolerance, limit) = (self.settings.drift(), self.limit());
+        let (tolerance, limit) = (self.settings.drift_on(runtime.device()), self.limit());
         let checked = priority.run_or_hurry(|| {
             probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
                 probe.check(&self.bundle, tolerance, || runtime.run_within(limit, *role, input))?;

@@ -1,19 +1,18 @@
-//! Inputs whose outputs we know, because we ran the bundle's own files on them as they loaded.
+//! Inputs whose outputs we know, because we ran the bundle's own files on them as they loaded,
+//! and got the version's known answers.
 
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use rand::{Rng, SeedableRng};
-use rand_pcg::Pcg64;
-use tailcut_bundle::{Bundle, Runtime};
+use tailcut_bundle::answers::{self, Answer, Outcome};
+use tailcut_bundle::{Bundle, NumericClass, Runtime};
 use tailcut_core::{Code, Output, Role};
 
 use crate::draws::Middle;
 use crate::priority::Priority;
+use crate::settings::Settings;
 use crate::tolerance::{Off, Tolerance};
 
-/// Of each of the two models. It is a prime, so that copies which take turns all meet every probe.
-const COUNT: usize = 7;
 /// A model that could draw random numbers, and was never seen to, may yet do so now and then. Other
 /// weights differ every time.
 const TRIES_IF_IT_MAY_DRAW: usize = 8;
@@ -41,36 +40,39 @@ pub struct Wrong {
 #[error("it has no room")]
 pub struct NoRoom;
 
-/// The model's probes, and then the parity model's, at one size after another.
+/// The model's probes, and then the parity model's. It fails unless they get the known answers.
 pub fn record(
     bundle: &Bundle,
     runtime: &mut Runtime,
-    tolerance: Tolerance,
-    limit: Duration,
+    settings: &Settings,
     priority: Priority,
-) -> Vec<Probe> {
-    let sizes: Vec<_> = bundle.roles().filter(|role| role.is_parity()).collect();
-    let of_parity = Vec::from_iter(sizes.into_iter().cycle().take(COUNT));
-    let mut run = |role, input: &[u8]| sound_output(bundle, runtime, limit, priority, role, input);
-    let mut all = Vec::new();
-    for roles in [&[Role::Model; COUNT][..], &of_parity] {
-        // Stripes may be just what the model cannot bear.
-        let mut probes = Vec::from_iter(roles.iter().enumerate().filter_map(|(index, &role)| {
-            let input = stripes(bundle, role, index);
-            Some(Probe { role, expected: Some(run(role, &input)?), middle: None, input })
-        }));
-        // A graph shows neither all the operators that are random, nor whether they are ever reached.
-        let may_draw = roles.first().is_some_and(|&role| bundle.is_random(role));
-        let repeats = |probe: &Probe| {
-            let again = run(probe.role, &probe.input);
-            again.is_some_and(|it| probe.how_far_off(bundle, tolerance, &it).is_none())
-        };
-        if !probes.iter().cycle().take(if may_draw { 3 * COUNT } else { 1 }).all(repeats) {
-            probes.iter_mut().for_each(|probe| probe.expected = None);
-        }
-        all.extend(probes);
+) -> Result<Vec<Probe>> {
+    let (device, limit) = (runtime.device(), settings.loading_limit());
+    let drift = settings.drift_on(device);
+    let ours = answers::record(
+        bundle,
+        |role, input| run_once(runtime, limit, priority, role, input),
+        |role, a, b| drift.allows_for_a_probe(role, bundle.difference(a, b)),
+    );
+    if let Some(known) = bundle.answers() {
+        let tolerated = settings.tolerance().between_servers().unwrap_or_default();
+        known.check(bundle, &ours, &NumericClass::of(device)?, tolerated)?;
+    } else {
+        let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
+        tracing::warn!(
+            "version {version} of {model} has no known answers, so this server is held only to its \
+             own first outputs; to record them, run `tailcut deploy` on it again"
+        );
     }
-    all
+    let answered =
+        ours.into_iter().filter(|it| matches!(it.outcome, Outcome::Gives(_) | Outcome::Varies));
+    let probe = |Answer { role, input, outcome }| Probe {
+        role,
+        input,
+        expected: outcome.output().cloned(),
+        middle: None,
+    };
+    Ok(answered.map(probe).collect())
 }
 
 /// Learns what to expect of the probes that have no one output.
@@ -82,23 +84,20 @@ pub fn record_draws(
     priority: Priority,
 ) {
     for Probe { role, input, middle, .. } in probes.iter_mut().filter(|it| it.expected.is_none()) {
-        *middle =
-            Middle::of(bundle, || sound_output(bundle, runtime, limit, priority, *role, input));
+        let mut draw = || run_once(runtime, limit, priority, *role, input).ok();
+        *middle = Middle::of(bundle, || draw().filter(|it| bundle.is_plausible(*role, it)));
     }
 }
 
 /// Each run is a step of its own, since a step keeps a low priority however long it takes.
-fn sound_output(
-    bundle: &Bundle,
+fn run_once(
     runtime: &mut Runtime,
     limit: Duration,
     priority: Priority,
     role: Role,
     input: &[u8],
-) -> Option<Output> {
-    let output = priority.run_or_hurry(|| runtime.run_within(limit, role, input));
-    runtime.verify(role, input, None).ok()?;
-    output.ok().filter(|it| bundle.is_plausible(role, it))
+) -> Result<Output> {
+    priority.run_or_hurry(|| runtime.run_verified(limit, role, input))
 }
 
 /// Whether the model gives one output for one input, every time.
@@ -108,23 +107,6 @@ pub fn is_repeatable(bundle: &Bundle, probes: &[Probe]) -> bool {
 
 pub fn was_seen_to_draw(probes: &[Probe]) -> bool {
     probes.iter().any(|probe| probe.role == Role::Model && probe.expected.is_none())
-}
-
-/// Stripes of `2^index` pixels: pure noise looks alike to most models.
-fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
-    let (spec, mut random) = (&bundle.manifest().input, Pcg64::seed_from_u64(index as u64));
-    let stripe = || std::iter::repeat_n(random.random::<u8>(), 1 << index);
-    let pixels = std::iter::repeat_with(stripe).flatten();
-    match role {
-        Role::Model => {
-            spec.row_from_interleaved(&Vec::from_iter(pixels.take(spec.size().values()))).into()
-        }
-        // Where flags follow the pixels, they say that every slot is filled.
-        Role::Parity(size) => (pixels.take(bundle.parity_pixels(size)))
-            .chain(std::iter::repeat(1))
-            .take(bundle.input_bytes(role))
-            .collect(),
-    }
 }
 
 impl Probe {

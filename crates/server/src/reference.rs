@@ -91,7 +91,7 @@ impl Reference {
         let limit = settings.loading_limit();
         let mut runtime =
             priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
-        let mut probes = probes::record(bundle, &mut runtime, Tolerance::None, limit, priority);
+        let mut probes = probes::record(bundle, &mut runtime, settings, priority)?;
         probes::record_draws(bundle, &mut runtime, &mut probes, limit, priority);
         let cost = embedded::cost(&mut runtime, bundle, Role::Model, priority)?;
         let reference = Self {

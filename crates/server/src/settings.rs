@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tailcut_bundle::{Device, Provider};
+use tailcut_bundle::{Device, NumericClass, Provider};
 
 use crate::tolerance::Tolerance;
 
@@ -110,6 +110,20 @@ impl Settings {
 
     pub(crate) fn tolerance(&self) -> Tolerance {
         self.tolerance.map_or(Tolerance::Promised, Tolerance::Share)
+    }
+
+    pub(crate) fn class(&self) -> anyhow::Result<NumericClass> {
+        let backend = self.backend.backend.as_ref().map(|_| "a backend".to_owned());
+        let tolerance = self.tolerance.map(|share| format!("tolerance {share}"));
+        let settings = backend.into_iter().chain(tolerance);
+        Ok(settings.fold(NumericClass::of(self.device)?, NumericClass::with))
+    }
+
+    /// Whether sound servers of its class give the same bits.
+    pub(crate) fn is_bit_exact(&self) -> bool {
+        self.device == Device::ONE_CORE
+            && self.backend.backend.is_none()
+            && self.tolerance.is_none()
     }
 
     pub(crate) fn on_cpu(&self) -> Self {

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use tailcut_bundle::{Bundle, Manifest, PARITY_FILE, bare};
+use tailcut_bundle::{Bundle, Manifest, PARITY_FILE, answers, bare};
 use tailcut_core::frontend::Config;
 
 use crate::bundles::{self, BundleStore};
@@ -36,12 +36,15 @@ pub struct Args {
     #[arg(long)]
     refill: bool,
     #[command(flatten)]
+    answers: answers::Args,
+    #[command(flatten)]
     bare: bare::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::tempdir()?;
-    let (bundle, notes) = bare::open(&args.bundle, &args.bare, scratch.path())?;
+    let (bundle, mut notes) = bare::open(&args.bundle, &args.bare, scratch.path())?;
+    let bundle = args.answers.record(bundle, &mut notes)?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());
     let model = super::block_on(async {
@@ -122,7 +125,9 @@ pub async fn deploy_to(
         create_dir_durably(Path::new(&location))
             .with_context(|| format!("cannot make the bundle store `{location}`"))?;
     }
-    BundleStore::open(&location)?.put(bundle).await?;
+    let bundles = BundleStore::open(&location)?;
+    bundles.put(bundle).await?;
+    let answers = bundles.put_answers(bundle).await?;
 
     let output = bundle.manifest().outputs().next().context("the model has no output")?;
     let row = output.shape.get(1..).unwrap_or_default();
@@ -131,7 +136,8 @@ pub async fn deploy_to(
     let exact_only = bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR);
     let digest = bundle.digest_hex().into();
     let offers = Some(interface::offers(bundle.manifest()));
-    let version = Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only };
+    let version =
+        Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only, answers };
     let as_read = own.and_then(|model| model.versions.get(version_name));
     loop {
         let reading = read_and_check(store, bundle).await?;

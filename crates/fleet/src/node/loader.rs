@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub struct Loader {
     pub store: Address,
     pub cache: Cache,
     pub host: Arc<dyn Host>,
+    /// Whether it runs models, and so is held to their known answers.
+    pub needs_answers: bool,
     /// Some load has a new [`Attempt`].
     pub tried: Notify,
 }
@@ -91,17 +93,31 @@ impl Loader {
     }
 
     async fn try_once(&self, version: &Version) -> Result<Arc<Bundle>> {
-        let Version { digest, stored_in, .. } = version;
+        let Version { digest, stored_in, answers, .. } = version;
+        let answers = answers.clone().filter(|_| self.needs_answers);
         crate::check_name(digest)?;
         // The store says what to serve. The disk only saves a download, and only if it verifies.
         let dir = self.cache.dir(digest);
-        let bundle = Arc::new(match bundles::open_cached(digest, &dir).await {
+        let location = || bundles::location(stored_in.as_deref(), &self.store);
+        let mut bundle = match bundles::open_cached(digest, &dir).await {
             Some(cached) => cached,
             None => {
-                let location = bundles::location(stored_in.as_deref(), &self.store)?;
-                fetch_apart(location, digest.clone(), dir.clone()).await?
+                let (digest, dir) = (digest.clone(), dir.clone());
+                fetch_apart(location()?, async move |from| from.fetch(&digest, &dir).await).await?
             }
-        });
+        };
+        if let Some(answers) = answers {
+            let cached = || bundles::with_cached_answers(bundle.clone(), &answers);
+            if cached().await.is_err() {
+                let (digest, answers, dir) = (digest.clone(), answers.clone(), dir.clone());
+                let fetch = async move |from: BundleStore| {
+                    from.fetch_answers(&digest, &answers, &dir).await
+                };
+                fetch_apart(location()?, fetch).await?;
+            }
+            bundle = cached().await?;
+        }
+        let bundle = Arc::new(bundle);
         let (host, loading) = (self.host.clone(), bundle.clone());
         if let Err(error) = spawn_blocking(move || host.load(&loading)).await? {
             // The cache may be deleted at any time, and another node may have filled it again since.
@@ -117,7 +133,10 @@ impl Loader {
 
 /// Fetches on a thread of its own, until it is dropped. Any call on a shared folder or on the
 /// cache's disk may hang, and the thread that follows the store must not.
-async fn fetch_apart(location: String, digest: String, dir: PathBuf) -> Result<Bundle> {
+async fn fetch_apart<T: Send + 'static>(
+    location: String,
+    fetch: impl AsyncFnOnce(BundleStore) -> Result<T> + Send + 'static,
+) -> Result<T> {
     let (mut reply, fetched) = oneshot::channel();
     std::thread::Builder::new().name("fetch".into()).spawn(move || {
         let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
@@ -125,7 +144,7 @@ async fn fetch_apart(location: String, digest: String, dir: PathBuf) -> Result<B
             Err(error) => return drop(reply.send(Err(error.into()))),
         };
         runtime.block_on(async {
-            let fetch = async { BundleStore::open(&location)?.fetch(&digest, &dir).await };
+            let fetch = async { fetch(BundleStore::open(&location)?).await };
             tokio::select! {
                 fetched = fetch => drop(reply.send(fetched)),
                 () = reply.closed() => {}
@@ -167,6 +186,7 @@ mod tests {
                 store: Address::Folder(folder.path().into()),
                 cache: Cache(folder.path().join("cache")),
                 host: Arc::new(Failing { loses_cache }),
+                needs_answers: true,
                 tried: Notify::new(),
             };
             let error = loader.try_once(&version).await.err().unwrap();

@@ -173,7 +173,8 @@ impl Node {
         let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
         let host: Arc<dyn Host> = Arc::new(host);
         let (cache, tried) = (Cache(args.cache()), Notify::new());
-        let loader = Loader { store: address, cache, host: host.clone(), tried };
+        let needs_answers = me.kind == Kind::Server;
+        let loader = Loader { store: address, cache, host: host.clone(), needs_answers, tried };
 
         let (leaving, is_leaving) = watch::channel(false);
         let (tell_standing, standing) = watch::channel(Standing::Unknown);

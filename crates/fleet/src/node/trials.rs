@@ -107,7 +107,8 @@ mod tests {
     #[test]
     fn a_new_epoch_is_answered_with_the_latest_counts() {
         let (digest, stored_in, group_size, tensors, offers, exact_only) = Default::default();
-        let version = Version { digest, stored_in, group_size, tensors, offers, exact_only };
+        let version =
+            Version { digest, stored_in, group_size, tensors, offers, exact_only, answers: None };
         let mut model = Model::new("m", "1", version.clone());
         model.versions.insert("2".into(), version);
         model = model.start("2", Plan::DEFAULT, 1).unwrap();

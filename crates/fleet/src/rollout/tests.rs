@@ -13,6 +13,7 @@ const AGES: Duration = Duration::from_secs(1000);
 
 fn deployed() -> Model {
     let version = |name: &str| Version {
+        answers: None,
         exact_only: None,
         offers: None,
         digest: name.into(),

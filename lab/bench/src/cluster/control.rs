@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
+use tailcut_bundle::answers;
 use tailcut_fleet::store::{Address, LocalEtcd};
 use tailcut_fleet::{Kind, Model, Report, Settings};
 use tailcut_workload::{Change, FaultEvent, Node};
@@ -67,6 +68,7 @@ impl ControlPlane {
 
         let bundle_store = bundle_store.as_ref().and_then(|dir| dir.to_str());
         for bundle in setup.bundles {
+            let bundle = &answers::record_apart(bundle, answers::DEFAULT_TIMEOUT)?;
             let deploy = tailcut_fleet::deploy(&control.address, bundle, bundle_store);
             control.runtime.block_on(deploy).with_context(|| {
                 format!(

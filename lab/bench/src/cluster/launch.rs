@@ -152,6 +152,7 @@ impl Launcher {
             format!("--rack={}", rack_name(&self.workload, index)),
             format!("--lanes={}", service.lanes),
         ]);
+        command.env("TAILCUT_MACHINE", Node::Server(index).to_string());
         if let Some(log) = self.work_logs.get(&Node::Server(index)) {
             command.arg(format!("--work-log=/proc/{}/fd/{}", std::process::id(), log.as_raw_fd()));
         }
