@@ -184,7 +184,7 @@ def test_a_busy_server_does_not_put_off_a_slow_check(nodes):
         time.sleep(0.005)
 
 
-def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
+def endless_loop() -> list:
     def port(name, element=onnx.TensorProto.BOOL, shape=()):
         return onnx.helper.make_tensor_value_info(name, element, shape)
 
@@ -193,17 +193,25 @@ def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
     inputs = [port("turn", onnx.TensorProto.INT64), *state[0]]
     body = onnx.helper.make_graph(steps, "body", inputs, state[1])
     loop = node("Loop", ["", "always", "raw"], ["scores"], body=body)
-    deploy_untried(nodes, [constant("always", True), loop])
+    return [constant("always", True), loop]
+
+
+def endless_operator() -> list:
+    pool = [constant("size", [1, 1, 4000, 4000]), node("ReduceMax", ["raw"], ["most"], keepdims=0)]
+    pool += [node("Expand", ["most", "size"], ["wide"])]
+    pool += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[2000, 2000])]
+    pool += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
+    return [*pool, node("Min", ["raw", "least"], ["scores"])]
+
+
+def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
+    deploy_untried(nodes, endless_loop())
     nodes.server("--inference-timeout-ms=100").wait_for_log("still running after")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an operator cannot be interrupted")
 def test_one_endless_operator_in_a_load_is_stopped(nodes):
-    pool = [constant("size", [1, 1, 4000, 4000]), node("ReduceMax", ["raw"], ["most"], keepdims=0)]
-    pool += [node("Expand", ["most", "size"], ["wide"])]
-    pool += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[2000, 2000])]
-    pool += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
-    deploy_untried(nodes, [*pool, node("Min", ["raw", "least"], ["scores"])])
+    deploy_untried(nodes, endless_operator())
     # Or it might be the second to load, and so at the lowest priority.
     nodes.run("undeploy", "sound", "--force")
     server = nodes.server("--inference-timeout-ms=100")
@@ -213,7 +221,11 @@ def test_one_endless_operator_in_a_load_is_stopped(nodes):
 
 
 def deploy_untried(nodes, ending: list):
-    """As a bundle, since `deploy` would run a bare model itself."""
+    nodes.run("deploy", bundle_ending_in(nodes, ending), "--no-known-answers")
+
+
+def bundle_ending_in(nodes, ending: list) -> Path:
+    """A bundle, since `deploy` would run a bare model to describe it."""
     model = onnx.load(DEMO_BUNDLE / "model.onnx")
     model.graph.node[-1].output[0] = "raw"
     model.graph.node.extend(ending)
@@ -224,7 +236,7 @@ def deploy_untried(nodes, ending: list):
     onnx.save(model, bundle / "model.onnx")
     manifest["files"] = {"model.onnx": sha256((bundle / "model.onnx").read_bytes()).hexdigest()}
     (bundle / "manifest.json").write_text(json.dumps(manifest))
-    nodes.run("deploy", bundle)
+    return bundle
 
 
 def test_a_server_that_is_wrong_and_cannot_reload_exits(nodes):

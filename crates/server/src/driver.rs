@@ -8,15 +8,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
-use tailcut_core::Output;
-use tailcut_core::protocol::{DropReason, ToServer, Update};
-use tailcut_core::server::{Action, Event, PeerId, Server};
+use tailcut_core::protocol::{Class, DropReason, RecheckId, ToServer, Update};
+use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
+use tailcut_core::{Digest, Output};
 use tailcut_fleet::{Findings, Recalled, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
 use tokio::sync::watch;
 
+use crate::examiner::News;
+use crate::fences::Fences;
 use crate::gate::Gate;
 use crate::mailbox::Command;
 use crate::meter;
@@ -27,10 +29,6 @@ use crate::settings::Settings;
 /// Jobs that run on the loop share one look at the sockets, and one write to each frontend, for this
 /// long. Any longer, and a burst would delay every message.
 const TURN: Duration = Duration::from_micros(250);
-
-const OUTVOTED: &str = "it was outvoted, and gets no queries until it gives what most servers in \
-    service give on that input, which takes two of them; if it is sound but of another processor, \
-    restart such servers with `--tolerance`, and otherwise replace it";
 
 /// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
 /// for exactly as long as queued jobs need it.
@@ -46,6 +44,7 @@ pub struct Driver {
     send_queue: SendQueue,
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
+    fences: Fences,
     /// As in [`Command::Expect`].
     expected: BTreeSet<String>,
     /// Started, and waiting for their turn on this thread.
@@ -65,6 +64,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         settings: &Settings,
+        class: Class,
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
         workers: Sender<Inference>,
@@ -73,6 +73,7 @@ impl Driver {
         let (lanes, room) = (settings.lanes(), settings.max_queued_bytes);
         Self {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
+                .of_class(class)
                 .measuring_outputs(Output::bytes)
                 .tolerating(settings.tolerance().between_servers())
                 .queueing_at_most(room, |work: &Work| work.input.len()),
@@ -80,6 +81,7 @@ impl Driver {
             send_queue: SendQueue::new(room.max(MAX_OUTPUT_BYTES)),
             commands,
             models: Vec::new(),
+            fences: Fences::default(),
             expected: BTreeSet::new(),
             inline: VecDeque::new(),
             workers,
@@ -126,7 +128,12 @@ impl Driver {
         while let Ok(command) = self.commands.try_recv() {
             self.execute(command);
         }
-        while let Some(Outcome { lane, result }) = self.gate.release(now()) {
+        while let Some(Outcome { lane, mut result }) = self.gate.release(now()) {
+            // Its model may have left service while it waited.
+            let model = result.as_ref().ok().and_then(|(bundle, _)| self.model(*bundle));
+            if model.is_some_and(|it| it.examiner.trouble().is_some()) {
+                result = Err(DropReason::NotServing);
+            }
             self.core.handle(Event::Finished { lane, result }, now());
         }
         while let Some(heard) = self.links.next_heard() {
@@ -140,18 +147,24 @@ impl Driver {
                     Event::Connected(PeerId(peer))
                 }
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
-                    let model = self.models.iter().find(|it| it.bundle.digest() == dispute.bundle);
-                    let is_heeded = model.is_some_and(|it| it.heeds(&dispute));
+                    let is_heeded = self.model(dispute.bundle).is_some_and(|it| it.heeds(&dispute));
                     self.counts.disputes += u64::from(is_heeded);
-                    let Some(evidence) = dispute.outvoted_on.filter(|_| is_heeded) else {
-                        continue;
-                    };
-                    Event::Outvoted(dispute.bundle, evidence)
+                    continue;
                 }
-                Heard::Message(peer, ToServer::Acquitted(bundle, input)) => {
-                    let message = ToServer::Acquitted(bundle, input);
-                    self.core.handle(Event::Message { peer: PeerId(peer), message }, now());
-                    self.report_standing();
+                Heard::Message(_, ToServer::Recheck(recheck)) => {
+                    if let Some(model) = self.model(recheck.bundle) {
+                        model.examiner.recheck(recheck);
+                        self.counts.disputes += 1;
+                        self.serve(self.models.clone());
+                    }
+                    continue;
+                }
+                Heard::Message(_, ToServer::Fence(bundle, id)) => {
+                    self.fence(bundle, id);
+                    continue;
+                }
+                Heard::Message(_, ToServer::Lift(id)) => {
+                    self.lift_fence(id);
                     continue;
                 }
                 Heard::Message(_, ToServer::Recall(recall)) => {
@@ -187,8 +200,9 @@ impl Driver {
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
             Command::Expect(digests) => self.expected = digests,
-            Command::Examined(None) => self.serve(self.models.clone()),
-            Command::Examined(Some(how)) => {
+            Command::Examined(News::Changed) => self.serve(self.models.clone()),
+            Command::Examined(News::FailedRecheck(bundle, id)) => self.fence(bundle, id),
+            Command::Examined(News::WasWrong(how)) => {
                 self.counts.lapses += 1;
                 self.findings.send_modify(|findings| findings.was_wrong = Some(how));
             }
@@ -209,30 +223,47 @@ impl Driver {
         }
     }
 
+    fn model(&self, bundle: Digest) -> Option<&Arc<Model>> {
+        self.models.iter().find(|it| it.bundle.digest() == bundle)
+    }
+
+    fn fence(&mut self, bundle: Digest, id: RecheckId) {
+        if self.fences.add(bundle, id) {
+            self.serve(self.models.clone());
+        }
+    }
+
+    fn lift_fence(&mut self, id: RecheckId) {
+        for bundle in self.fences.lift(id) {
+            if let Some(model) = self.model(bundle).filter(|_| !self.fences.are_on(bundle)) {
+                model.examiner.lift_fence();
+            }
+            self.serve(self.models.clone());
+        }
+    }
+
     fn serve(&mut self, models: Vec<Arc<Model>>) {
+        let fenced = models.iter().filter(|it| self.fences.are_on(it.bundle.digest()));
+        fenced.for_each(|it| it.examiner.fence());
+        let running = models.iter().filter(|it| it.examiner.is_rechecking());
+        let running = running.map(|it| it.bundle.digest()).collect();
+        self.core.handle(Event::Rechecks(Rechecks { running, failed: self.fences.all() }), now());
         let sound = models.iter().filter(|it| it.examiner.trouble().is_none());
         self.core.handle(Event::Serving(sound.map(|it| it.bundle.digest()).collect()), now());
         self.models = models;
         self.report_standing();
     }
 
-    /// A model that was outvoted is offered, so that it can be tried, but it is not in service.
     fn report_standing(&mut self) {
         let mut withdrawn = Withdrawn::new();
         (self.counts.versions, self.counts.withdrawn) = Default::default();
         for Model { bundle, examiner, .. } in self.models.iter().map(Arc::as_ref) {
             let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
-            let trouble = examiner.trouble();
-            if trouble.is_none() {
+            let Some(why) = examiner.trouble() else {
                 self.counts.versions.push((model.clone(), version.clone()));
-            }
-            let outvoted = self.core.is_outvoted(bundle.digest()).then(|| OUTVOTED.to_owned());
-            let Some(why) = trouble.or(outvoted) else { continue };
-            let digest: String = bundle.digest_hex().into();
-            if why == OUTVOTED && self.findings.borrow().withdrawn.get(&digest) != Some(&why) {
-                tracing::warn!("version {version} of {model} stays out: {why}");
-            }
-            withdrawn.insert(digest, why);
+                continue;
+            };
+            withdrawn.insert(bundle.digest_hex().into(), why);
             self.counts.withdrawn.push((model.clone(), version.clone()));
         }
         self.findings.send_modify(|findings| findings.withdrawn = withdrawn);

@@ -1,9 +1,12 @@
 //! A server judges itself: each model has a thread that keeps putting its `probes` to it.
 //!
-//! A model also leaves service if a job shows it to be wrong, or two other servers outvote it. A job
+//! A model also leaves service if a job shows it to be wrong, or two other servers contradict it. A job
 //! that merely fails only brings the next check forward, and one server's word against another's only
 //! costs a reload, so no client and no wrong server can empty the fleet.
 
+mod recheck;
+
+use std::fmt::Display;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -13,6 +16,8 @@ use std::{io, thread};
 
 use anyhow::{Error, Result};
 use tailcut_bundle::{Bundle, Damaged};
+use tailcut_core::Digest;
+use tailcut_core::protocol::{Recheck, RecheckId};
 use tailcut_wire::Vital;
 
 use crate::embedded::verify_code;
@@ -20,6 +25,7 @@ use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
 use crate::reference::Reference;
+use crate::tolerance::Tolerance;
 
 /// From one check to the next is this many times what a check takes, within the two bounds.
 const PERIOD_IN_CHECKS: u32 = 200;
@@ -30,6 +36,14 @@ const ROUNDS_PER_PARITY: usize = 5;
 /// How often the reference is offered the latest answers. It takes as many as its budget allows.
 const AUDIT_EVERY: Duration = Duration::from_millis(100);
 
+pub enum News {
+    /// The model has left service or returned.
+    Changed,
+    /// It has been wrong, in this way.
+    WasWrong(String),
+    FailedRecheck(Digest, RecheckId),
+}
+
 /// The model's end. Dropping it ends the thread, which then frees the engine.
 pub struct Examiner {
     shared: Arc<Shared>,
@@ -39,7 +53,7 @@ pub struct Examiner {
 struct Shared {
     name: String,
     reference: Option<Arc<Reference>>,
-    tell: Box<dyn Fn(Option<String>) + Send + Sync>,
+    tell: Box<dyn Fn(News) + Send + Sync>,
     standing: Mutex<Standing>,
     is_doubted: AtomicBool,
 }
@@ -50,16 +64,21 @@ struct Standing {
     trouble: Option<String>,
     /// What another thread has found, until ours has dealt with it.
     charge: Option<Error>,
+    /// Those that it has yet to pass.
+    rechecks: Vec<Recheck>,
+    is_rechecking: bool,
+    is_fenced: bool,
+    /// Its fence has been lifted, and it has not been loaded since.
+    was_lifted: bool,
 }
 
 impl Examiner {
-    /// It calls `tell` whenever the model leaves service or returns, and once more, with how, when
-    /// the model has been wrong.
     pub fn start(
-        bundle: &Bundle,
+        bundle: &Arc<Bundle>,
+        tolerance: Tolerance,
         engine: Arc<dyn Engine>,
         reference: Option<Arc<Reference>>,
-        tell: impl Fn(Option<String>) + Send + Sync + 'static,
+        tell: impl Fn(News) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let ((wake, woken), manifest) = (mpsc::sync_channel(1), bundle.manifest());
         let shared = Arc::new(Shared {
@@ -70,10 +89,13 @@ impl Examiner {
             is_doubted: false.into(),
         });
         let exam = Exam {
+            bundle: bundle.clone(),
+            tolerance,
             engine,
             shared: shared.clone(),
             period: SHORTEST_PERIOD,
             is_wrong: false,
+            was_contradicted: false,
             lapses: Pause::of(&[0, 1, 4, 16, 64]),
             reloads: Pause::of(&[1, 4, 16, 64, 256]),
         };
@@ -112,25 +134,35 @@ impl Examiner {
     }
 }
 
+impl Standing {
+    fn is_clear(&self) -> bool {
+        self.charge.is_none() && self.rechecks.is_empty() && !self.is_fenced && !self.was_lifted
+    }
+}
+
 impl Shared {
-    fn withdraw(&self, standing: &mut Standing, error: &Error) {
-        let why = format!("{error:#}");
+    fn withdraw(&self, standing: &mut Standing, why: impl Display) {
+        let why = format!("{why:#}");
         if standing.trouble.is_none() {
             tracing::error!("{} is out of service: {why}", self.name);
         }
         self.reference.iter().for_each(|reference| reference.start_afresh());
         if standing.trouble.replace(why).is_none() {
-            (self.tell)(None);
+            (self.tell)(News::Changed);
         }
     }
 }
 
 struct Exam {
+    bundle: Arc<Bundle>,
+    tolerance: Tolerance,
     engine: Arc<dyn Engine>,
     shared: Arc<Shared>,
     period: Duration,
     /// It has been wrong, and has not passed a check since.
     is_wrong: bool,
+    /// It has begun a recheck, and has not served since.
+    was_contradicted: bool,
     /// For how long it must be right before it serves again.
     lapses: Pause,
     /// Two sound processors can differ for ever, so most doubts are not acted on.
@@ -145,6 +177,10 @@ impl Exam {
         for round in 0.. {
             if self.audit_until(due, woken, &all) == Err(RecvTimeoutError::Disconnected) {
                 return;
+            }
+            if self.attend_to_rechecks() {
+                due = Instant::now() + self.period;
+                continue;
             }
             let charge = self.standing().charge.take();
             if let Some(error) = charge {
@@ -211,7 +247,7 @@ impl Exam {
             Err(error) => error,
         };
         self.shared.withdraw(&mut self.standing(), &error);
-        if !error.is::<Wrong>() && !error.is::<Damaged>() {
+        if !is_a_fault(&error) {
             return;
         } else if std::mem::replace(&mut self.is_wrong, true) {
             return self.lapses.start_again();
@@ -223,24 +259,35 @@ impl Exam {
             (0..if *is_steady { 1 } else { 2 }).for_each(|_| self.lapses.begin());
         }
         // A job may have found the same fault meanwhile.
-        *self.standing() = Standing { trouble: Some(format!("{error:#}")), charge: None };
-        (self.shared.tell)(None);
-        (self.shared.tell)(Some(format!("{}: {error:#}", self.shared.name)));
+        self.standing().charge = None;
+        self.shared.withdraw(&mut self.standing(), &error);
+        (self.shared.tell)(News::Changed);
+        (self.shared.tell)(News::WasWrong(format!("{}: {error:#}", self.shared.name)));
+        self.reload_to_serve();
+    }
+
+    fn reload_all(&self) -> Result<()> {
         let reloaded =
             self.engine.reload(&Vec::from_iter(self.engine.probes()), Priority::normal());
         return_freed_memory();
+        reloaded
+    }
+
+    fn reload_to_serve(&mut self) {
+        let (engine, reloaded) = (self.engine.clone(), self.reload_all());
         if let Err(error) = &reloaded {
-            self.engine.give_up(error);
+            engine.give_up(error);
         }
-        self.judge(reloaded, probes);
+        self.judge(reloaded, &Vec::from_iter(engine.probes()));
     }
 
     fn pass(&mut self) {
         self.is_wrong = false;
-        let Standing { trouble, charge } = &mut *self.standing();
-        if charge.is_none() && self.lapses.is_over() && trouble.take().is_some() {
+        let standing = &mut *self.shared.standing.lock().unwrap();
+        if standing.is_clear() && self.lapses.is_over() && standing.trouble.take().is_some() {
+            (standing.is_rechecking, self.was_contradicted) = (false, false);
             tracing::info!("{} has passed its checks, and serves again", self.shared.name);
-            (self.shared.tell)(None);
+            (self.shared.tell)(News::Changed);
         }
     }
 
@@ -269,6 +316,11 @@ fn verify_code_if_due() {
         *last = Some(Instant::now());
         verify_code();
     }
+}
+
+/// Whether the model was wrong, and did not merely give no answer.
+fn is_a_fault(error: &Error) -> bool {
+    error.is::<Wrong>() || error.is::<Damaged>()
 }
 
 fn in_turn<'a>(probes: &[&'a Probe], round: usize) -> Option<&'a Probe> {

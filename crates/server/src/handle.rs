@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::Context;
 use tailcut_bundle::{Bundle, Provider};
+use tailcut_core::protocol::Class;
 use tailcut_fleet::{Findings, Recalled};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::{Acceptor, serve_strangers};
@@ -39,7 +40,8 @@ pub fn start<G: Gate + 'static>(
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
     let workers = workers::start(settings.workers(), &mailbox)?;
-    let driver = Driver::new(settings, links, commands, workers, Box::new(gate));
+    let class = Class { id: settings.class()?.id(), is_bit_exact: settings.is_bit_exact() };
+    let driver = Driver::new(settings, class, links, commands, workers, Box::new(gate));
     let (findings, recalled) = (driver.findings.clone(), driver.recalled.clone());
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
@@ -72,7 +74,8 @@ impl Handle {
         };
         let mailbox = self.mailbox.clone();
         let tell = move |news| mailbox.post(Command::Examined(news));
-        let examiner = Examiner::start(bundle, engine.clone(), reference.clone(), tell)?;
+        let examiner =
+            Examiner::start(bundle, settings.tolerance(), engine.clone(), reference.clone(), tell)?;
         let (bundle, tolerance) = (bundle.clone(), settings.tolerance());
         Ok(Arc::new(Model { bundle, used: false.into(), tolerance, engine, reference, examiner }))
     }

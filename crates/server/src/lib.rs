@@ -5,7 +5,8 @@
 //! `gate`. All that is slow or rare (accepting, loading, signals) happens elsewhere and reaches the
 //! loop through a [`Handle`]. The `manager` holds the bundles that the fleet wants.
 //! A model is `embedded`, under a `watchdog`, or else the workers pass each job to a `backend`.
-//! Either way its `examiner` keeps checking that it answers its `probes` as it did when it loaded.
+//! Either way its `examiner` keeps checking that it answers its `probes` as it did when it loaded,
+//! which was as the version's known answers say. One that fails a recheck stays out, in `fences`.
 //! Weights that we cannot see are held to a `reference` on real queries too.
 
 mod backend;
@@ -15,6 +16,7 @@ mod driver;
 mod embedded;
 mod engine;
 mod examiner;
+mod fences;
 mod gate;
 mod handle;
 mod mailbox;

@@ -9,6 +9,7 @@ use tailcut_secure::Stream;
 use tailcut_wire::Waker;
 use tokio::sync::oneshot;
 
+use crate::examiner::News;
 use crate::model::{Model, Outcome};
 
 pub enum Command {
@@ -16,8 +17,7 @@ pub enum Command {
     Serve(Vec<Arc<Model>>),
     /// The digests of the bundles that are wanted here, whether they have loaded or not.
     Expect(BTreeSet<String>),
-    /// A model has left service or returned. If it has given a wrong answer, this says how.
-    Examined(Option<String>),
+    Examined(News),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),
     Drain,

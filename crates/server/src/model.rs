@@ -37,6 +37,7 @@ impl Model {
         if self.tolerance.explains(by) {
             return false;
         } else if outvoted_on.is_some() {
+            // A version 4 frontend sends no output to recheck against, and tries the input itself.
             let how = format!(
                 "two other servers agree on an output, and its own is off by {by:.1e} of the \
                  largest value (if its processor is of another kind, see `--tolerance`)"

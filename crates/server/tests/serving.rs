@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Runtime};
-use tailcut_core::protocol::{Dispute, DropReason, Job, JobId, ToFrontend, ToServer, Update};
+use tailcut_core::protocol::{
+    Dispute, DropReason, Job, JobId, Recheck, RecheckId, ToFrontend, ToServer, Update,
+};
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Priority, Settings};
 use tailcut_wire::{Link, now};
@@ -89,11 +91,17 @@ impl Server {
         Self { handle, address, stopped: tokio.spawn(stopped), tokio }
     }
 
-    fn connect(&self) -> Frontend {
+    fn dial(&self) -> Frontend {
         let socket = TcpStream::connect(self.address).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         let mut frontend = Frontend(Link::new(socket));
         frontend.0.flush().unwrap();
+        assert!(matches!(frontend.hear(), Update::Class(_)));
+        frontend
+    }
+
+    fn connect(&self) -> Frontend {
+        let mut frontend = self.dial();
         assert_eq!(frontend.hear_bundles(), [bundle(1).digest()]);
         assert_eq!(frontend.hear(), Update::Tolerates(0.0));
         frontend
@@ -120,6 +128,13 @@ impl Frontend {
             if let Some(message) = heard {
                 return message.update;
             }
+        }
+    }
+
+    /// Passes over what comes before `wanted`, so long as no bundle is offered in it.
+    fn hear_no_offer_until(&mut self, wanted: &Update<Scores>) {
+        for update in std::iter::repeat_with(|| self.hear()).take_while(|it| it != wanted) {
+            assert!(!matches!(update, Update::Serving { bundles, .. } if !bundles.is_empty()));
         }
     }
 
@@ -239,6 +254,59 @@ fn a_server_that_is_told_to_reload_serves_on() {
         frontend.send([ToServer::Disputed(dispute), ToServer::Run(job.clone())]);
         frontend.hear_done(&job, &mut direct);
     }
+}
+
+/// Of version 1, with the output that this version gives as the others'.
+fn recheck(id: u64, version: u32) -> ToServer<Bytes> {
+    let Job { bundle: digest, input, .. } = job(id, &bundle(1), Role::Model);
+    let agreed = Runtime::load(&bundle(version)).unwrap().run(Role::Model, &input).unwrap();
+    ToServer::Recheck(Recheck { id: RecheckId(id), bundle: digest, input: (*input).into(), agreed })
+}
+
+fn offer() -> Update<Scores> {
+    Update::Serving { lanes: 1, bundles: vec![bundle(1).digest()] }
+}
+
+#[test]
+fn a_contradicted_server_tells_every_frontend_and_serves_again_if_it_then_agrees() {
+    let server = Server::start(&one_lane());
+    let (mut accuser, mut other) = (server.connect(), server.connect());
+    accuser.send([recheck(1, 1)]);
+    other.hear_no_offer_until(&Update::Rechecking(bundle(1).digest()));
+    assert_eq!(other.hear_bundles(), []);
+    other.hear_no_offer_until(&offer());
+}
+
+#[test]
+fn one_that_still_differs_stays_out_without_its_accuser_until_that_is_lifted() {
+    let (server, digest) = (Server::start(&one_lane()), bundle(1).digest());
+    let (mut accuser, failed) = (server.connect(), Update::FailedRecheck(digest, RecheckId(2)));
+    accuser.send([recheck(2, 2), recheck(1, 1)]);
+    accuser.hear_no_offer_until(&failed);
+    drop(accuser);
+
+    let mut newcomer = server.dial();
+    assert_eq!(newcomer.hear(), failed);
+    newcomer.send([recheck(3, 1), ToServer::Lift(RecheckId(1))]);
+    newcomer.run([job(9, &bundle(1), Role::Model)]);
+    newcomer.hear_no_offer_until(&dropped(9, DropReason::NotServing));
+
+    // The second is from a frontend that has not heard of the first.
+    newcomer.send([ToServer::Lift(RecheckId(2)), ToServer::Fence(digest, RecheckId(2))]);
+    newcomer.hear_no_offer_until(&offer());
+}
+
+#[test]
+fn a_fence_stops_an_output_that_is_waiting_and_a_bundle_that_loads_later() {
+    let (server, [old, new]) = (Server::slow(Duration::from_secs(1)), [1, 2].map(bundle));
+    let (mut frontend, heartbeat) = (server.connect(), Some(Duration::from_millis(20)));
+    frontend.run([Job { heartbeat, ..job(1, &old, Role::Model) }]);
+    assert_eq!(frontend.hear(), Update::Heartbeat);
+    frontend.send([&old, &new].map(|it| ToServer::Fence(it.digest(), RecheckId(1))));
+    frontend.hear_no_offer_until(&dropped(1, DropReason::NotServing));
+    server.handle.offer(vec![server.handle.load(&new, Priority::normal()).unwrap()]);
+    frontend.run([job(2, &new, Role::Model)]);
+    frontend.hear_no_offer_until(&dropped(2, DropReason::NotServing));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What a driver hands to a [`Server`](super::Server), and what it gets back.
 
-use crate::protocol::{DropReason, Evidence, ToFrontend, ToServer};
+use crate::protocol::{DropReason, RecheckId, ToFrontend, ToServer};
 use crate::{Digest, Role};
 
 /// One connection from a frontend. The driver never reuses an id.
@@ -21,10 +21,17 @@ pub enum Event<I, O> {
     },
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),
-    /// A frontend has outvoted it on this bundle. The others hear that when it next offers the bundle.
-    Outvoted(Digest, Evidence),
+    /// Replaces what frontends are told of its rechecks, before each list of its bundles.
+    Rechecks(Rechecks),
     /// The driver is awake: for [`Server::next_tick`](super::Server::next_tick), or for other events.
     Tick,
+}
+
+/// The bundles that a server does not offer because others have contradicted it.
+#[derive(Default)]
+pub struct Rechecks {
+    pub running: Vec<Digest>,
+    pub failed: Vec<(Digest, RecheckId)>,
 }
 
 pub enum Action<I, O> {

@@ -1,7 +1,6 @@
 //! A model server's decisions: what to queue, start and drop, and when to say that it is alive.
 
 mod api;
-mod charges;
 mod lanes;
 mod retained;
 #[cfg(test)]
@@ -11,14 +10,13 @@ mod times;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use api::{Action, Event, PeerId};
-use charges::Charges;
+pub use api::{Action, Event, PeerId, Rechecks};
 use lanes::{Held, Lanes, is_same_model};
 use retained::Retained;
 use times::Kind;
 
 use crate::protocol::{
-    DropReason, Job, JobId, Keep, QUEUED_PER_LANE, Tag, ToFrontend, ToServer, Update,
+    Class, DropReason, Job, JobId, Keep, QUEUED_PER_LANE, Tag, ToFrontend, ToServer, Update,
 };
 use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
@@ -32,11 +30,12 @@ const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 /// [`next_tick`](Self::next_tick).
 pub struct Server<I, O> {
     bundles: Vec<Digest>,
-    charges: Charges,
+    rechecks: Rechecks,
     peers: Vec<Peer>,
     queue: VecDeque<Queued<I>>,
     /// The most that queued inputs may weigh, and how to weigh one.
     room: (usize, fn(&I) -> usize),
+    class: Option<Class>,
     tolerance: Option<f32>,
     lanes: Lanes,
     retained: Retained<O>,
@@ -93,10 +92,11 @@ impl<I, O: Clone> Server<I, O> {
     fn on(lanes: Lanes) -> Self {
         Self {
             bundles: Vec::new(),
-            charges: Charges::default(),
+            rechecks: Rechecks::default(),
             peers: Vec::new(),
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
+            class: None,
             tolerance: None,
             lanes,
             retained: Retained::new(),
@@ -115,6 +115,10 @@ impl<I, O: Clone> Server<I, O> {
         Self { room: (bytes, bytes_of), ..self }
     }
 
+    pub fn of_class(self, class: Class) -> Self {
+        Self { class: Some(class), ..self }
+    }
+
     /// Tells each frontend that [so large a distance](Update::Tolerates) is no fault, if any is not.
     pub fn tolerating(self, distance: Option<f32>) -> Self {
         Self { tolerance: distance, ..self }
@@ -126,6 +130,9 @@ impl<I, O: Clone> Server<I, O> {
             Event::Connected(id) => {
                 let clock = PeerClock::default();
                 self.peers.push(Peer { id, clock, heartbeat: None });
+                if let Some(class) = self.class {
+                    self.tell(id, Update::Class(class), now);
+                }
                 self.announce(id, now);
                 if let Some(distance) = self.tolerance {
                     self.tell(id, Update::Tolerates(distance), now);
@@ -162,17 +169,8 @@ impl<I, O: Clone> Server<I, O> {
                 self.bundles = bundles;
                 self.announce_to_all(now);
             }
-            Event::Message { message: ToServer::Acquitted(bundle, input), .. } => {
-                if self.charges.remove(bundle, input) {
-                    self.announce_to_all(now);
-                }
-            }
-            Event::Message { peer, message: ToServer::Summons(bundle) } => {
-                if let Some(input) = self.charges.next_input(bundle) {
-                    self.tell(peer, Update::Appeals(bundle, input), now);
-                }
-            }
-            Event::Outvoted(bundle, evidence) => self.charges.add(bundle, evidence),
+            Event::Message { message: ToServer::Acquitted(..) | ToServer::Summons(_), .. } => {}
+            Event::Rechecks(rechecks) => self.rechecks = rechecks,
             Event::Tick => self.tick(now),
         }
     }
@@ -195,11 +193,6 @@ impl<I, O: Clone> Server<I, O> {
     /// Whether it holds no job and has nothing left to say.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
-    }
-
-    /// Whether no frontend is to use it for this bundle, though it offer it.
-    pub fn is_outvoted(&self, bundle: Digest) -> bool {
-        self.charges.has(bundle)
     }
 
     /// The outputs that are kept for collection.
@@ -359,18 +352,14 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn announce(&mut self, peer: PeerId, now: Time) {
-        for bundle in self.bundles.clone() {
-            if self.is_outvoted(bundle) {
-                self.tell(peer, Update::WasOutvoted(bundle), now);
-            }
+        let Rechecks { running, failed } = &self.rechecks;
+        let failed = failed.iter().map(|&(bundle, id)| Update::FailedRecheck(bundle, id));
+        for update in Vec::from_iter(running.iter().copied().map(Update::Rechecking).chain(failed))
+        {
+            self.tell(peer, update, now);
         }
         let lanes = self.lanes.count() as u16;
         self.tell(peer, Update::Serving { lanes, bundles: self.bundles.clone() }, now);
-        for bundle in self.bundles.clone() {
-            if self.charges.is_on_parole(bundle) {
-                self.tell(peer, Update::Appeals(bundle, Default::default()), now);
-            }
-        }
     }
 
     /// Any message shows that we are alive, so each one puts off the peer's next heartbeat.

@@ -1,6 +1,5 @@
 use super::*;
-use crate::Fingerprint;
-use crate::protocol::Evidence;
+use crate::protocol::RecheckId;
 
 const BUNDLE: Digest = Digest([1; 32]);
 const OTHER: Digest = Digest([2; 32]);
@@ -53,9 +52,9 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
             Update::Collected { found: Some(_), .. } => "collected".into(),
             Update::Collected { found: None, .. } => "not found".into(),
             Update::Heartbeat => "heartbeat".into(),
-            Update::WasOutvoted(_) => "was outvoted".into(),
-            Update::Appeals(_, input) if input.is_empty() => "on parole".into(),
-            Update::Appeals(_, input) => format!("appeals {}", input[0]),
+            Update::Class(class) => format!("class {}", class.id),
+            Update::Rechecking(_) => "rechecking".into(),
+            Update::FailedRecheck(_, id) => format!("failed {}", id.0),
             Update::Tolerates(distance) => format!("tolerates {distance}"),
             other => format!("{other:?}"),
         },
@@ -63,48 +62,15 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
     std::iter::from_fn(|| server.poll_action(at(ms))).map(describe).collect()
 }
 
-fn outvoted(input: u8) -> Event<u64, ()> {
-    Event::Outvoted(BUNDLE, Evidence { name: Fingerprint::new(input), input: [input].into() })
-}
-
-fn acquitted(input: u8) -> Event<u64, ()> {
-    Event::Message { peer: PEER, message: ToServer::Acquitted(BUNDLE, Fingerprint::new(input)) }
-}
-
 #[test]
-fn it_appeals_on_each_input_in_turn_until_it_is_acquitted_on_that_one() {
-    let mut server = server(1);
-    let summon = |server: &mut Server<u64, ()>, bundle| {
-        for _ in 0..3 {
-            server.handle(Event::Message { peer: PEER, message: ToServer::Summons(bundle) }, at(0));
-        }
-        drain(server, 0)
-    };
-    [1, 1, 2].into_iter().for_each(|input| server.handle(outvoted(input), at(0)));
-    assert_eq!(summon(&mut server, BUNDLE), ["appeals 1", "appeals 2", "appeals 1"]);
-    assert!(summon(&mut server, OTHER).is_empty());
-    [1, 3].into_iter().for_each(|input| server.handle(acquitted(input), at(0)));
-    assert_eq!(summon(&mut server, BUNDLE), ["appeals 2"; 3]);
-    assert!(server.is_outvoted(BUNDLE));
-    server.handle(acquitted(2), at(0));
-    assert!(!server.is_outvoted(BUNDLE));
-    let said = summon(&mut server, BUNDLE);
-    assert_eq!(said, ["serving", "on parole", "appeals 1", "appeals 2", "appeals 1"]);
-    server.handle(outvoted(2), at(0));
-    assert_eq!(summon(&mut server, BUNDLE), ["appeals 2"; 3]);
-}
-
-#[test]
-fn one_that_was_outvoted_says_so_to_every_frontend_before_it_offers_that_bundle() {
-    let mut server = server(1);
-    server.handle(outvoted(1), at(0));
-    server.handle(Event::Serving(vec![OTHER]), at(0));
-    assert_eq!(drain(&mut server, 0), ["serving"]);
-    server.handle(Event::Serving(vec![BUNDLE, OTHER]), at(0));
+fn every_frontend_hears_of_its_class_and_its_rechecks_before_its_bundles() {
+    let mut server = server(1).of_class(Class { id: 5, is_bit_exact: true });
+    let rechecks = Rechecks { running: vec![BUNDLE], failed: vec![(OTHER, RecheckId(7))] };
+    server.handle(Event::Rechecks(rechecks), at(0));
+    server.handle(Event::Serving(vec![]), at(0));
+    assert_eq!(drain(&mut server, 0), ["rechecking", "failed 7", "serving"]);
     server.handle(Event::Connected(PeerId(1)), at(0));
-    assert_eq!(drain(&mut server, 0), ["was outvoted", "serving"].repeat(2));
-    server.handle(acquitted(1), at(0));
-    assert_eq!(drain(&mut server, 0), ["serving", "on parole"].repeat(2));
+    assert_eq!(drain(&mut server, 0), ["class 5", "rechecking", "failed 7", "serving"]);
 }
 
 #[test]

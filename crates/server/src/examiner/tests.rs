@@ -47,7 +47,8 @@ fn a_panic_in_a_check_ends_the_process() {
     let bundle = Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1"));
     let (_until_dropped, engine_is_gone) = mpsc::sync_channel(0);
     let engine = Arc::new(Panicking { _until_dropped });
-    let examiner = Examiner::start(&bundle.unwrap(), engine, None, drop).unwrap();
+    let examiner =
+        Examiner::start(&bundle.unwrap().into(), Tolerance::None, engine, None, drop).unwrap();
     examiner.check_soon();
     engine_is_gone.recv().unwrap_err();
     // The thread lets go of the engine just before it ends.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 use tailcut_bundle::answers;
+use tailcut_fleet::commands::deploy::deploy_to;
 use tailcut_fleet::store::{Address, LocalEtcd};
 use tailcut_fleet::{Kind, Model, Report, Settings};
 use tailcut_workload::{Change, FaultEvent, Node};
@@ -69,7 +70,10 @@ impl ControlPlane {
         let bundle_store = bundle_store.as_ref().and_then(|dir| dir.to_str());
         for bundle in setup.bundles {
             let bundle = &answers::record_apart(bundle, answers::DEFAULT_TIMEOUT)?;
-            let deploy = tailcut_fleet::deploy(&control.address, bundle, bundle_store);
+            // Each host of a split run has a bundle store of its own to fill.
+            let (address, refill) = (&control.address, setup.split.is_some());
+            let deploy =
+                async { deploy_to(&*address.open()?, address, bundle, bundle_store, refill).await };
             control.runtime.block_on(deploy).with_context(|| {
                 format!(
                     "cannot add `{}` to the fleet in `{}`",
