@@ -135,7 +135,8 @@ $(PHOTO_DEMO)/bundle/manifest.json: demo/photos.py | build .venv/photos.installe
 	rm -rf $(PHOTO_DEMO)
 	$(BIN)/python demo/photos.py $(PHOTO_DEMO)
 	$(BIN)/tailcut train --model $(PHOTO_DEMO)/lite0.onnx --data $(PHOTO_DEMO)/photos --out $(@D) \
-		--labels $(PHOTO_DEMO)/labels.txt --mean 127 --std 128 --resize crop --steps 0
+		--labels $(PHOTO_DEMO)/labels.txt --mean 127 --std 128 --steps 0 \
+		--resize crop --interpolation bicubic --reduce-to 256
 
 # The Python package is installed as a link to python/, so edits there need no rebuild.
 $(BIN)/tailcut: $(SOURCES) Cargo.toml Cargo.lock pyproject.toml | .venv/demo.installed

@@ -23,6 +23,7 @@ with tempfile.TemporaryDirectory() as folder:
     export_model(model)
     write_photos(photos, VIEWS)
     flags = ["--model", model, "--data", photos, "--out", bundle, "--mean", "127", "--std", "128"]
+    flags += ["--resize", "squeeze"]
     started = time.monotonic()
     subprocess.run([TAILCUT, "train", *flags, *sys.argv[1:]], check=True)
     seconds = time.monotonic() - started

@@ -32,6 +32,7 @@ from fleets import WORKLOAD, fleet_up
 
 MODELS = [
     "timm/resnet18.a1_in1k",
+    "timm/resnet50.a1_in1k",
     "timm/mobilenetv3_large_100.ra_in1k",
     "microsoft/resnet-50",
     "timm/vit_tiny_patch16_224.augreg_in21k_ft_in1k",
@@ -83,7 +84,7 @@ def served_labels(model: Path, photos: list[Path], flags: list[str]) -> list[int
             def label(path: Path) -> int:
                 url = f"http://{fleet.http}/classify"
                 with urllib.request.urlopen(url, path.read_bytes()) as response:
-                    return json.load(response)["classes"][0]
+                    return int(json.load(response)["classes"][0])
 
             with ThreadPoolExecutor(4) as pool:
                 return list(pool.map(label, photos))

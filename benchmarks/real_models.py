@@ -9,6 +9,8 @@ The first four are folders on GitHub, of photos and of pretrained weights, for m
 - SAMPLES: EliSchwartz/imagenet-sample-images
 - VIT: `parameters` in codr-shiv/VisionTransformer, which are timm's `vit_tiny_patch16_224`
 - WEIGHTS: `models` in webmachinelearning/test-data, for SqueezeNet and MobileNetV2
+
+Train each model with `--resize squeeze`, unless its row in that page names another.
 """
 
 import importlib

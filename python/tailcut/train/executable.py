@@ -7,27 +7,31 @@ import os
 import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from ..client.proxy import program
 from .errors import Unusable
 
+Fields = dict[str, Any]
 
-def read_input(model: Path, port: dict, flags: dict) -> tuple[dict, int, list[str]]:
+
+def read_input(model: Path, port: Fields, flags: Fields) -> tuple[Fields, int, list[str]]:
     """The manifest's `input` and `format`, and notes for the user."""
-    arguments = f"--port={json.dumps(port)}", *_words(flags), model.absolute()
-    return tuple(json.loads(_run("read-input", *arguments)))
+    words = _words(flags | {"port": json.dumps(port)})
+    return tuple(json.loads(_run("read-input", *words, model.absolute())))
 
 
-def read_labels(model: Path, classes: int, file: Path | None, flags: dict) -> list[str] | None:
+def read_labels(model: Path, classes: int, file: Path | None, flags: Fields) -> list[str] | None:
     """The names in `file`, or else those in the model's configuration."""
     words = _words(flags | {"classes": classes, "labels": file})
-    return json.loads(_run("read-labels", *words, model.absolute()))
+    names: list[str] | None = json.loads(_run("read-labels", *words, model.absolute()))
+    return names
 
 
 def read_photos(
-    files: Sequence[Path], shape: tuple[int, int, int], spec: dict
+    files: Sequence[Path], shape: tuple[int, int, int], spec: Fields
 ) -> Iterator[np.ndarray | None]:
     """Each one's UINT8 pixels, [C, H, W], under the manifest's `input` in `spec`. It is None for a
     file that a frontend would refuse."""
@@ -41,7 +45,7 @@ def read_photos(
         rest = rest[end:]
 
 
-def _words(flags: dict) -> Iterator[str]:
+def _words(flags: Fields) -> Iterator[str]:
     for name, value in flags.items():
         flag, separator = f"--{name.replace('_', '-')}", "x" if name == "size" else ","
         if value is True:

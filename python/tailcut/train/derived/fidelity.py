@@ -36,7 +36,7 @@ class Agreement:
         self.uncommon_kept = Classes(form, sample.exact).uncommon_kept(found)
         self.top1 = [sample.top1(scores.argmax(1)) for scores in (found, sample.exact)]
 
-    def spec(self) -> dict:
+    def spec(self) -> dict[str, object]:
         return {
             "agreement": round(self.mean, 4),
             "interval": [round(end, 4) for end in self.interval],
@@ -56,11 +56,11 @@ class Agreement:
         (low, high), (after, before) = self.interval, self.top1
         lines = [
             f"It has the original's answer for {self.mean:.1%} of {self.count} images that had no "
-            f"part in making it ({low:.1%} to {high:.1%}, with 95% confidence).",
-            before and f"It is right on {after:.1%} of them, and the original on {before:.1%}.",
-            "A rollout with `--mirror` compares them on your traffic.",
+            f"part in making it ({low:.1%} to {high:.1%}, with 95% confidence)."
         ]
-        return "\n".join(filter(None, lines))
+        if before is not None:
+            lines.append(f"It is right on {after:.1%} of them, and the original on {before:.1%}.")
+        return "\n".join([*lines, "A rollout with `--mirror` compares them on your traffic."])
 
 
 class Similarity:
@@ -76,7 +76,7 @@ class Similarity:
         self.worst = float(cosines.min())
         self.margin = DEVIATIONS * float(cosines.std(ddof=1)) / math.sqrt(self.count)
 
-    def spec(self) -> dict:
+    def spec(self) -> dict[str, object]:
         return {
             "cosine": round(self.mean, 4),
             "interval": [round(self.mean + side * self.margin, 4) for side in (-1, 1)],
