@@ -66,6 +66,8 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b'["a" "b" "c"]', "neither JSON nor"),
         (b'["a",\n"b",\n"c"', "neither JSON nor"),
         ("a\nb\nc".encode("utf-16"), "valid UTF-8"),
+        ("a\nb\nc".encode("utf-16-le"), "not UTF-8"),
+        ("\n".join(NAMES).encode("cp1252"), "valid UTF-8"),
     ],
 )
 def test_a_file_that_leaves_a_doubt_is_refused(nodes, tmp_path, content, phrase):

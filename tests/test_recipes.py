@@ -10,8 +10,9 @@ from onnx import TensorProto, helper
 from PIL import Image
 
 from clients import request
-from fleets import TAILCUT, rewrite_manifest
+from fleets import ROOT, TAILCUT, rewrite_manifest
 from handmade import export
+from nodes import ANY_PORT
 from tailcut.train import Unusable, train
 from tailcut.train.model import Model
 from test_upgrade import previous  # noqa: F401
@@ -76,6 +77,7 @@ DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
     [
         (timm(), {}, recipe("crop", 235, "bicubic") | IMAGENET | {"reduce_to": None}),
         (timm(crop_mode="squash", crop_pct=1), {}, recipe("squeeze", 224, "bicubic")),
+        (timm(crop_pct=None, interpolation=None), {}, recipe("crop", 256, "bicubic")),
         (timm(crop_mode="border"), {}, recipe("pad", 235, "bicubic", "even", (124, 116, 104))),
         (processor(None, "vit", size=224), {}, recipe("squeeze", 224, "bilinear", "down") | HALVES),
         (
@@ -85,6 +87,7 @@ DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
         ),
         (processor("Bit", size={"shortest_edge": 256}), {}, recipe("crop", 256, "bicubic", "down")),
         (processor("DeiT", size=256, resample=2), {}, recipe("squeeze", 256, "bilinear", "down")),
+        (processor("Siglip"), {}, recipe("squeeze", 224, "bicubic", "down") | HALVES),
         (processor("ViT", do_normalize=False), {}, {"mean": [0], "std": [255]}),
         (processor("MobileViT", size=256, crop_size=224), {}, {"channels": "bgr", "std": [255]}),
         # A flag overrides only what it names.
@@ -144,7 +147,10 @@ def test_the_recipe_suits_the_size_of_the_export(nodes, tmp_path, files, shape, 
         (timm(crop_pct=1.15), {"resize": "crop"}, "`crop_pct` in"),
         (timm(input_size=[3, 256, 256]), {}, "`input_size` in"),
         (timm(mean=IMAGENET["mean"]), {}, "`mean` in"),
+        ({"config.json": {"pretrained_cfg": "a1_in1k"}}, {"std": 255}, "or pass `--resize"),
+        ({"config.json": {"pretrained_cfg": {}}}, {"std": 255}, "or pass `--resize"),
         (DETR, {}, "`size` in"),
+        (processor("Detr", size=256, do_center_crop=True), {}, "`do_center_crop` in"),
         (processor("EfficientNet"), {}, "`image_processor_type` in"),
         (processor(None), {}, "`image_processor_type` in"),
         (processor("ViT", resample=0), {}, "`resample` in"),
@@ -168,6 +174,18 @@ def test_a_configuration_that_is_cut_off_is_refused(nodes, tmp_path):
     model = saved_model(tmp_path / "model", {})
     model.with_name("config.json").write_text(json.dumps(timm()["config.json"])[:-9])
     assert "config.json` as JSON" in nodes.run("deploy", model, check=False).stderr
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-le"])
+def test_a_configuration_from_windows_is_read_or_its_encoding_is_blamed(nodes, tmp_path, encoding):
+    model = saved_model(tmp_path / "model", {})
+    text = json.dumps(timm()["config.json"], indent="\t") + "\n\n"
+    model.with_name("config.json").write_text(text, encoding, newline="\r\n")
+    if encoding.startswith("utf-8"):
+        assert deployed(nodes, model)["input"]["recipe"]["resize_to"] == [235, 235]
+    else:
+        result = nodes.run("deploy", model, check=False)
+        assert result.returncode and "config.json`" in result.stderr and "UTF-8" in result.stderr
 
 
 def test_only_a_model_that_takes_photos_of_over_64_pixels_needs_telling(nodes, tmp_path):
@@ -197,6 +215,24 @@ def test_the_previous_release_refuses_only_what_it_would_misread(nodes, previous
         deploy = "deploy", model, f"--name={name}", "--std=255"
         nodes.run(*deploy, *before, program=previous)
         nodes.run(*deploy, f"--resize={after}", "--no-model-config")
+
+
+def test_a_fleet_in_mid_upgrade_says_why_a_recipe_cannot_serve(nodes, previous, tmp_path):  # noqa: F811
+    model = saved_model(tmp_path / "model", timm())
+    nodes.run("deploy", model, "--std=255", program=previous)
+    old = nodes.start("server", f"--listen={ANY_PORT}", program=previous)
+    assert old.ready() and nodes.server().ready()
+    fleet, photo = nodes.frontend(), (ROOT / "demo/photo.jpg").read_bytes()
+
+    assert "finish the upgrade" in nodes.run("deploy", model, "--version=2").stderr
+    result = nodes.run("rollout", "start", "2", "--new-tensors", check=False)
+    assert result.returncode and "has format 4" in result.stderr, result.stderr
+    assert request(fleet, "/classify", photo)[1]["model_version"] == "1"
+
+    old.process.terminate()
+    old.process.wait()
+    nodes.run("rollout", "start", "2", "--new-tensors")
+    assert request(fleet, "/classify", photo)[1]["model_version"] == "2"
 
 
 def test_a_trained_bundle_serves_with_its_configurations_recipe_and_labels(nodes, tmp_path):

@@ -43,7 +43,6 @@ pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Op
 }
 
 fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
-    ensure!(!text.contains('\0'), "it is not UTF-8 text");
     // A plain name may be in brackets too, as `[background]` is.
     if text.strip_prefix(['{', '[']).is_some_and(|rest| !rest.starts_with(char::is_alphabetic)) {
         let value = serde_json::from_str(text).or_else(|_| serde_json::from_str(&as_json(text)));

@@ -170,5 +170,8 @@ fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<Str
 
 /// Without the byte-order mark that Windows editors put first.
 fn read_text(path: &Path) -> Result<String> {
-    Ok(fs::read_to_string(path)?.trim_start_matches('\u{feff}').into())
+    let text = fs::read_to_string(path)?;
+    // English in UTF-16 is valid UTF-8 too, unless it has a byte-order mark.
+    ensure!(!text.contains('\0'), "it is not UTF-8 text");
+    Ok(text.trim_start_matches('\u{feff}').into())
 }

@@ -7,7 +7,7 @@ use crate::manifest::Resize;
 
 /// The part that describes photos, if the file is timm's. Early ones have no part of its own.
 pub fn fields(file: &Fields) -> Option<Fields> {
-    if file.has("pretrained_cfg") {
+    if file.values["pretrained_cfg"].as_object().is_some_and(|it| !it.is_empty()) {
         return Some(Fields { values: file.values["pretrained_cfg"].clone(), ..file.clone() });
     }
     (file.has("architecture") && file.has("input_size")).then(|| file.clone())

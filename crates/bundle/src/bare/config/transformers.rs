@@ -70,7 +70,7 @@ fn defaults_of(class: &str) -> Option<Value> {
     Some(match class {
         "ViT" => json!({}),
         "Beit" => json!({"resample": 3}),
-        "Siglip" => json!({"resample": 3, "default_to_square": false}),
+        "Siglip" => json!({"resample": 3, "size": [224, 224], "default_to_square": false}),
         "DeiT" => json!({"resample": 3, "size": 256, "do_center_crop": true}),
         "ConvNext" => {
             json!({"resample": 3, "size": 384, "default_to_square": false, "crop_pct": 0.875})
@@ -144,7 +144,7 @@ impl Processor {
         let uncropped =
             Geometry { resize, resize_to: size, pad_colour: [0; 3], size, size_field: "size" };
         match (&*self.class, resize, fields.get("do_center_crop")?) {
-            ("ConvNext", _, true) => Err(fields.unsupported("do_center_crop")),
+            ("ConvNext" | "Detr", _, true) => Err(fields.unsupported("do_center_crop")),
             ("ConvNext", Resize::Squeeze, _) => Err(fields.unsupported("size")),
             ("ConvNext", ..) if size[0] >= CONVNEXT_SQUEEZES_FROM => {
                 Ok(Geometry { resize: Resize::Squeeze, ..uncropped })
