@@ -2,13 +2,14 @@
 
 import hashlib
 import json
+import shutil
 
 import numpy as np
 import pytest
 from PIL import Image, ImageOps
 
 from clients import Triton, request
-from fleets import Fleet, rewrite_manifest
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Fleet, rewrite_manifest
 from nodes import ANY_PORT
 from tailcut.train.executable import read_photos
 from test_photos import SHAPE, mirror
@@ -105,16 +106,28 @@ def test_stored_bundles_keep_their_answers_and_digests(nodes, previous, tmp_path
         rewrite_manifest(path.parent, format=number, model=name, input=spec)
         digests[name] = hashlib.sha256(path.read_bytes()).hexdigest()
         nodes.run("deploy", path.parent, program=previous)
+    # As `train` wrote them, with their parity models.
+    for name, stored in [("first", ROOT / "crates/bundle/tests/format-1"), ("second", DEMO_BUNDLE)]:
+        rewrite_manifest(folder := shutil.copytree(stored, tmp_path / name), model=name)
+        digests[name] = hashlib.sha256((folder / "manifest.json").read_bytes()).hexdigest()
+        nodes.run("deploy", folder, program=previous)
     photos = [saved("JPEG", noise((333, 250)), exif=exif(turn)) for turn in range(1, 9)]
     photos += [saved("JPEG", noise((1101, 1303)), exif=exif(6)), saved("PNG", noise((20, 31)))]
 
-    nodes.start("server", f"--listen={ANY_PORT}", program=previous).ready()
-    flags = f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--policy=plain", "--deadline-ms=20000"
-    older = nodes.start("frontend", *flags, program=previous).ready()
-    old, new = Fleet(tmp_path, {"frontends": [older]}), nodes.frontend()
-    with Triton(old, "http") as before, Triton(new, "http") as after:
-        for name, digest in digests.items():
-            assert request(new, f"/v2/models/{name}/classify", photos[0])[1]["digest"] == digest
-            for batch in (np.array([photo], object) for photo in photos):
-                was, now = (x.infer(batch, model=name).scores for x in (before, after))
-                assert now.tobytes() == was.tobytes(), name
+    def answers(program) -> list[bytes]:
+        flags = f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--policy=plain", "--deadline-ms=20000"
+        (server := nodes.start("server", f"--listen={ANY_PORT}", program=program)).ready()
+        frontend = nodes.start("frontend", *flags, program=program)
+        fleet, found = Fleet(tmp_path, {"frontends": [frontend.ready()]}), []
+        with Triton(fleet, "http") as client:
+            for name, digest in digests.items():
+                answer = request(fleet, f"/v2/models/{name}/classify", photos[0])[1]
+                assert answer["digest"] == digest
+                for batch in (np.array([photo], object) for photo in photos):
+                    found.append(client.infer(batch, model=name).scores.tobytes())
+        for node in (frontend, server):
+            node.process.terminate()
+            node.process.wait()
+        return found
+
+    assert answers(previous) == answers(TAILCUT)
